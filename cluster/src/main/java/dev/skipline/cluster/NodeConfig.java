@@ -1,0 +1,23 @@
+package dev.skipline.cluster;
+
+import dev.skipline.cluster.rpc.ClusterSecret;
+import dev.skipline.cluster.rpc.NodeAddress;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * What every role needs to start.
+ *
+ * @param bindHost the interface to listen on
+ * @param address the RPC address that other nodes connect to
+ * @param catalogMembers the RPC addresses of the catalog members
+ * @param zone the failure domain
+ * @param secret shared by all nodes of the cluster; authenticates them to each other
+ */
+public record NodeConfig(
+    Path dataDirectory,
+    String bindHost,
+    NodeAddress address,
+    List<NodeAddress> catalogMembers,
+    String zone,
+    ClusterSecret secret) {}

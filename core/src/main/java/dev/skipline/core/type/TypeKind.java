@@ -1,0 +1,46 @@
+package dev.skipline.core.type;
+
+/** A SQL type without its parameters. */
+public enum TypeKind {
+  /** 0 or 1. */
+  BOOLEAN(Representation.LONG, "boolean"),
+  SMALLINT(Representation.LONG, "smallint"),
+  INTEGER(Representation.LONG, "integer"),
+  BIGINT(Representation.LONG, "bigint"),
+  /** The unscaled value of a numeric with at most 18 digits and a fixed scale. */
+  DECIMAL(Representation.LONG, "numeric"),
+  /** A {@link java.math.BigDecimal} of any precision, with a scale per value. */
+  NUMERIC(Representation.OBJECT, "numeric"),
+  /** A float, widened exactly. */
+  REAL(Representation.DOUBLE, "real"),
+  DOUBLE(Representation.DOUBLE, "double precision"),
+  TEXT(Representation.TEXT, "text"),
+  /** Days since 1970-01-01. */
+  DATE(Representation.LONG, "date"),
+  /** Microseconds since 1970-01-01 00:00 local time. */
+  TIMESTAMP(Representation.LONG, "timestamp without time zone"),
+  /** Microseconds since 1970-01-01 00:00 UTC. */
+  TIMESTAMPTZ(Representation.LONG, "timestamp with time zone"),
+  /** An {@link Interval}. */
+  INTERVAL(Representation.OBJECT, "interval"),
+  /** A {@link java.util.List} of boxed elements. */
+  ARRAY(Representation.OBJECT, "array"),
+  /** A string literal, NULL or parameter whose type its context decides. */
+  UNKNOWN(Representation.TEXT, "unknown");
+
+  private final Representation representation;
+  private final String sqlName;
+
+  TypeKind(Representation representation, String sqlName) {
+    this.representation = representation;
+    this.sqlName = sqlName;
+  }
+
+  public Representation getRepresentation() {
+    return representation;
+  }
+
+  public String getSqlName() {
+    return sqlName;
+  }
+}

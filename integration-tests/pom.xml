@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.skipline</groupId>
+    <artifactId>skipline</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>skipline-integration-tests</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>dev.skipline</groupId>
+      <artifactId>skipline-benchmark</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,13 @@
+package dev.skipline.planner.database;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.storage.part.Table;
+
+/**
+ * The part of a statement that reads one stored table. Expressions refer to column IDs.
+ *
+ * @param output {@code Rows}, returned in order and within the limit, or {@code Groups}, returned
+ *     as final batches (exactly one row when there are no keys)
+ */
+public record TableQuery(Table table, Expression predicate, ScanOutput output) {}
