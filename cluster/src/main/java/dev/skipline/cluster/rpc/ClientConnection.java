@@ -1,0 +1,202 @@
+package dev.skipline.cluster.rpc;
+
+import dev.skipline.core.codec.RecordCodec;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls multiplexed on one socket; its state is confined to its event loop. While calls are
+ * pending it pings a silent peer, which tells a busy node from a paused or unreachable one.
+ */
+final class ClientConnection extends FrameHandler {
+  private static final long TICK_MILLIS = 25;
+  private static final long PING_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long CLOSE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(15);
+  private static final int CONNECT_TIMEOUT_MILLIS = 5000;
+
+  private record PendingCall<R>(
+      RpcMethod<?, R> method, CompletableFuture<R> result, long deadlineNanos) {
+    void completeWith(Frame frame) {
+      try {
+        if (frame.type() == Frame.RESPONSE) {
+          result.complete(RecordCodec.decode(method.responseType(), frame.payload()));
+        } else {
+          Frame.Failure failure = RecordCodec.decode(Frame.Failure.class, frame.payload());
+          result.completeExceptionally(new SqlException(failure.state(), failure.message()));
+        }
+      } catch (RuntimeException | Error failure) {
+        result.completeExceptionally(SqlException.from(failure));
+      }
+    }
+  }
+
+  private final NodeAddress address;
+  private final EventLoop eventLoop;
+  private final ChannelFuture connected;
+  private final Map<Long, PendingCall<?>> pendingCalls = new HashMap<>();
+  private long nextCallId;
+  private boolean tickScheduled;
+  private boolean pingSent;
+  private long silentSinceNanos;
+  private volatile long silenceNanos;
+  private volatile @Nullable String closeReason;
+
+  ClientConnection(NodeAddress address, EventLoop eventLoop, SslContext tls) {
+    this.address = address;
+    this.eventLoop = eventLoop;
+    connected =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    installOn(channel, tls);
+                  }
+                })
+            .connect(address.host(), address.port());
+  }
+
+  boolean isClosed() {
+    return closeReason != null;
+  }
+
+  long getSilenceNanos() {
+    return silenceNanos;
+  }
+
+  <R> CompletableFuture<R> startCall(RpcMethod<?, R> method, ByteBuffer request, Duration timeout) {
+    PendingCall<R> call =
+        new PendingCall<>(method, new CompletableFuture<>(), System.nanoTime() + timeout.toNanos());
+    eventLoop.execute(() -> {
+      if (pendingCalls.isEmpty() && !pingSent) {
+        silentSinceNanos = System.nanoTime();
+      }
+      long callId = ++nextCallId;
+      pendingCalls.put(callId, call);
+      String reason = closeReason;
+      if (reason != null) {
+        failCalls(reason);
+        return;
+      }
+      scheduleTick();
+      sendFrame(new Frame(method.getFrameType(), callId, request));
+    });
+    return call.result();
+  }
+
+  private void sendFrame(Frame frame) {
+    connected.addListener(_ -> {
+      if (connected.isSuccess()) {
+        frame.sendTo(connected.channel());
+      } else {
+        failCalls(String.valueOf(connected.cause().getMessage()));
+      }
+    });
+  }
+
+  private void scheduleTick() {
+    if (!tickScheduled && !pendingCalls.isEmpty()) {
+      tickScheduled = true;
+      var _ = eventLoop.schedule(this::checkCalls, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Applies timeouts, forwards cancellations and probes a silent peer. */
+  private void checkCalls() {
+    tickScheduled = false;
+    long now = System.nanoTime();
+    Map.copyOf(pendingCalls)
+        .forEach((callId, call) -> {
+          if (now - call.deadlineNanos() >= 0) {
+            call.result().completeExceptionally(createFailure(call.method().name() + " timed out"));
+          }
+          if (call.result().isDone()) {
+            pendingCalls.remove(callId);
+            sendFrame(new Frame(Frame.CANCEL, callId, ByteBuffer.allocate(0)));
+          }
+        });
+    if (pingSent) {
+      long silence = now - silentSinceNanos;
+      silenceNanos = silence;
+      if (silence > CLOSE_AFTER_NANOS) {
+        failCalls("no response to a ping");
+        var _ = connected.channel().close();
+      }
+    } else if (!pendingCalls.isEmpty() && now - silentSinceNanos >= PING_AFTER_NANOS) {
+      pingSent = true;
+      silentSinceNanos = now;
+      sendFrame(new Frame(RpcMethod.PING.getFrameType(), ++nextCallId, ByteBuffer.allocate(0)));
+    }
+    scheduleTick();
+  }
+
+  @Override
+  void handleFrame(Channel channel, Frame frame) {
+    PendingCall<?> call = pendingCalls.remove(frame.callId());
+    if (call != null) {
+      runDecoder(frame, () -> call.completeWith(frame));
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    recordActivity();
+  }
+
+  /** A peer that drains a long upload is alive, although the ping is queued behind the upload. */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (context.channel().isWritable()) {
+      recordActivity();
+    }
+  }
+
+  private void recordActivity() {
+    pingSent = false;
+    silentSinceNanos = System.nanoTime();
+    silenceNanos = 0;
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    failCalls("connection closed");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    failCalls(failure.toString());
+    var _ = context.close();
+  }
+
+  private void failCalls(String reason) {
+    closeReason = reason;
+    List<PendingCall<?>> calls = List.copyOf(pendingCalls.values());
+    pendingCalls.clear();
+    calls.forEach(call -> call.result().completeExceptionally(createFailure(reason)));
+  }
+
+  private SqlException createFailure(String reason) {
+    return SqlException.of(
+        SqlState.CLUSTER_UNAVAILABLE, "node %s is unavailable: %s", address, reason);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.skipline.cluster.rpc;
+
+import dev.skipline.core.codec.RecordCodec;
+import dev.skipline.core.error.SqlException;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Calls other nodes over persistent connections, which it opens on demand. Thread-safe. */
+public final class RpcClient implements AutoCloseable {
+  private record Route(NodeAddress address, boolean bulk) {}
+
+  private final Map<Route, ClientConnection> connections = new ConcurrentHashMap<>();
+  private final EventLoopGroup eventLoops = EventLoops.createGroup("rpc-client");
+  private final EventLoopGroup bulkEventLoops = EventLoops.createGroup("rpc-bulk");
+  private final SslContext tls;
+
+  public RpcClient(ClusterSecret secret) {
+    tls =
+        FrameHandler.buildTlsContext(
+            SslContextBuilder.forClient().keyManager(secret.getKeyManager()), secret);
+  }
+
+  /**
+   * Sends one request. The future may complete on an event loop, so its dependents must not block.
+   * It fails with the handler's {@code SqlException}, or with CLUSTER_UNAVAILABLE after a timeout
+   * or connection failure, in which case the handler may have run. Cancelling it cancels the
+   * handler.
+   */
+  public <Q, R> CompletableFuture<R> call(
+      NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    ByteBuffer payload = RecordCodec.encode(method.requestType(), request);
+    return connections
+        .compute(
+            new Route(address, method.bulk()),
+            (_, existing) ->
+                existing != null && !existing.isClosed()
+                    ? existing
+                    : new ClientConnection(
+                        address, (method.bulk() ? bulkEventLoops : eventLoops).next(), tls))
+        .startCall(method, payload, timeout);
+  }
+
+  /** Like {@link #call}, but waits for the response and throws the {@code SqlException}. */
+  public <Q, R> R callBlocking(
+      NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    try {
+      return call(address, method, request, timeout).join();
+    } catch (CompletionException failure) {
+      throw SqlException.from(failure);
+    }
+  }
+
+  /**
+   * Returns how long a ping to {@code address} has gone unanswered; 0 for a responsive or idle
+   * peer.
+   */
+  public long getSilenceNanos(NodeAddress address) {
+    ClientConnection connection = connections.get(new Route(address, false));
+    return connection == null ? 0 : connection.getSilenceNanos();
+  }
+
+  @Override
+  public void close() {
+    EventLoops.closeGroup(eventLoops);
+    EventLoops.closeGroup(bulkEventLoops);
+  }
+}

@@ -1,0 +1,123 @@
+package dev.skipline.cluster.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class RpcTest {
+  private static final String SECRET = "0123456789abcdef0123456789abcdef";
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final RpcMethod<byte[], byte[]> ECHO =
+      new RpcMethod<>("echo", byte[].class, byte[].class);
+
+  private final RpcServer server = new RpcServer(new ClusterSecret(SECRET));
+  private final RpcClient client = new RpcClient(new ClusterSecret(SECRET));
+  private final NodeAddress address = new NodeAddress("127.0.0.1", server.listen("127.0.0.1", 0));
+
+  @AfterEach
+  void closeEndpoints() {
+    client.close();
+    server.close();
+  }
+
+  @Test
+  void multiplexesMessagesOfAnySize() {
+    server.registerBlocking(ECHO, request -> request);
+    Random random = new Random(1);
+    List<byte[]> requests = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      requests.add(new byte[random.nextInt(1 << (i % 23))]);
+      random.nextBytes(requests.getLast());
+    }
+    var responses =
+        requests.stream().map(request -> client.call(address, ECHO, request, TIMEOUT)).toList();
+    for (int i = 0; i < requests.size(); i++) {
+      assertThat(responses.get(i).join()).isEqualTo(requests.get(i));
+    }
+  }
+
+  @Test
+  void propagatesSqlState() {
+    server.registerBlocking(
+        ECHO,
+        _ -> {
+          throw new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero");
+        });
+    assertThatThrownBy(() -> client.callBlocking(address, ECHO, new byte[0], TIMEOUT))
+        .hasMessage("division by zero")
+        .extracting("state")
+        .isEqualTo(SqlState.DIVISION_BY_ZERO);
+  }
+
+  @Test
+  void timeoutCancelsHandler() {
+    CompletableFuture<byte[]> handler = new CompletableFuture<>();
+    server.register(ECHO, _ -> handler);
+    assertThatThrownBy(
+            () -> client.callBlocking(address, ECHO, new byte[0], Duration.ofMillis(100)))
+        .hasMessageContaining("echo timed out");
+    assertThatThrownBy(() -> handler.get(30, TimeUnit.SECONDS))
+        .isInstanceOf(CancellationException.class);
+  }
+
+  @Test
+  void rejectsOtherSecret() {
+    try (RpcClient otherClient = new RpcClient(new ClusterSecret(SECRET + "x"))) {
+      assertThatThrownBy(
+              () -> otherClient.callBlocking(address, RpcMethod.PING, Empty.INSTANCE, TIMEOUT))
+          .extracting("state")
+          .isEqualTo(SqlState.CLUSTER_UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void rejectsClientWithoutCertificate() throws Exception {
+    var tls = javax.net.ssl.SSLContext.getInstance("TLSv1.3");
+    tls.init(
+        null, new javax.net.ssl.TrustManager[] {new ClusterSecret(SECRET).getTrustManager()}, null);
+    try (Socket socket = tls.getSocketFactory().createSocket(address.host(), address.port())) {
+      assertThatThrownBy(
+              () -> {
+                socket
+                    .getOutputStream()
+                    .write(
+                        ByteBuffer.allocate(Frame.HEADER_BYTES)
+                            .putInt(4, RpcMethod.PING.getFrameType())
+                            .array());
+                new DataInputStream(socket.getInputStream()).readInt();
+              })
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void reportsSilentPeer() throws Exception {
+    try (ServerSocket silentPeer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      NodeAddress silentAddress = new NodeAddress("127.0.0.1", silentPeer.getLocalPort());
+      assertThatThrownBy(
+              () -> client.callBlocking(silentAddress, ECHO, new byte[0], Duration.ofSeconds(2)))
+          .hasMessageContaining("timed out");
+      assertThatThrownBy(
+              () -> client.callBlocking(silentAddress, ECHO, new byte[0], Duration.ofMillis(500)))
+          .hasMessageContaining("timed out");
+      assertThat(client.getSilenceNanos(silentAddress)).isPositive();
+    }
+  }
+}
