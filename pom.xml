@@ -21,6 +21,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <output.directory>target</output.directory>
+    <prometheus.version>1.10.0</prometheus.version>
     <ratis.version>3.3.1</ratis.version>
     <slf4j.version>2.0.20</slf4j.version>
   </properties>

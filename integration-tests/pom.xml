@@ -7,6 +7,10 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>skipline-integration-tests</artifactId>
+  <properties>
+    <!-- The number of test classes that run at once. -->
+    <integration.forks>1</integration.forks>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.skipline</groupId>
@@ -15,4 +19,14 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${integration.forks}</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

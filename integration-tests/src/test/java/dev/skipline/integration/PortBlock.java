@@ -1,0 +1,64 @@
+package dev.skipline.integration;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A range of loopback ports below the ephemeral range, reserved against other tests on this machine
+ * by a file lock. The reservation also holds while a node is down.
+ */
+public final class PortBlock implements AutoCloseable {
+  public static final int SIZE = 100;
+
+  private static final int FIRST_PORT = 10_000;
+  private static final int END_PORT = 15_000;
+
+  /** Closing any channel of a file releases this process's lock, so each is opened at most once. */
+  private static final Set<Integer> RESERVED = ConcurrentHashMap.newKeySet();
+
+  private final int firstPort;
+  private final FileChannel lockFile;
+
+  private PortBlock(int firstPort, FileChannel lockFile) {
+    this.firstPort = firstPort;
+    this.lockFile = lockFile;
+  }
+
+  public static PortBlock reserve() throws IOException {
+    Path directory =
+        Files.createDirectories(
+            Path.of(
+                System.getProperty("java.io.tmpdir"),
+                "skipline-ports-" + System.getProperty("user.name")));
+    for (int port = FIRST_PORT; port < END_PORT; port += SIZE) {
+      if (RESERVED.add(port)) {
+        FileChannel lockFile =
+            FileChannel.open(
+                directory.resolve(port + ".lock"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.WRITE);
+        if (lockFile.tryLock() != null) {
+          return new PortBlock(port, lockFile);
+        }
+        lockFile.close();
+        RESERVED.remove(port);
+      }
+    }
+    throw new IOException("every port block in " + directory + " is reserved");
+  }
+
+  public int getFirstPort() {
+    return firstPort;
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockFile.close();
+    RESERVED.remove(firstPort);
+  }
+}

@@ -1,0 +1,27 @@
+package dev.skipline.server;
+
+import dev.skipline.server.client.SqlCommand;
+import dev.skipline.server.local.ClusterCommand;
+import dev.skipline.server.node.ServerCommand;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of every command except those of the benchmark module. */
+@Command(
+    name = "skipline",
+    description = "A sharded columnar SQL service.",
+    version = "Skipline 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      ClusterCommand.class,
+      ServerCommand.class,
+      SqlCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(CommandLines.execute(new Main(), arguments));
+  }
+}

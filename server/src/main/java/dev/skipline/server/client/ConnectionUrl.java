@@ -1,0 +1,69 @@
+package dev.skipline.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A {@code postgresql://user:password@host:port[,host:port...]/database?option=value} URL. */
+public final class ConnectionUrl {
+  private static final Pattern FORMAT =
+      Pattern.compile(
+          "postgres(?:ql)?://(?:(?<user>[^:@/]*)(?::(?<password>[^@/]*))?@)?"
+              + "(?<hosts>[^@/?]+)(?:/(?<database>[^?@]+)?)?(?<query>\\?.*)?");
+
+  private final String jdbcUrl;
+  private final Properties credentials;
+
+  private ConnectionUrl(String jdbcUrl, Properties credentials) {
+    this.jdbcUrl = jdbcUrl;
+    this.credentials = credentials;
+  }
+
+  /** Parses {@code url}. Without a password in it, PGPASSWORD and then ~/.pgpass apply. */
+  public static ConnectionUrl parse(String url) {
+    Matcher matcher = FORMAT.matcher(url);
+    if (!matcher.matches()) {
+      // The message omits the URL, which may hold a password.
+      throw new IllegalArgumentException(
+          "the URL must have the form postgresql://user:password@host:port/skipline");
+    }
+    Properties credentials = new Properties();
+    String environmentPassword = System.getenv("PGPASSWORD");
+    if (environmentPassword != null) {
+      credentials.setProperty("password", environmentPassword);
+    }
+    for (String name : List.of("user", "password")) {
+      String value = matcher.group(name);
+      if (value != null) {
+        credentials.setProperty(name, URLDecoder.decode(value.replace("+", "%2B"), UTF_8));
+      }
+    }
+    return new ConnectionUrl(
+        "jdbc:postgresql://"
+            + matcher.group("hosts")
+            + "/"
+            + Objects.requireNonNullElse(matcher.group("database"), "skipline")
+            + Objects.requireNonNullElse(matcher.group("query"), ""),
+        credentials);
+  }
+
+  public Connection connect() throws SQLException {
+    return connect(new Properties());
+  }
+
+  /** Connects with additional pgjdbc {@code properties}. */
+  public Connection connect(Properties properties) throws SQLException {
+    Properties merged = new Properties();
+    merged.putAll(credentials);
+    merged.putAll(properties);
+    return DriverManager.getConnection(jdbcUrl, merged);
+  }
+}

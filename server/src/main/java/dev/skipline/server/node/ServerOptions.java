@@ -1,0 +1,214 @@
+package dev.skipline.server.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.net.HostAndPort;
+import dev.skipline.cluster.NodeConfig;
+import dev.skipline.cluster.rpc.ClusterSecret;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.core.auth.ScramVerifier;
+import dev.skipline.core.schema.User;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of the {@code server} command. Secrets come from files or the environment. */
+final class ServerOptions {
+  private static final int DEFAULT_PORT = 7400;
+  private static final int MIN_SECRET_LENGTH = 24;
+
+  @Option(
+      names = "--role",
+      required = true,
+      paramLabel = "ROLE",
+      description = "${COMPLETION-CANDIDATES}.")
+  Role role;
+
+  @Option(
+      names = "--data-directory",
+      required = true,
+      paramLabel = "DIR",
+      description = "This node's own directory.")
+  Path dataDirectory;
+
+  @Option(
+      names = "--catalog",
+      required = true,
+      split = ",",
+      paramLabel = "HOST[:PORT]",
+      description = "The advertised addresses of all catalog members.")
+  List<String> catalogMembers;
+
+  @Option(
+      names = "--bind-host",
+      paramLabel = "HOST",
+      description = "The interface to listen on. Default: ${DEFAULT-VALUE}.")
+  String bindHost = "127.0.0.1";
+
+  @Option(
+      names = "--advertised-host",
+      paramLabel = "HOST",
+      description = "The name that other nodes connect to. Default: the bind host.")
+  @Nullable String advertisedHost;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description =
+          "The node-to-node port; a catalog member also uses P + 1. Default: ${DEFAULT-VALUE}.")
+  int port = DEFAULT_PORT;
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "P",
+      description =
+          "Health and metrics; on a broker also the query API and the console. Default: --port + 2.")
+  int httpPort;
+
+  @Option(
+      names = "--sql-port",
+      paramLabel = "P",
+      description = "A broker's PostgreSQL port. Default: ${DEFAULT-VALUE}.")
+  int sqlPort = 5433;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description =
+          "The failure domain; replicas go to different zones. Default: ${DEFAULT-VALUE}.")
+  String zone = "default";
+
+  @Option(
+      names = "--secret-file",
+      paramLabel = "FILE",
+      description =
+          "The secret shared by all nodes. Default: the SKIPLINE_SECRET environment variable.")
+  @Nullable Path secretFile;
+
+  @Option(
+      names = "--admin-password-file",
+      paramLabel = "FILE",
+      description =
+          "For catalog members, the initial password of the user admin. Default: the SKIPLINE_ADMIN_PASSWORD environment variable.")
+  @Nullable Path adminPasswordFile;
+
+  @Option(
+      names = "--metrics-token-file",
+      paramLabel = "FILE",
+      description =
+          "The bearer token of /metrics. Default: the SKIPLINE_METRICS_TOKEN environment variable.")
+  @Nullable Path metricsTokenFile;
+
+  @Option(
+      names = "--tls-certificate-file",
+      paramLabel = "FILE",
+      description = "A PEM certificate chain. With it, PostgreSQL and HTTP clients must use TLS.")
+  @Nullable Path tlsCertificateFile;
+
+  @Option(
+      names = "--tls-key-file",
+      paramLabel = "FILE",
+      description = "The certificate's private key, as unencrypted PKCS #8 PEM.")
+  @Nullable Path tlsKeyFile;
+
+  @Option(
+      names = "--max-connections",
+      paramLabel = "N",
+      description = "A broker's limit on PostgreSQL sessions. Default: ${DEFAULT-VALUE}.")
+  int maxConnections = 5000;
+
+  @Option(
+      names = "--login-timeout",
+      paramLabel = "SECONDS",
+      description =
+          "The time a client has to log in or to send an HTTP request. Default: ${DEFAULT-VALUE}.")
+  int loginTimeoutSeconds = 30;
+
+  @Option(
+      names = "--ready-file",
+      paramLabel = "FILE",
+      description = "A file to create once the node is serving.")
+  @Nullable Path readyFile;
+
+  NodeConfig createNodeConfig() throws IOException {
+    checkArgument(maxConnections > 0, "--max-connections must be positive, not %s", maxConnections);
+    checkArgument(
+        loginTimeoutSeconds > 0, "--login-timeout must be positive, not %s", loginTimeoutSeconds);
+    checkArgument(
+        advertisedHost != null || !Set.of("0.0.0.0", "::").contains(bindHost),
+        "--bind-host %s needs --advertised-host",
+        bindHost);
+    String secret = readSecret(secretFile, "SKIPLINE_SECRET");
+    checkArgument(
+        secret.length() >= MIN_SECRET_LENGTH,
+        "--secret-file or SKIPLINE_SECRET must hold at least %s characters, such as the output of: openssl rand -hex 32",
+        MIN_SECRET_LENGTH);
+    NodeAddress address =
+        new NodeAddress(Objects.requireNonNullElse(advertisedHost, bindHost), port);
+    List<NodeAddress> members =
+        catalogMembers.stream()
+            .map(HostAndPort::fromString)
+            .map(member -> new NodeAddress(member.getHost(), member.getPortOrDefault(DEFAULT_PORT)))
+            .toList();
+    checkArgument(
+        role != Role.CATALOG || members.contains(address),
+        "--catalog %s must include this member's address %s",
+        members,
+        address);
+    return new NodeConfig(
+        dataDirectory, bindHost, address, members, zone, new ClusterSecret(secret));
+  }
+
+  User createAdminUser() throws IOException {
+    String password = readSecret(adminPasswordFile, "SKIPLINE_ADMIN_PASSWORD");
+    checkArgument(
+        !password.isEmpty(),
+        "a catalog member needs --admin-password-file or SKIPLINE_ADMIN_PASSWORD");
+    return new User(
+        ServerCommand.ADMIN_USER,
+        ScramVerifier.create(password).format(),
+        Set.of(User.Privilege.ADMIN));
+  }
+
+  /** Returns an empty string if no token is configured. */
+  String readMetricsToken() throws IOException {
+    return readSecret(metricsTokenFile, "SKIPLINE_METRICS_TOKEN");
+  }
+
+  InetSocketAddress getHttpAddress() {
+    return new InetSocketAddress(bindHost, httpPort != 0 ? httpPort : port + 2);
+  }
+
+  Duration getLoginTimeout() {
+    return Duration.ofSeconds(loginTimeoutSeconds);
+  }
+
+  @Nullable SSLContext loadClientTlsContext() throws IOException {
+    if (tlsCertificateFile == null && tlsKeyFile == null) {
+      return null;
+    }
+    if (tlsCertificateFile == null || tlsKeyFile == null) {
+      throw new IllegalArgumentException(
+          "--tls-certificate-file and --tls-key-file need each other");
+    }
+    SslContextBuilder builder =
+        SslContextBuilder.forServer(tlsCertificateFile.toFile(), tlsKeyFile.toFile());
+    return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
+  }
+
+  private static String readSecret(@Nullable Path file, String variableName) throws IOException {
+    return (file != null ? Files.readString(file) : System.getenv().getOrDefault(variableName, ""))
+        .strip();
+  }
+}
