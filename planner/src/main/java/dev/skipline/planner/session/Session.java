@@ -1,0 +1,65 @@
+package dev.skipline.planner.session;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.type.DataType;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One client's settings and transaction. Methods block and throw {@code SqlException}. Only {@link
+ * #cancelStatement} may be called while another thread uses the session.
+ *
+ * <p>Statements outside a transaction block run in an implicit transaction, which the caller ends
+ * with {@link #commitImplicitTransaction} or {@link #failTransaction}.
+ */
+public interface Session extends AutoCloseable {
+  /** The state that ReadyForQuery reports. */
+  enum TransactionStatus {
+    IDLE,
+    IN_BLOCK,
+    FAILED
+  }
+
+  /** Returns the ID that {@code pg_backend_pid()} reports, unique among this broker's sessions. */
+  int getProcessId();
+
+  /** Parses statements separated by semicolons. Blank or comment-only text gives an empty list. */
+  List<ParsedStatement> parseStatements(String sql);
+
+  /**
+   * Infers parameter types and result columns without running the statement.
+   *
+   * @param declaredTypes the leading parameters' types; UNKNOWN for those to infer
+   */
+  StatementDescription describeStatement(ParsedStatement statement, List<DataType> declaredTypes);
+
+  /** Starts a statement. A parameter of type UNKNOWN holds text and acts as a string literal. */
+  StatementResult executeStatement(ParsedStatement statement, List<Expression.Constant> parameters);
+
+  /**
+   * Commits the implicit transaction, which publishes its COPY. Does nothing in a transaction
+   * block. Call it before acknowledging the last statement of a request, and on Sync.
+   */
+  void commitImplicitTransaction();
+
+  /**
+   * Rolls back the implicit transaction or marks the block as failed. Call it for every error that
+   * is reported to the client.
+   */
+  void failTransaction();
+
+  TransactionStatus getTransactionStatus();
+
+  /** Returns the settings that clients track, as the same instance until one of them changes. */
+  Map<String, String> getReportedSettings();
+
+  ZoneId getTimeZone();
+
+  /** Cancels the running statement, if any. */
+  void cancelStatement();
+
+  /** Rolls back the transaction and closes every open result. */
+  @Override
+  void close();
+}
