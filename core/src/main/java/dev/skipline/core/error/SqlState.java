@@ -53,6 +53,7 @@ public enum SqlState {
   PROGRAM_LIMIT_EXCEEDED("54000"),
   STATEMENT_TOO_COMPLEX("54001"),
   QUERY_CANCELED("57014"),
+  ADMIN_SHUTDOWN("57P01"),
   /** A node, a quorum or every replica is unreachable; the client may retry. */
   CLUSTER_UNAVAILABLE("58000"),
   IO_ERROR("58030"),
