@@ -80,7 +80,8 @@ public enum PostgresType {
         return DataType.ofArray(DataType.of(type.kind));
       }
     }
-    throw SqlException.of(SqlState.FEATURE_NOT_SUPPORTED, "the type with OID %d is not supported", oid);
+    throw SqlException.of(
+        SqlState.FEATURE_NOT_SUPPORTED, "the type with OID %d is not supported", oid);
   }
 
   private static PostgresType ofScalar(DataType type) {
@@ -97,7 +98,9 @@ public enum PostgresType {
       case TIMESTAMP -> TIMESTAMP;
       case TIMESTAMPTZ -> TIMESTAMPTZ;
       case INTERVAL -> INTERVAL;
-      case ARRAY -> throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "multidimensional arrays are not supported");
+      case ARRAY ->
+          throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED, "multidimensional arrays are not supported");
     };
   }
 }
