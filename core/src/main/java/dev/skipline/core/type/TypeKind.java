@@ -43,4 +43,21 @@ public enum TypeKind {
   public String getSqlName() {
     return sqlName;
   }
+
+  public boolean isInteger() {
+    return this == SMALLINT || this == INTEGER || this == BIGINT;
+  }
+
+  public boolean isFloatingPoint() {
+    return representation == Representation.DOUBLE;
+  }
+
+  /** Whether this is an integer, decimal or floating-point kind. */
+  public boolean isNumeric() {
+    return isInteger() || isFloatingPoint() || this == DECIMAL || this == NUMERIC;
+  }
+
+  public boolean isDateTime() {
+    return this == DATE || this == TIMESTAMP || this == TIMESTAMPTZ;
+  }
 }

@@ -1,0 +1,267 @@
+package dev.skipline.core.type;
+
+import static dev.skipline.core.type.AsciiText.isDigit;
+import static dev.skipline.core.type.AsciiText.isLetter;
+import static dev.skipline.core.type.Timestamps.MICROS_PER_DAY;
+import static dev.skipline.core.type.Timestamps.MICROS_PER_SECOND;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.time.Month;
+
+/**
+ * Parses one date or timestamp: {@code date [time] [AM|PM] [zone] [BC|AD]}. The date is year first
+ * ({@code 2027-01-08}, {@code 20270108}), month first ({@code 1/8/2027}), or has a month name.
+ */
+final class DateTimeParser {
+  private static final long NO_OFFSET = Long.MIN_VALUE;
+
+  private final TypeKind kind;
+  private final byte[] bytes;
+  private final int start;
+  private final int end;
+  private int position;
+
+  /** The length of the number that was read last. */
+  private int digitCount;
+
+  private int year;
+  private int month;
+  private int day;
+  private int hour;
+  private int minute;
+  private long microOfMinute;
+  private long offset = NO_OFFSET;
+  private ZoneOffsets zone;
+
+  private DateTimeParser(TypeKind kind, byte[] bytes, int start, int end, ZoneOffsets zone) {
+    this.kind = kind;
+    this.bytes = bytes;
+    this.start = start;
+    this.end = end;
+    this.zone = zone;
+    position = start;
+  }
+
+  /** Returns the value; a TIMESTAMPTZ without a zone of its own is in {@code defaultZone}. */
+  static long parseDateTime(
+      TypeKind kind, byte[] bytes, int start, int end, ZoneOffsets defaultZone) {
+    if (end - start == 5 && AsciiText.toLowerCase(bytes, start, end).equals("epoch")) {
+      return 0;
+    }
+    return new DateTimeParser(kind, bytes, start, end, defaultZone).readValue();
+  }
+
+  private long readValue() {
+    readDate();
+    if (skipCharacter('T') || skipCharacter('t') || (skipSpaces() && isDigit(peekCharacter()))) {
+      readTime();
+    }
+    while (position < end) {
+      readSuffix();
+    }
+    long epochDay = Timestamps.toEpochDay(year, month, day);
+    long local = epochDay * MICROS_PER_DAY + Timestamps.toMicroOfDay(hour, minute, microOfMinute);
+    return switch (kind) {
+      case DATE -> epochDay;
+      case TIMESTAMP -> Timestamps.checkTimestamp(local);
+      default ->
+          Timestamps.checkTimestamp(offset == NO_OFFSET ? zone.toInstant(local) : local - offset);
+    };
+  }
+
+  private void readDate() {
+    int first = readDateField();
+    int firstDigitCount = digitCount;
+    if (firstDigitCount == 8) {
+      year = first / 10_000;
+      month = first / 100 % 100;
+      day = first % 100;
+    } else {
+      skipDateSeparator();
+      int second = readDateField();
+      boolean secondIsName = digitCount == 0;
+      skipDateSeparator();
+      int third = readNumber();
+      if (firstDigitCount > 2) {
+        year = first;
+        month = second;
+        day = third;
+      } else if (secondIsName && firstDigitCount == 0) {
+        throw createSyntaxError();
+      } else {
+        year = digitCount > 2 ? third : third + (third < 70 ? 2000 : 1900);
+        month = secondIsName ? second : first;
+        day = secondIsName ? first : second;
+      }
+    }
+    if (year == 0) {
+      throw createRangeError();
+    }
+  }
+
+  /** Reads a number, or a month name, which has a {@link #digitCount} of 0. */
+  private int readDateField() {
+    if (!isLetter(peekCharacter())) {
+      return readNumber();
+    }
+    int nameStart = position;
+    while (isLetter(peekCharacter())) {
+      position++;
+    }
+    String name = AsciiText.toLowerCase(bytes, nameStart, position);
+    digitCount = 0;
+    for (Month candidate : Month.values()) {
+      if (name.equalsIgnoreCase(candidate.name())
+          || name.equalsIgnoreCase(candidate.name().substring(0, 3))) {
+        return candidate.getValue();
+      }
+    }
+    throw createSyntaxError();
+  }
+
+  private void skipDateSeparator() {
+    if (!skipCharacter('-') && !skipCharacter('/') && !skipCharacter('.')) {
+      skipCharacter(',');
+      skipSpaces();
+    }
+  }
+
+  private void readTime() {
+    hour = readNumber();
+    if (digitCount == 6) {
+      microOfMinute = hour % 100 * MICROS_PER_SECOND + readFraction();
+      minute = hour / 100 % 100;
+      hour /= 10_000;
+    } else if (digitCount == 4) {
+      minute = hour % 100;
+      hour /= 100;
+    } else if (skipCharacter(':')) {
+      minute = readNumber();
+      if (skipCharacter(':')) {
+        microOfMinute = readNumber() * MICROS_PER_SECOND + readFraction();
+      }
+    } else {
+      throw createSyntaxError();
+    }
+  }
+
+  /** Reads an optional fraction of a second, rounded to microseconds. */
+  private long readFraction() {
+    if (!skipCharacter('.')) {
+      return 0;
+    }
+    long fraction = 0;
+    int scale = 0;
+    for (; isDigit(peekCharacter()); position++) {
+      if (scale < 15) {
+        fraction = fraction * 10 + (bytes[position] - '0');
+        scale++;
+      }
+    }
+    return scale <= 6
+        ? fraction * Decimals.getPowerOfTen(6 - scale)
+        : (long) Math.rint((double) fraction / Decimals.getPowerOfTen(scale) * 1e6);
+  }
+
+  private void readSuffix() {
+    skipSpaces();
+    int first = peekCharacter();
+    if ((first == '+' || first == '-') && offset == NO_OFFSET) {
+      position++;
+      offset = (first == '-' ? -MICROS_PER_SECOND : MICROS_PER_SECOND) * readOffsetSeconds();
+    } else if (first == 'Z' && position + 1 == end && offset == NO_OFFSET) {
+      position++;
+      offset = 0;
+    } else if (isLetter(first)) {
+      readWord();
+    } else {
+      throw createSyntaxError();
+    }
+  }
+
+  private int readOffsetSeconds() {
+    int hours = readNumber();
+    int minutes = 0;
+    int seconds = 0;
+    if (digitCount > 2) {
+      minutes = hours % 100;
+      hours /= 100;
+    } else if (skipCharacter(':')) {
+      minutes = readNumber();
+      seconds = skipCharacter(':') ? readNumber() : 0;
+    }
+    if (hours > 15 || minutes > 59 || seconds > 59) {
+      throw createRangeError();
+    }
+    return (hours * 60 + minutes) * 60 + seconds;
+  }
+
+  private void readWord() {
+    int wordStart = position;
+    while (position < end && bytes[position] != ' ') {
+      position++;
+    }
+    String word = AsciiText.toLowerCase(bytes, wordStart, position);
+    switch (word) {
+      case "am", "pm" -> {
+        if (hour > 12) {
+          throw createRangeError();
+        }
+        hour = hour % 12 + (word.equals("pm") ? 12 : 0);
+      }
+      case "bc" -> year = year > 0 ? 1 - year : year;
+      case "ad" -> {}
+      default -> {
+        if (offset != NO_OFFSET) {
+          throw createSyntaxError();
+        }
+        zone = ZoneOffsets.of(TimeZones.parseName(word));
+      }
+    }
+  }
+
+  private int readNumber() {
+    int index = position;
+    int value = 0;
+    for (; index < end && isDigit(bytes[index]); index++) {
+      value = value * 10 + (bytes[index] - '0');
+    }
+    digitCount = index - position;
+    position = index;
+    if (digitCount == 0 || digitCount > 8) {
+      throw createSyntaxError();
+    }
+    return value;
+  }
+
+  private int peekCharacter() {
+    return position < end ? bytes[position] : 0;
+  }
+
+  private boolean skipCharacter(char expected) {
+    boolean found = peekCharacter() == expected;
+    if (found) {
+      position++;
+    }
+    return found;
+  }
+
+  private boolean skipSpaces() {
+    int previous = position;
+    while (peekCharacter() == ' ') {
+      position++;
+    }
+    return position > previous;
+  }
+
+  private SqlException createSyntaxError() {
+    return AsciiText.createSyntaxError(kind, bytes, start, end);
+  }
+
+  private SqlException createRangeError() {
+    return new SqlException(
+        SqlState.DATETIME_FIELD_OVERFLOW,
+        "date/time field value out of range: " + AsciiText.quoteInput(bytes, start, end));
+  }
+}

@@ -1,0 +1,116 @@
+package dev.skipline.core.type;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.stream.LongStream;
+
+/** PostgreSQL's limits, rounding and result scales for DECIMAL and NUMERIC values. */
+public final class Decimals {
+  /** The most digits before the decimal point, and after it, of a NUMERIC. */
+  public static final int MAX_NUMERIC_DIGITS = 1000;
+
+  private static final int MIN_SIGNIFICANT_DIGITS = 16;
+  private static final long[] POWERS_OF_TEN =
+      LongStream.iterate(1, power -> power * 10).limit(19).toArray();
+
+  private Decimals() {}
+
+  /** Returns 10 to the power of {@code exponent}, which is 0 to 18. */
+  public static long getPowerOfTen(int exponent) {
+    return POWERS_OF_TEN[exponent];
+  }
+
+  /** Returns DECIMAL if the digits fit it, otherwise NUMERIC. */
+  public static DataType selectType(int integerDigits, int scale) {
+    long precision = Math.max(1, (long) Math.max(0, integerDigits) + scale);
+    return precision <= DataType.MAX_DECIMAL_PRECISION
+        ? DataType.ofDecimal((int) precision, scale)
+        : DataType.NUMERIC;
+  }
+
+  /** Rounds {@code value} half away from zero to the DECIMAL {@code type}. */
+  public static long toUnscaled(BigDecimal value, DataType type) {
+    BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
+    if (rounded.precision() > type.precision()) {
+      throw createOverflowError(type);
+    }
+    return rounded.scaleByPowerOfTen(type.scale()).longValue();
+  }
+
+  public static SqlException createOverflowError(DataType type) {
+    return SqlException.of(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "numeric field overflow: %s holds absolute values below 10^%d",
+        type,
+        type.precision() - type.scale());
+  }
+
+  /** Returns {@code value} with a scale from 0 to the limit, or throws if it is too large. */
+  public static BigDecimal checkNumeric(BigDecimal value) {
+    long integerDigits = (long) value.precision() - value.scale();
+    if (integerDigits > MAX_NUMERIC_DIGITS) {
+      throw createNumericOverflowError();
+    }
+    if (integerDigits < -MAX_NUMERIC_DIGITS) {
+      return BigDecimal.valueOf(0, MAX_NUMERIC_DIGITS);
+    }
+    return value.setScale(Math.clamp(value.scale(), 0, MAX_NUMERIC_DIGITS), RoundingMode.HALF_UP);
+  }
+
+  public static SqlException createNumericOverflowError() {
+    return SqlException.of(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "value overflows numeric format: the limit is %d digits",
+        MAX_NUMERIC_DIGITS);
+  }
+
+  public static SqlException createDivisionByZeroError() {
+    return new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero");
+  }
+
+  /** Returns {@code divisor}, or throws if it is zero. */
+  public static BigDecimal checkDivisor(BigDecimal divisor) {
+    if (divisor.signum() == 0) {
+      throw createDivisionByZeroError();
+    }
+    return divisor;
+  }
+
+  public static BigDecimal divide(BigDecimal dividend, BigDecimal divisor) {
+    return dividend.divide(
+        checkDivisor(divisor), selectDivisionScale(dividend, divisor), RoundingMode.HALF_UP);
+  }
+
+  /** Returns the scale of a quotient. PostgreSQL estimates its magnitude in base 10,000. */
+  public static int selectDivisionScale(BigDecimal dividend, BigDecimal divisor) {
+    int weight = getWeight(dividend) - getWeight(divisor);
+    if (getLeadingDigit(dividend) <= getLeadingDigit(divisor)) {
+      weight--;
+    }
+    return selectResultScale(4 * weight, Math.max(dividend.scale(), divisor.scale()));
+  }
+
+  /** Returns the scale that gives 16 significant digits to a result near 10^{@code exponent}. */
+  public static int selectResultScale(int exponent, int inputScale) {
+    return Math.clamp(
+        Math.max(MIN_SIGNIFICANT_DIGITS - (long) exponent, inputScale), 0, MAX_NUMERIC_DIGITS);
+  }
+
+  /**
+   * Divides by a positive {@code divisor}, rounding half away from zero. Both have 18 digits at
+   * most.
+   */
+  public static long divideHalfUp(long dividend, long divisor) {
+    return (dividend + Long.signum(dividend) * (divisor / 2)) / divisor;
+  }
+
+  private static int getWeight(BigDecimal value) {
+    return value.signum() == 0 ? 0 : Math.floorDiv(value.precision() - value.scale() - 1, 4);
+  }
+
+  private static int getLeadingDigit(BigDecimal value) {
+    return value.abs().scaleByPowerOfTen(-4 * getWeight(value)).intValue();
+  }
+}

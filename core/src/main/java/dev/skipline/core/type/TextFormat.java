@@ -1,0 +1,161 @@
+package dev.skipline.core.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Utf8;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.vector.DoubleVector;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ObjectVector;
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.core.vector.VectorBuilder;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.math.BigDecimal;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+
+/** PostgreSQL's text input and output for every type, in one time zone. Thread-safe. */
+public final class TextFormat {
+  public static final TextFormat UTC = new TextFormat(ZoneOffset.UTC);
+
+  private final ZoneOffsets zone;
+
+  public TextFormat(ZoneId zone) {
+    this.zone = ZoneOffsets.of(zone);
+  }
+
+  /** Parses {@code bytes[start..end)} and appends the value, or throws and appends nothing. */
+  public void parseInto(DataType type, byte[] bytes, int start, int end, VectorBuilder output) {
+    Representation representation = type.getRepresentation();
+    if (representation != Representation.TEXT) {
+      while (start < end && AsciiText.isSpace(bytes[start])) {
+        start++;
+      }
+      while (start < end && AsciiText.isSpace(bytes[end - 1])) {
+        end--;
+      }
+    }
+    switch (representation) {
+      case LONG -> output.appendLong(parseLong(type, bytes, start, end));
+      case DOUBLE ->
+          output.appendDouble(NumberParser.parseFloatingPoint(type.kind(), bytes, start, end));
+      case TEXT -> output.appendText(bytes, start, checkText(type, bytes, start, end));
+      case OBJECT -> output.appendValue(parseObject(type, bytes, start, end));
+    }
+  }
+
+  /** Returns the boxed value of {@code text}. */
+  public Object parseValue(DataType type, String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    VectorBuilder builder = new VectorBuilder(type, 1);
+    parseInto(type, bytes, 0, bytes.length, builder);
+    return requireNonNull(builder.build().getValue(0));
+  }
+
+  /**
+   * Checks that {@code bytes[start..end)} is UTF-8 without a zero byte and fits {@code type}.
+   *
+   * @return the end of the value, which omits trailing spaces beyond the limit of a VARCHAR(n)
+   */
+  public static int checkText(DataType type, byte[] bytes, int start, int end) {
+    int signBits = 0;
+    for (int i = start; i < end; i++) {
+      signBits |= bytes[i] - 1;
+    }
+    if (signBits < 0) {
+      checkEncoding(bytes, start, end);
+    }
+    if (type.precision() == 0) {
+      return end;
+    }
+    int limit = Utf8Text.skipCharacters(bytes, start, end, type.precision());
+    for (int i = limit; i < end; i++) {
+      if (bytes[i] != ' ') {
+        throw new SqlException(
+            SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type);
+      }
+    }
+    return limit;
+  }
+
+  /** Appends the UTF-8 text of a row that is not NULL. */
+  public void formatRow(DataType type, Vector vector, int row, ByteArrayList output) {
+    switch (vector) {
+      case LongVector longs -> {
+        long value = longs.values()[row];
+        if (type.kind() == TypeKind.BOOLEAN) {
+          AsciiText.appendCharacter(output, value != 0 ? 't' : 'f');
+        } else if (type.kind().isDateTime()) {
+          DateTimePrinter.appendDateTime(output, type.kind(), value, zone);
+        } else {
+          NumberPrinter.appendDecimal(output, value, type.scale());
+        }
+      }
+      case DoubleVector doubles ->
+          AsciiText.appendString(
+              output,
+              NumberPrinter.formatFloatingPoint(
+                  doubles.values()[row], type.kind() == TypeKind.REAL));
+      case TextVector text ->
+          output.addElements(output.size(), text.bytes(), text.starts()[row], text.getLength(row));
+      case ObjectVector objects -> formatObject(type, objects.values()[row], output);
+    }
+  }
+
+  /** Returns the text of a boxed value. */
+  public String formatValue(DataType type, Object value) {
+    ByteArrayList output = new ByteArrayList(32);
+    formatRow(type, VectorBuilder.buildVector(type, List.of(value)), 0, output);
+    return new String(output.elements(), 0, output.size(), UTF_8);
+  }
+
+  private long parseLong(DataType type, byte[] bytes, int start, int end) {
+    return switch (type.kind()) {
+      case BOOLEAN -> NumberParser.parseBoolean(bytes, start, end);
+      case DECIMAL -> NumberParser.parseDecimal(type, bytes, start, end);
+      case DATE, TIMESTAMP, TIMESTAMPTZ ->
+          DateTimeParser.parseDateTime(type.kind(), bytes, start, end, zone);
+      default -> NumberParser.parseInteger(type.kind(), bytes, start, end);
+    };
+  }
+
+  private Object parseObject(DataType type, byte[] bytes, int start, int end) {
+    return switch (type.kind()) {
+      case NUMERIC -> NumberParser.parseNumeric(bytes, start, end);
+      case INTERVAL -> IntervalParser.parseInterval(AsciiText.toLowerCase(bytes, start, end));
+      default ->
+          ArrayText.parseArray(
+              new String(bytes, start, end - start, UTF_8),
+              element -> parseValue(requireNonNull(type.elementType()), element));
+    };
+  }
+
+  private void formatObject(DataType type, Object value, ByteArrayList output) {
+    switch (value) {
+      case Interval interval -> DateTimePrinter.appendInterval(output, interval);
+      case List<?> elements ->
+          AsciiText.appendString(
+              output,
+              ArrayText.formatArray(
+                  elements, element -> formatValue(requireNonNull(type.elementType()), element)));
+      default -> AsciiText.appendString(output, ((BigDecimal) value).toPlainString());
+    }
+  }
+
+  private static void checkEncoding(byte[] bytes, int start, int end) {
+    boolean valid = Utf8.isWellFormed(bytes, start, end - start);
+    for (int i = start; i < end; i++) {
+      valid &= bytes[i] != 0;
+    }
+    if (!valid) {
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "invalid byte sequence for encoding \"UTF8\": "
+              + AsciiText.quoteInput(bytes, start, end));
+    }
+  }
+}

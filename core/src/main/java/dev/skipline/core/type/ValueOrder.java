@@ -1,0 +1,57 @@
+package dev.skipline.core.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** The SQL order and equality of boxed values of one type. Text is in code point order. */
+public final class ValueOrder {
+  private ValueOrder() {}
+
+  public static int compare(Object left, Object right) {
+    return switch (left) {
+      case Long value -> value.compareTo((Long) right);
+      case Double value ->
+          Long.compare(SortKeys.fromDouble(value), SortKeys.fromDouble((Double) right));
+      case String value ->
+          Arrays.compareUnsigned(value.getBytes(UTF_8), ((String) right).getBytes(UTF_8));
+      case BigDecimal value -> value.compareTo((BigDecimal) right);
+      case Interval value -> value.compareTo((Interval) right);
+      case List<?> value -> compareArrays(value, (List<?>) right);
+      default -> throw new IllegalArgumentException("not a boxed SQL value: " + left.getClass());
+    };
+  }
+
+  /** Returns a key that equals another value's key exactly when the two compare as equal. */
+  public static Object normalize(Object value) {
+    return switch (value) {
+      case Double number -> number + 0.0;
+      case BigDecimal number -> number.stripTrailingZeros();
+      case Interval interval ->
+          List.of(interval.getTotalDays(), Timestamps.getMicroOfDay(interval.microseconds()));
+      case List<?> elements ->
+          elements.stream()
+              .map(element -> Optional.ofNullable(element).map(ValueOrder::normalize))
+              .toList();
+      default -> value;
+    };
+  }
+
+  private static int compareArrays(List<?> left, List<?> right) {
+    for (int i = 0; i < Math.min(left.size(), right.size()); i++) {
+      Object leftElement = left.get(i);
+      Object rightElement = right.get(i);
+      int order =
+          leftElement == null || rightElement == null
+              ? Boolean.compare(leftElement == null, rightElement == null)
+              : compare(leftElement, rightElement);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return Integer.compare(left.size(), right.size());
+  }
+}
