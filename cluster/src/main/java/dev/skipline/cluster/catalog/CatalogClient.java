@@ -1,0 +1,247 @@
+package dev.skipline.cluster.catalog;
+
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
+import dev.skipline.cluster.catalog.CatalogProtocol.ClusterHealth;
+import dev.skipline.cluster.catalog.CatalogProtocol.LeaderUpdate;
+import dev.skipline.cluster.catalog.CatalogProtocol.ReadRequest;
+import dev.skipline.cluster.catalog.state.CatalogCommand;
+import dev.skipline.cluster.catalog.state.CatalogEntry;
+import dev.skipline.cluster.catalog.state.CatalogState;
+import dev.skipline.cluster.catalog.state.Commit;
+import dev.skipline.cluster.placement.PlacementInput;
+import dev.skipline.cluster.rpc.Empty;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.SchemaChange;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a copy of the catalog, advanced by linearizable reads, and commits changes. A background
+ * read renews its leases and open writes. Thread-safe; methods block and throw {@link
+ * SqlException}.
+ */
+public final class CatalogClient implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogClient.class);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(2);
+
+  private final CatalogConnection connection;
+  private final long clientId = ThreadLocalRandom.current().nextLong();
+  private final Set<Long> openWriteIds = ConcurrentHashMap.newKeySet();
+  private final List<Consumer<CatalogState>> stateListeners = new CopyOnWriteArrayList<>();
+  private final ScheduledExecutorService renewer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("catalog-renewer").daemon().factory());
+
+  // Guarded by this.
+  private final SortedMultiset<Long> leasedPositions = TreeMultiset.create();
+  private CompletableFuture<Empty> runningRead = CompletableFuture.completedFuture(Empty.INSTANCE);
+  private @Nullable CompletableFuture<Empty> nextRead;
+
+  /** Written only by the running read. */
+  private volatile CatalogState state = CatalogState.EMPTY;
+
+  public CatalogClient(RpcClient rpc, List<NodeAddress> members) {
+    connection = new CatalogConnection(rpc, members, RETRY_INTERVAL);
+    var _ =
+        renewer.scheduleWithFixedDelay(
+            this::renewLeases, 0, RENEWAL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Leases a state that includes every commit acknowledged, or read, before this call began. */
+  public CatalogLease readState() {
+    awaitFreshRead();
+    synchronized (this) {
+      CatalogState leased = state;
+      leasedPositions.add(leased.position());
+      return new CatalogLease(leased, () -> releasePosition(leased.position()));
+    }
+  }
+
+  /** Returns the latest state read, which may be stale and whose files are not leased. */
+  public CatalogState getCachedState() {
+    return state;
+  }
+
+  /** Calls {@code listener} with each new state. It delays waiting reads, so it must not block. */
+  public void addStateListener(Consumer<CatalogState> listener) {
+    stateListeners.add(listener);
+  }
+
+  public void changeSchema(SchemaChange change) {
+    submitCommand(new CatalogCommand.ChangeSchema(change));
+  }
+
+  /**
+   * Opens a write, or throws if too few storage nodes are writable. This client keeps it open until
+   * {@link #commitWrite} succeeds or {@link #abortWrite} is called.
+   */
+  public OpenWrite beginWrite(long tableId) {
+    long writeId = submitCommand(new CatalogCommand.BeginWrite(tableId));
+    openWriteIds.add(writeId);
+    try (CatalogLease lease = readState()) {
+      PlacementInput placement = PlacementInput.of(lease.getState());
+      placement.checkWritable(Set.of());
+      return new OpenWrite(writeId, lease.getState().getTable(tableId).schema(), placement);
+    } catch (SqlException failure) {
+      abortWrite(writeId);
+      throw failure;
+    }
+  }
+
+  /**
+   * Returns the load version that first held the commit's rows. After STATEMENT_COMPLETION_UNKNOWN
+   * the commit may have taken effect; aborting the write is still safe.
+   */
+  public long commitWrite(Commit commit) {
+    long loadVersion = submitCommand(commit);
+    openWriteIds.remove(commit.writeId());
+    return loadVersion;
+  }
+
+  /**
+   * Aborts a write unless it has committed, without blocking or failing. The leader collects every
+   * file of a closed write that its commit, if any, does not list.
+   */
+  public void abortWrite(long writeId) {
+    if (openWriteIds.remove(writeId)) {
+      Thread.startVirtualThread(() -> {
+        try {
+          submitCommand(new CatalogCommand.AbortWrite(writeId));
+        } catch (SqlException failure) {
+          LOGGER.info("Write {} is left to expire: {}", writeId, failure.getMessage());
+        }
+      });
+    }
+  }
+
+  /** Commits {@code command} exactly once and returns its result's value. */
+  public long submitCommand(CatalogCommand command) {
+    return connection.submitCommand(command, WRITE_TIMEOUT);
+  }
+
+  public ClusterHealth fetchClusterHealth() {
+    return connection.callLeader(CatalogProtocol.GET_HEALTH, Empty.INSTANCE, READ_TIMEOUT);
+  }
+
+  /** Joins the next read. Its first caller runs it, once the running read has ended. */
+  private void awaitFreshRead() {
+    CompletableFuture<Empty> read;
+    CompletableFuture<Empty> predecessor = null;
+    synchronized (this) {
+      if (nextRead == null) {
+        nextRead = new CompletableFuture<>();
+        predecessor = runningRead;
+      }
+      read = nextRead;
+    }
+    if (predecessor != null) {
+      runRead(read, predecessor);
+    }
+    try {
+      read.join();
+    } catch (CompletionException failure) {
+      SqlException error = SqlException.from(failure);
+      if (predecessor != null || !(error.getCause() instanceof InterruptedException)) {
+        throw error;
+      }
+      awaitFreshRead(); // Only the thread that ran the read was interrupted.
+    }
+  }
+
+  private void runRead(CompletableFuture<Empty> read, CompletableFuture<Empty> predecessor) {
+    long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+    predecessor.exceptionally(_ -> Empty.INSTANCE).join();
+    synchronized (this) {
+      runningRead = read;
+      nextRead = null;
+    }
+    try {
+      advanceState(deadlineNanos);
+      read.complete(Empty.INSTANCE);
+    } catch (RuntimeException | Error failure) {
+      read.completeExceptionally(failure);
+    }
+  }
+
+  private void advanceState(long deadlineNanos) {
+    CatalogState current = state;
+    LeaderUpdate update = connection.readConfirmed(createReadRequest(), deadlineNanos).update();
+    if (update.position() < current.position()
+        || (current.position() > 0 && !update.clusterId().equals(current.clusterId()))) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE,
+          "the catalog is at position %d of cluster %s, but this node has read position %d of cluster %s;"
+              + " restore the catalog, then restart this node",
+          update.position(),
+          update.clusterId(),
+          current.position(),
+          current.clusterId());
+    }
+    List<CatalogEntry> entries = update.entries();
+    if (entries == null) {
+      publishState(
+          connection
+              .callLeader(CatalogProtocol.GET_SNAPSHOT, Empty.INSTANCE, SNAPSHOT_TIMEOUT)
+              .toState());
+    } else if (!entries.isEmpty()) {
+      for (CatalogEntry entry : entries) {
+        current = current.applyEntry(entry);
+      }
+      publishState(current);
+    }
+  }
+
+  private void publishState(CatalogState newState) {
+    state = newState;
+    stateListeners.forEach(listener -> listener.accept(newState));
+  }
+
+  private synchronized ReadRequest createReadRequest() {
+    long position = state.position();
+    long oldestPosition =
+        leasedPositions.isEmpty() ? position : leasedPositions.elementSet().first();
+    return new ReadRequest(
+        position,
+        new CatalogProtocol.ClientLease(clientId, oldestPosition, List.copyOf(openWriteIds)));
+  }
+
+  private synchronized void releasePosition(long position) {
+    leasedPositions.remove(position);
+  }
+
+  private void renewLeases() {
+    try {
+      awaitFreshRead();
+    } catch (SqlException failure) {
+      if (!renewer.isShutdown()) {
+        LOGGER.warn("Cannot renew catalog leases: {}", failure.getMessage());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    renewer.shutdownNow();
+  }
+}

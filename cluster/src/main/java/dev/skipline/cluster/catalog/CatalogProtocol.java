@@ -1,0 +1,80 @@
+package dev.skipline.cluster.catalog;
+
+import dev.skipline.cluster.catalog.state.CatalogCommand;
+import dev.skipline.cluster.catalog.state.CatalogEntry;
+import dev.skipline.cluster.catalog.state.CatalogSnapshot;
+import dev.skipline.cluster.catalog.state.CommandResult;
+import dev.skipline.cluster.catalog.state.Tombstone;
+import dev.skipline.cluster.rpc.Empty;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcMethod;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that catalog members serve to brokers, storage nodes and operators. */
+public final class CatalogProtocol {
+  /**
+   * Asks a member for its term, and the leader also for the entries after {@code knownPosition}.
+   *
+   * @param lease null if the caller keeps no catalog state
+   */
+  public record ReadRequest(long knownPosition, @Nullable ClientLease lease) {
+    static final ReadRequest LEADER_ONLY = new ReadRequest(Long.MAX_VALUE, null);
+  }
+
+  /** Protects the files that were live at or after {@code position}, and keeps writes open. */
+  public record ClientLease(long clientId, long position, List<Long> openWriteIds) {}
+
+  /** A member's term, with {@code update} set if it is the leader of that term. */
+  public record ReadResponse(NodeAddress member, long term, @Nullable LeaderUpdate update) {}
+
+  /**
+   * The leader's answer, valid once a majority of each voter set has reported no later term.
+   *
+   * @param voterSets two sets during a membership change, otherwise one
+   * @param entries null if the caller is so far behind that it needs a snapshot
+   */
+  public record LeaderUpdate(
+      List<List<NodeAddress>> voterSets,
+      String clusterId,
+      long position,
+      @Nullable List<CatalogEntry> entries) {}
+
+  /** A request to commit {@code command}; retries repeat {@code requestId}. */
+  public record SubmitRequest(String requestId, CatalogCommand command) {}
+
+  /**
+   * A storage node's periodic report.
+   *
+   * @param deletedPosition the node has executed its tombstones up to this position
+   */
+  public record Heartbeat(
+      String clusterId,
+      int nodeId,
+      NodeAddress address,
+      long deletedPosition,
+      NodeMetrics metrics) {}
+
+  /** The tombstones that no lease delays, by ascending position. */
+  public record HeartbeatResponse(long position, List<Tombstone> tombstones) {}
+
+  /**
+   * The latest metrics of the nodes that the leader has heard from, and its view of replication.
+   */
+  public record ClusterHealth(
+      Map<Integer, NodeMetrics> metricsByNode, ReplicationStatus replication) {}
+
+  public static final RpcMethod<ReadRequest, ReadResponse> READ =
+      new RpcMethod<>("catalog.read", ReadRequest.class, ReadResponse.class);
+  public static final RpcMethod<Empty, CatalogSnapshot> GET_SNAPSHOT =
+      new RpcMethod<>("catalog.getSnapshot", Empty.class, CatalogSnapshot.class).asBulk();
+  public static final RpcMethod<SubmitRequest, CommandResult> SUBMIT =
+      new RpcMethod<>("catalog.submit", SubmitRequest.class, CommandResult.class);
+  public static final RpcMethod<Heartbeat, HeartbeatResponse> HEARTBEAT =
+      new RpcMethod<>("catalog.heartbeat", Heartbeat.class, HeartbeatResponse.class);
+  public static final RpcMethod<Empty, ClusterHealth> GET_HEALTH =
+      new RpcMethod<>("catalog.getHealth", Empty.class, ClusterHealth.class);
+
+  private CatalogProtocol() {}
+}

@@ -1,0 +1,178 @@
+package dev.skipline.cluster.maintenance;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.cluster.NodeConfig;
+import dev.skipline.cluster.catalog.CatalogConnection;
+import dev.skipline.cluster.catalog.CatalogProtocol;
+import dev.skipline.cluster.catalog.CatalogProtocol.Heartbeat;
+import dev.skipline.cluster.catalog.CatalogProtocol.HeartbeatResponse;
+import dev.skipline.cluster.catalog.NodeMetrics;
+import dev.skipline.cluster.catalog.state.CatalogCommand;
+import dev.skipline.cluster.catalog.state.Tombstone;
+import dev.skipline.cluster.rpc.Empty;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.cluster.rpc.RpcMethod;
+import dev.skipline.cluster.rpc.RpcServer;
+import dev.skipline.cluster.store.FileStore;
+import dev.skipline.cluster.store.LocalFile;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.storage.part.FileId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A storage node's side of membership: registration, heartbeats, inventory and deletion. */
+public final class StorageMembership implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StorageMembership.class);
+  static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The files on a node; {@code damagedFiles} is a subset of {@code files}. */
+  public record Inventory(List<FileId> files, List<FileId> damagedFiles) {}
+
+  static final RpcMethod<Empty, Inventory> GET_INVENTORY =
+      new RpcMethod<>("storage.getInventory", Empty.class, Inventory.class);
+
+  private final NodeConfig config;
+  private final FileStore store;
+  private final CatalogConnection catalog;
+  private final ScheduledExecutorService heartbeats =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("heartbeat").daemon().factory());
+  private volatile @Nullable NodeIdentity identity;
+
+  // Confined to the heartbeat thread once it has started.
+  private long seenPosition;
+  private long deletedPosition;
+  private long reportedCpuNanos;
+  private long reportTimeNanos = System.nanoTime();
+
+  /** Registers this node's maintenance methods with {@code server}. */
+  public StorageMembership(NodeConfig config, RpcServer server, RpcClient client, FileStore store)
+      throws IOException {
+    this.config = config;
+    this.store = store;
+    catalog = new CatalogConnection(client, config.catalogMembers(), RETRY_INTERVAL);
+    identity = NodeIdentity.readFrom(config.dataDirectory());
+    server.registerBlocking(
+        GET_INVENTORY,
+        _ ->
+            new Inventory(
+                store.listFiles().stream().map(LocalFile::id).toList(),
+                List.copyOf(store.listDamagedFiles())));
+  }
+
+  /**
+   * Registers the node, waiting for as long as the catalog is unavailable, and returns its ID. The
+   * RPC server must be listening already: a restarted catalog reads commit markers before it
+   * serves.
+   */
+  public int joinCluster() throws IOException {
+    while (true) {
+      try {
+        int nodeId = registerNode();
+        var _ =
+            heartbeats.scheduleWithFixedDelay(
+                this::sendHeartbeat, 0, HEARTBEAT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        return nodeId;
+      } catch (SqlException failure) {
+        boolean retryable =
+            failure.getState() == SqlState.CLUSTER_UNAVAILABLE
+                || failure.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
+        if (!retryable || Thread.currentThread().isInterrupted()) {
+          throw failure;
+        }
+        LOGGER.info("Waiting for the catalog: {}", failure.getMessage());
+      }
+    }
+  }
+
+  private int registerNode() throws IOException {
+    CatalogProtocol.LeaderUpdate cluster = catalog.findLeader(CALL_TIMEOUT).update();
+    NodeIdentity stored = identity;
+    if (stored == null
+        ? !store.listFiles().isEmpty()
+        : !stored.clusterId().equals(cluster.clusterId())) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "%s holds files of cluster %s, but the catalog belongs to cluster %s",
+          config.dataDirectory(),
+          stored == null ? "(unknown)" : stored.clusterId(),
+          cluster.clusterId());
+    }
+    var command =
+        new CatalogCommand.RegisterNode(
+            stored == null ? null : stored.nodeId(), config.address(), config.zone());
+    NodeIdentity registered =
+        new NodeIdentity(cluster.clusterId(), (int) catalog.submitCommand(command, CALL_TIMEOUT));
+    if (stored == null) {
+      registered.writeTo(config.dataDirectory());
+    }
+    identity = registered;
+    seenPosition = cluster.position();
+    return registered.nodeId();
+  }
+
+  private void sendHeartbeat() {
+    NodeIdentity node = requireNonNull(identity);
+    try {
+      Heartbeat heartbeat =
+          new Heartbeat(
+              node.clusterId(), node.nodeId(), config.address(), deletedPosition, measureMetrics());
+      HeartbeatResponse response =
+          catalog.callLeader(CatalogProtocol.HEARTBEAT, heartbeat, CALL_TIMEOUT);
+      // A deposed leader may still hold a tombstone of a file that has since been copied back.
+      if (response.position() >= seenPosition) {
+        seenPosition = response.position();
+        deleteFiles(response.tombstones());
+      }
+    } catch (IOException | RuntimeException failure) {
+      if (!heartbeats.isShutdown()) {
+        LOGGER.warn("Heartbeat failed: {}", failure.toString());
+      }
+    }
+  }
+
+  private void deleteFiles(List<Tombstone> tombstones) throws IOException {
+    for (Tombstone tombstone : tombstones) {
+      if (tombstone.position() > deletedPosition) {
+        for (FileId file : tombstone.files()) {
+          store.deleteFile(file);
+        }
+        deletedPosition = tombstone.position();
+      }
+    }
+  }
+
+  private NodeMetrics measureMetrics() {
+    long now = System.nanoTime();
+    long cpuNanos =
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+    double cpuCores =
+        reportedCpuNanos == 0
+            ? 0
+            : (double) (cpuNanos - reportedCpuNanos) / (now - reportTimeNanos);
+    reportedCpuNanos = cpuNanos;
+    reportTimeNanos = now;
+    return new NodeMetrics(
+        cpuNanos,
+        cpuCores,
+        Runtime.getRuntime().availableProcessors(),
+        store.getUsableBytes(),
+        store.listDamagedFiles().size());
+  }
+
+  @Override
+  public void close() {
+    heartbeats.shutdownNow();
+  }
+}
