@@ -1,0 +1,93 @@
+package dev.skipline.storage.encoding;
+
+import dev.skipline.core.filter.Domain;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.synopsis.Synopses;
+
+/**
+ * A reader of one column in one chunk. It is cheap to create, and belongs to one thread.
+ *
+ * <p>Rows are numbered from 0 within the chunk. A <i>row bitmap</i> has bit {@code row % 64} of
+ * word {@code row / 64} set for each selected row, {@link #PAGE_WORDS} words for every page, and no
+ * bit at or past the row count. A <i>page mask</i> has one bit for each page; the bitmap words of
+ * pages outside the mask are neither read nor written.
+ *
+ * <p>Each read has two forms: the rows {@code from} (inclusive) to {@code to} (exclusive), or the
+ * strictly ascending rows {@code rows[0..count)}. Both write to {@code output} from index 0. A NULL
+ * row is read as 0.
+ */
+public interface ColumnChunk {
+  int PAGE_ROWS = 1024;
+  int PAGE_WORDS = PAGE_ROWS / Long.SIZE;
+  int MAX_ROWS = PAGE_ROWS * Long.SIZE;
+
+  /** Returns the page count of a chunk of {@code rowCount} rows. */
+  static int countPages(int rowCount) {
+    return (rowCount + PAGE_ROWS - 1) / PAGE_ROWS;
+  }
+
+  /** Returns the mask of all pages in a chunk of {@code rowCount} rows, which must be positive. */
+  static long getAllPages(int rowCount) {
+    return -1L >>> -countPages(rowCount);
+  }
+
+  int getRowCount();
+
+  int getNullCount();
+
+  /** Returns the share of the encoded size that {@code pages} account for. */
+  int countBytes(long pages);
+
+  /** Returns the synopses whose only unit, 0, is this chunk. They hold no value set. */
+  Synopses getChunkSynopsis();
+
+  /** Returns the synopses whose units are this chunk's pages. */
+  Synopses getPageSynopses();
+
+  /**
+   * Clears the bits of the rows in {@code pages} whose value is outside {@code domain}.
+   *
+   * @return the pages that still have a selected row
+   */
+  long retainMatches(Domain domain, long pages, long[] bitmap);
+
+  /** Reads a LONG column. */
+  void readLongs(int from, int to, long[] output);
+
+  void readLongs(int[] rows, int count, long[] output);
+
+  /** Reads a DOUBLE column. */
+  void readDoubles(int from, int to, double[] output);
+
+  void readDoubles(int[] rows, int count, double[] output);
+
+  /** Reads whether each row is NULL. */
+  void readNulls(int from, int to, boolean[] output);
+
+  void readNulls(int[] rows, int count, boolean[] output);
+
+  /** Reads a column of any type into a new vector that does not refer to the file. */
+  Vector readVector(int from, int to);
+
+  Vector readVector(int[] rows, int count);
+
+  /**
+   * Returns the number of dense codes, or 0 if the chunk has none. Dictionaries and small integer
+   * ranges have codes. Codes ascend with the values, NULL has the last code if there are NULLs, and
+   * some codes may be unused. The count is at most {@code MAX_ROWS + 1}.
+   */
+  int getCodeCount();
+
+  void readCodes(int from, int to, int[] output);
+
+  void readCodes(int[] rows, int count, int[] output);
+
+  /** Returns the values of {@code codes[0..count)}, which may be in any order. */
+  Vector decodeCodes(int[] codes, int count);
+
+  /** Returns the value of every code. */
+  Vector readDictionary();
+
+  /** Like {@link #retainMatches}, for the rows whose code is true in {@code matchingCodes}. */
+  long retainCodes(boolean[] matchingCodes, long pages, long[] bitmap);
+}
