@@ -1,0 +1,146 @@
+package dev.skipline.engine.group;
+
+import dev.skipline.engine.memory.MemoryReservation;
+import java.util.Arrays;
+
+/**
+ * A linear-probing table of keys of a fixed number of 64-bit words. The low {@link #ID_BITS} bits
+ * of a key's first word are zero; in a slot they hold the key's ID plus one, so a hit reads one
+ * cache line.
+ */
+final class PackedKeyTable {
+  static final int ID_BITS = 30;
+  private static final long ID_MASK = (1L << ID_BITS) - 1;
+
+  private final int width;
+  private final MemoryReservation memory;
+  private long[] slots = {};
+  private int slotBits;
+
+  /** The keys in ID order. */
+  private long[] keys = {};
+
+  private int keyCount;
+
+  PackedKeyTable(int width, MemoryReservation memory) {
+    this.width = width;
+    this.memory = memory;
+  }
+
+  int getKeyCount() {
+    return keyCount;
+  }
+
+  long getKeyWord(int id, int word) {
+    return keys[id * width + word];
+  }
+
+  /** Writes the IDs of {@code count} consecutive keys to {@code ids} from {@code offset}. */
+  void mapKeys(long[] input, int count, boolean insert, int[] ids, int offset) {
+    ensureCapacity(keyCount + (insert ? count : 0));
+    if (width == 1) {
+      for (int i = 0; i < count; i++) {
+        ids[offset + i] = findKey(input[i]);
+      }
+    } else if (width == 2) {
+      for (int i = 0; i < count; i++) {
+        ids[offset + i] = findKey(input[2 * i], input[2 * i + 1]);
+      }
+    } else {
+      Arrays.fill(ids, offset, offset + count, -1);
+    }
+    for (int i = 0; i < count; i++) {
+      if (ids[offset + i] < 0) {
+        ids[offset + i] = mapKey(input, i * width, insert);
+      }
+    }
+  }
+
+  private int findKey(long key) {
+    long[] table = slots;
+    for (int slot = (int) (mixWord(0, key) >>> -slotBits); ; slot++) {
+      long entry = table[slot & (table.length - 1)];
+      if ((entry & ~ID_MASK) == key || entry == 0) {
+        return (int) (entry & ID_MASK) - 1;
+      }
+    }
+  }
+
+  private int findKey(long first, long second) {
+    long[] table = slots;
+    int index = 2 * (int) (mixWord(mixWord(0, first), second) >>> -slotBits);
+    for (; ; index = (index + 2) & (table.length - 1)) {
+      long entry = table[index];
+      if ((((entry & ~ID_MASK) ^ first) | (table[index + 1] ^ second)) == 0 || entry == 0) {
+        return (int) (entry & ID_MASK) - 1;
+      }
+    }
+  }
+
+  private int mapKey(long[] input, int start, boolean insert) {
+    int index = findFirstIndex(input, start);
+    for (; slots[index] != 0; index = findNextIndex(index)) {
+      long difference = (slots[index] & ~ID_MASK) ^ input[start];
+      for (int word = 1; word < width; word++) {
+        difference |= slots[index + word] ^ input[start + word];
+      }
+      if (difference == 0) {
+        return (int) (slots[index] & ID_MASK) - 1;
+      }
+    }
+    if (!insert) {
+      return -1;
+    }
+    copyKey(input, start, keys, keyCount * width);
+    copyKey(input, start, slots, index);
+    slots[index] |= keyCount + 1L;
+    return keyCount++;
+  }
+
+  private void copyKey(long[] source, int sourceIndex, long[] target, int targetIndex) {
+    target[targetIndex] = source[sourceIndex];
+    if (width == 2) {
+      target[targetIndex + 1] = source[sourceIndex + 1];
+    } else if (width > 2) {
+      System.arraycopy(source, sourceIndex, target, targetIndex, width);
+    }
+  }
+
+  private int findFirstIndex(long[] input, int start) {
+    long hash = mixWord(0, input[start]);
+    for (int word = 1; word < width; word++) {
+      hash = mixWord(hash, input[start + word]);
+    }
+    return width * (int) (hash >>> -slotBits);
+  }
+
+  private int findNextIndex(int index) {
+    return index + width == slots.length ? 0 : index + width;
+  }
+
+  private static long mixWord(long hash, long word) {
+    long product = (hash ^ word) * 0x9E3779B97F4A7C15L;
+    return (product ^ (product >>> 32)) * 0xD6E8FEB86659FD93L;
+  }
+
+  private void ensureCapacity(int capacity) {
+    keys = memory.growArray(keys, (long) capacity * width);
+    // A table that fits the CPU cache stays sparser, since each collision is a branch miss.
+    long minSlots = (capacity < 1 << 13 ? 4L : 2L) * capacity + 1;
+    if (slots.length >= minSlots * width) {
+      return;
+    }
+    slotBits = 64 - Long.numberOfLeadingZeros(minSlots);
+    memory.addBytes(-8L * slots.length);
+    slots = new long[0];
+    slots = memory.growArray(slots, (long) width << slotBits);
+    for (int id = 0; id < keyCount; id++) {
+      int index = findFirstIndex(keys, id * width);
+      while (slots[index] != 0) {
+        index = findNextIndex(index);
+      }
+      copyKey(keys, id * width, slots, index);
+      slots[index] |= id + 1L;
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.skipline.engine.group;
+
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.memory.MemoryReservation;
+import java.util.Arrays;
+
+/** Interns strings in one byte array, indexed by a linear-probing table. */
+final class TextInterner implements ValueInterner {
+  private final MemoryReservation memory;
+
+  /** The high 32 bits of the hash, then the ID plus one; 0 when empty. */
+  private long[] slots = new long[16];
+
+  private long[] hashes = {};
+  private byte[] bytes = {};
+  private int[] starts = {};
+  private int[] ends = {};
+  private boolean[] nulls = {};
+  private int byteCount;
+  private int valueCount;
+  private int nullId = -1;
+
+  TextInterner(MemoryReservation memory) {
+    this.memory = memory;
+  }
+
+  @Override
+  public void mapValues(Vector values, int rowCount, boolean insert, int[] ids) {
+    TextVector text = (TextVector) values;
+    // Hashing in its own loop leaves the probes short enough for their cache misses to overlap.
+    hashes = memory.growArray(hashes, rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = ValueHashes.hashText(text, row) & (-1L << 32);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      ids[row] = text.isNull(row) ? mapNull(insert) : mapText(text, row, insert);
+    }
+  }
+
+  private int mapNull(boolean insert) {
+    if (nullId < 0 && insert) {
+      nullId = appendValue(bytes, 0, 0);
+    }
+    return nullId;
+  }
+
+  private int mapText(TextVector text, int row, boolean insert) {
+    long hash = hashes[row];
+    int start = text.starts()[row];
+    int end = text.ends()[row];
+    int mask = slots.length - 1;
+    int slot = (int) (hash >>> 32) & mask;
+    for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+      int id = (int) slots[slot] - 1;
+      if ((slots[slot] ^ hash) >>> 32 == 0
+          && Arrays.equals(bytes, starts[id], ends[id], text.bytes(), start, end)) {
+        return id;
+      }
+    }
+    if (!insert) {
+      return -1;
+    }
+    int id = appendValue(text.bytes(), start, end - start);
+    slots[slot] = hash | (id + 1L);
+    if (2 * valueCount > slots.length) {
+      growSlots();
+    }
+    return id;
+  }
+
+  private int appendValue(byte[] source, int start, int length) {
+    if (valueCount == starts.length || length > bytes.length - byteCount) {
+      bytes = memory.growArray(bytes, (long) byteCount + length);
+      starts = memory.growArray(starts, valueCount + 1L);
+      ends = memory.growArray(ends, valueCount + 1L);
+    }
+    System.arraycopy(source, start, bytes, byteCount, length);
+    starts[valueCount] = byteCount;
+    byteCount += length;
+    ends[valueCount] = byteCount;
+    return valueCount++;
+  }
+
+  private void growSlots() {
+    long[] grown = memory.growArray(new long[0], (slots.length < 1 << 14 ? 4L : 2L) * slots.length);
+    int mask = grown.length - 1;
+    for (long entry : slots) {
+      if (entry != 0) {
+        int slot = (int) (entry >>> 32) & mask;
+        while (grown[slot] != 0) {
+          slot = (slot + 1) & mask;
+        }
+        grown[slot] = entry;
+      }
+    }
+    memory.addBytes(-8L * slots.length);
+    slots = grown;
+  }
+
+  @Override
+  public int getValueCount() {
+    return valueCount;
+  }
+
+  @Override
+  public Vector getValues() {
+    if (nullId >= 0) {
+      nulls = memory.growArray(nulls, valueCount);
+      nulls[nullId] = true;
+    }
+    return new TextVector(valueCount, bytes, starts, ends, nullId >= 0 ? nulls : null);
+  }
+}

@@ -1,0 +1,165 @@
+package dev.skipline.engine.vector;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Representation;
+import dev.skipline.core.type.SortKeys;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.DoubleVector;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.core.vector.VectorBuilder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Conversions and copies of vectors that several operators share. */
+public final class Vectors {
+  /** The most rows that an operator puts in one output batch. */
+  public static final int MAX_OUTPUT_ROWS = 1 << 15;
+
+  private Vectors() {}
+
+  /** Whether {@link #toSortKeys} accepts vectors of {@code type}. */
+  public static boolean hasSortKeys(DataType type) {
+    return type.getRepresentation() == Representation.LONG
+        || type.getRepresentation() == Representation.DOUBLE;
+  }
+
+  /** Returns the sort keys of a LONG or DOUBLE vector. The caller must not modify them. */
+  public static long[] toSortKeys(Vector vector) {
+    if (vector instanceof LongVector longs) {
+      return longs.values();
+    }
+    double[] values = ((DoubleVector) vector).values();
+    long[] keys = new long[vector.size()];
+    for (int row = 0; row < keys.length; row++) {
+      keys[row] = SortKeys.fromDouble(values[row]);
+    }
+    return keys;
+  }
+
+  /** The inverse of {@link #toSortKeys}; the result may share {@code keys}. */
+  public static Vector fromSortKeys(
+      DataType type, int size, long[] keys, boolean @Nullable [] nulls) {
+    if (type.getRepresentation() == Representation.LONG) {
+      return new LongVector(size, keys, nulls);
+    }
+    double[] values = new double[size];
+    for (int row = 0; row < size; row++) {
+      values[row] = SortKeys.toDouble(keys[row]);
+    }
+    return new DoubleVector(size, values, nulls);
+  }
+
+  public static List<DataType> getTypes(List<? extends Expression> expressions) {
+    List<DataType> types = new ArrayList<>(expressions.size());
+    for (Expression expression : expressions) {
+      types.add(expression.type());
+    }
+    return types;
+  }
+
+  /** Returns {@code from, from + 1, ...} with {@code count} elements. */
+  public static int[] createSequence(int from, int count) {
+    int[] sequence = new int[count];
+    for (int i = 0; i < count; i++) {
+      sequence[i] = from + i;
+    }
+    return sequence;
+  }
+
+  public static int[] repeatValue(int value, int count) {
+    int[] repeated = new int[count];
+    Arrays.fill(repeated, value);
+    return repeated;
+  }
+
+  public static long[] widenToLongs(int[] values) {
+    long[] widened = new long[values.length];
+    for (int i = 0; i < values.length; i++) {
+      widened[i] = values[i];
+    }
+    return widened;
+  }
+
+  /** Replaces each count by the sum of the counts before it, as a counting sort needs. */
+  public static void convertCountsToOffsets(int[] counts) {
+    int offset = 0;
+    for (int i = 0; i < counts.length; i++) {
+      int count = counts[i];
+      counts[i] = offset;
+      offset += count;
+    }
+  }
+
+  public static int countNulls(Vector vector) {
+    boolean[] nulls = vector.nulls();
+    int count = 0;
+    for (int row = 0, size = vector.size(); nulls != null && row < size; row++) {
+      count += nulls[row] ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns the total length of the rows, counting shared bytes once per row. */
+  public static long countTextBytes(TextVector text) {
+    long byteCount = 0;
+    for (int row = 0; row < text.size(); row++) {
+      byteCount += text.getLength(row);
+    }
+    return byteCount;
+  }
+
+  public static List<@Nullable Object> boxValues(Vector vector) {
+    List<@Nullable Object> values = new ArrayList<>(vector.size());
+    for (int row = 0; row < vector.size(); row++) {
+      values.add(vector.getValue(row));
+    }
+    return values;
+  }
+
+  /** Returns {@code batch} with copies of the text columns that retain mostly unused bytes. */
+  public static Batch compactText(Batch batch) {
+    List<Vector> columns = new ArrayList<>(batch.columns());
+    columns.replaceAll(column -> column instanceof TextVector text ? compactText(text) : column);
+    return new Batch(batch.rowCount(), columns);
+  }
+
+  private static TextVector compactText(TextVector text) {
+    long usedBytes = countTextBytes(text);
+    if (2 * usedBytes >= text.bytes().length) {
+      return text;
+    }
+    byte[] bytes = new byte[(int) usedBytes];
+    int[] starts = new int[text.size()];
+    int[] ends = new int[text.size()];
+    int offset = 0;
+    for (int row = 0; row < text.size(); row++) {
+      System.arraycopy(text.bytes(), text.starts()[row], bytes, offset, text.getLength(row));
+      starts[row] = offset;
+      offset += text.getLength(row);
+      ends[row] = offset;
+    }
+    return new TextVector(text.size(), bytes, starts, ends, text.nulls());
+  }
+
+  /** Copies the rows of all {@code batches} into one batch. */
+  public static Batch concatenateBatches(List<DataType> types, List<Batch> batches) {
+    int rowCount = 0;
+    for (Batch batch : batches) {
+      rowCount = Math.addExact(rowCount, batch.rowCount());
+    }
+    List<Vector> columns = new ArrayList<>(types.size());
+    for (int column = 0; column < types.size(); column++) {
+      VectorBuilder builder = new VectorBuilder(types.get(column), rowCount);
+      for (Batch batch : batches) {
+        builder.appendVector(batch.getColumn(column));
+      }
+      columns.add(builder.build());
+    }
+    return new Batch(rowCount, columns);
+  }
+}

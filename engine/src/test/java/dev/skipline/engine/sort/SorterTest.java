@@ -1,0 +1,76 @@
+package dev.skipline.engine.sort;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.engine.TestRows;
+import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.SortKey;
+import java.util.List;
+import java.util.Random;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class SorterTest {
+  private static final List<DataType> TYPES =
+      List.of(
+          DataType.BOOLEAN,
+          DataType.INTEGER,
+          DataType.BIGINT,
+          DataType.DOUBLE,
+          DataType.TEXT,
+          DataType.NUMERIC);
+
+  @Test
+  void matchesStableComparisonSort() {
+    for (int seed = 0; seed < 300; seed++) {
+      Random random = new Random(seed);
+      List<DataType> types =
+          Stream.generate(() -> TestRows.pickElement(random, TYPES)).limit(4).toList();
+      List<SortKey> order = TestRows.generateOrder(random, random.nextInt(1, 4));
+      long limit = random.nextBoolean() ? ScanOutput.NO_LIMIT : random.nextInt(60);
+      List<Batch> batches =
+          Stream.generate(() -> TestRows.generateBatch(random, types, random.nextInt(400)))
+              .limit(3)
+              .toList();
+      try (Sorter sorter = new Sorter(types, order, limit, TestRows.createBudget())) {
+        batches.forEach(sorter::addBatch);
+        assertThat(TestRows.listRows(sorter.buildBatches()))
+            .as("seed %d", seed)
+            .isEqualTo(
+                TestRows.listRows(batches).stream()
+                    .sorted(TestRows.createComparator(order))
+                    .limit(limit)
+                    .toList());
+      }
+    }
+  }
+
+  @Test
+  void memoryIsBoundedByLimit() {
+    MemoryBudget budget = new MemoryBudget("query", 1 << 20, null);
+    LongConsumer sortRows =
+        limit -> {
+          try (Sorter sorter =
+              new Sorter(
+                  List.of(DataType.BIGINT), List.of(new SortKey(0, true, true)), limit, budget)) {
+            for (long from = 0; from < 500_000; from += 1000) {
+              sorter.addBatch(
+                  new Batch(
+                      1000, List.of(LongVector.of(LongStream.range(from, from + 1000).toArray()))));
+            }
+            assertThat(sorter.buildBatches().getFirst().getColumn(0).getValue(0))
+                .isEqualTo(499_999L);
+          }
+        };
+    assertThatThrownBy(() -> sortRows.accept(ScanOutput.NO_LIMIT))
+        .hasMessageContaining("memory limit");
+    sortRows.accept(10);
+  }
+}
