@@ -2,6 +2,7 @@ package dev.skipline.core.vector;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,12 @@ public record TextVector(
 
   public int getLength(int row) {
     return ends[row] - starts[row];
+  }
+
+  /** Compares the strings of two rows in unsigned byte order. */
+  public int compareRows(int left, int right) {
+    return Arrays.compareUnsigned(
+        bytes, starts[left], ends[left], bytes, starts[right], ends[right]);
   }
 
   @Override

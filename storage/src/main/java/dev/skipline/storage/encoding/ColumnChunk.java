@@ -20,6 +20,7 @@ public interface ColumnChunk {
   int PAGE_ROWS = 1024;
   int PAGE_WORDS = PAGE_ROWS / Long.SIZE;
   int MAX_ROWS = PAGE_ROWS * Long.SIZE;
+  int NO_SHARED_DICTIONARY = -1;
 
   /** Returns the page count of a chunk of {@code rowCount} rows. */
   static int countPages(int rowCount) {
@@ -77,6 +78,13 @@ public interface ColumnChunk {
    * some codes may be unused. The count is at most {@code MAX_ROWS + 1}.
    */
   int getCodeCount();
+
+  /**
+   * Returns the ID of the chunk's dictionary within its segment, or {@link #NO_SHARED_DICTIONARY}.
+   * In chunks with the same ID each code has the same value; only the presence of NULL's code
+   * differs.
+   */
+  int getDictionaryId();
 
   void readCodes(int from, int to, int[] output);
 

@@ -4,10 +4,21 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.type.DataType;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.synopsis.Synopses;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.function.Supplier;
 
 /** An open, immutable segment file. Thread-safe. Read it inside {@link #readGuarded}. */
 public interface Segment extends AutoCloseable {
+  /**
+   * Maps the segment at {@code path}. It holds one mapping and no file descriptor.
+   *
+   * @throws SqlException DATA_CORRUPTED, if the trailer or the directory is damaged
+   */
+  static Segment open(Path path) throws IOException {
+    return MappedSegment.openFile(path);
+  }
+
   int getChunkCount();
 
   int getRowCount(int chunk);
@@ -22,6 +33,9 @@ public interface Segment extends AutoCloseable {
    * column's membership filter; {@link Synopses#UNKNOWN} if the column has no filter.
    */
   Synopses getMembershipFilter(int columnId);
+
+  /** Verifies and maps the whole file now, so that no later read pays for its first access. */
+  void preload();
 
   /**
    * Runs {@code reader}, then checks with one {@code stat} call that the file is unchanged.

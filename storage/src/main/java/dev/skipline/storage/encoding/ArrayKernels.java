@@ -1,0 +1,199 @@
+package dev.skipline.storage.encoding;
+
+import static dev.skipline.storage.encoding.Species.BYTES;
+import static dev.skipline.storage.encoding.Species.BYTE_LANES;
+import static dev.skipline.storage.encoding.Species.DOUBLES;
+import static dev.skipline.storage.encoding.Species.INTS;
+import static dev.skipline.storage.encoding.Species.INT_LANES;
+import static dev.skipline.storage.encoding.Species.LONGS;
+import static dev.skipline.storage.encoding.Species.LONG_LANES;
+
+import java.util.Arrays;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import org.jspecify.annotations.Nullable;
+
+/** SIMD loops over decoded arrays that the JIT compiler does not vectorize by itself. */
+final class ArrayKernels {
+  private ArrayKernels() {}
+
+  /**
+   * Writes the minimum and maximum of {@code values[from..to)} to {@code bounds[2 * index]} and the
+   * next element.
+   */
+  static void findBounds(long[] values, int from, int to, long[] bounds, int index) {
+    LongVector minimums = LongVector.broadcast(LONGS, Long.MAX_VALUE);
+    LongVector maximums = LongVector.broadcast(LONGS, Long.MIN_VALUE);
+    int i = from;
+    for (; i <= to - LONG_LANES; i += LONG_LANES) {
+      LongVector vector = LongVector.fromArray(LONGS, values, i);
+      minimums = minimums.min(vector);
+      maximums = maximums.max(vector);
+    }
+    long minimum = minimums.reduceLanes(VectorOperators.MIN);
+    long maximum = maximums.reduceLanes(VectorOperators.MAX);
+    for (; i < to; i++) {
+      minimum = Math.min(minimum, values[i]);
+      maximum = Math.max(maximum, values[i]);
+    }
+    bounds[2 * index] = minimum;
+    bounds[2 * index + 1] = maximum;
+  }
+
+  /** Returns the number of runs of equal values in {@code values[0..count)}, at least 1. */
+  static int countRuns(long[] values, int count) {
+    int runCount = 1;
+    int i = 1;
+    for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      runCount +=
+          LongVector.fromArray(LONGS, values, i)
+              .compare(VectorOperators.NE, LongVector.fromArray(LONGS, values, i - 1))
+              .trueCount();
+    }
+    for (; i < count; i++) {
+      runCount += values[i] != values[i - 1] ? 1 : 0;
+    }
+    return runCount;
+  }
+
+  static int countNulls(boolean @Nullable [] nulls, int from, int to) {
+    if (nulls == null) {
+      return 0;
+    }
+    int nullCount = 0;
+    int i = from;
+    for (; i <= to - BYTE_LANES; i += BYTE_LANES) {
+      nullCount += VectorMask.fromArray(BYTES, nulls, i).trueCount();
+    }
+    for (; i < to; i++) {
+      nullCount += nulls[i] ? 1 : 0;
+    }
+    return nullCount;
+  }
+
+  /**
+   * Sets each of {@code values[0..count)} whose flag in {@code nulls} is true to {@code
+   * replacement}.
+   */
+  static void replaceNulls(long[] values, boolean @Nullable [] nulls, int count, long replacement) {
+    if (nulls == null) {
+      return;
+    }
+    int i = 0;
+    for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      LongVector.fromArray(LONGS, values, i)
+          .blend(replacement, VectorMask.fromArray(LONGS, nulls, i))
+          .intoArray(values, i);
+    }
+    for (; i < count; i++) {
+      values[i] = nulls[i] ? replacement : values[i];
+    }
+  }
+
+  /**
+   * Replaces each code by {@code base + code * multiplier}, and {@code nullCode} by {@code
+   * nullValue}.
+   */
+  static void scaleCodes(
+      long[] codes, int count, long base, long multiplier, long nullCode, long nullValue) {
+    int i = 0;
+    for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      LongVector vector = LongVector.fromArray(LONGS, codes, i);
+      vector.mul(multiplier).add(base).blend(nullValue, vector.eq(nullCode)).intoArray(codes, i);
+    }
+    for (; i < count; i++) {
+      codes[i] = codes[i] == nullCode ? nullValue : base + codes[i] * multiplier;
+    }
+  }
+
+  /**
+   * Fills {@code output} from {@code offset} on with runs: run {@code i} holds {@code values[i]}
+   * and ends at {@code offset + ends[i]}. Whole vectors are stored, and the next run overwrites the
+   * excess, so short runs cause no branch misprediction.
+   */
+  static void fillRuns(long[] values, int[] ends, int runCount, long[] output, int offset) {
+    int vectorLimit = ends[runCount - 1] - LONG_LANES;
+    int start = 0;
+    for (int run = 0; run < runCount; start = ends[run++]) {
+      if (ends[run] > vectorLimit) {
+        Arrays.fill(output, offset + start, offset + ends[run], values[run]);
+        continue;
+      }
+      LongVector vector = LongVector.broadcast(LONGS, values[run]);
+      vector.intoArray(output, offset + start);
+      for (int i = start + LONG_LANES; i < ends[run]; i += LONG_LANES) {
+        vector.intoArray(output, offset + i);
+      }
+    }
+  }
+
+  static void fillRuns(long[] values, int[] ends, int runCount, int[] output, int offset) {
+    int vectorLimit = ends[runCount - 1] - INT_LANES;
+    int start = 0;
+    for (int run = 0; run < runCount; start = ends[run++]) {
+      if (ends[run] > vectorLimit) {
+        Arrays.fill(output, offset + start, offset + ends[run], (int) values[run]);
+        continue;
+      }
+      IntVector vector = IntVector.broadcast(INTS, (int) values[run]);
+      vector.intoArray(output, offset + start);
+      for (int i = start + INT_LANES; i < ends[run]; i += INT_LANES) {
+        vector.intoArray(output, offset + i);
+      }
+    }
+  }
+
+  /** Sets {@code output[i]} to whether {@code values[i]} equals {@code expected}. */
+  static void markEqual(long[] values, int count, long expected, boolean[] output) {
+    int i = 0;
+    for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      LongVector.fromArray(LONGS, values, i).eq(expected).intoArray(output, i);
+    }
+    for (; i < count; i++) {
+      output[i] = values[i] == expected;
+    }
+  }
+
+  static void copyZeroingNulls(double[] values, boolean[] nulls, int count, double[] output) {
+    int i = 0;
+    for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      DoubleVector.fromArray(DOUBLES, values, i)
+          .blend(0.0, VectorMask.fromArray(DOUBLES, nulls, i))
+          .intoArray(output, i);
+    }
+    for (; i < count; i++) {
+      output[i] = nulls[i] ? 0 : values[i];
+    }
+  }
+
+  /**
+   * Writes the rows below {@code rowCount} that are not NULL to {@code rows} and returns their
+   * count.
+   */
+  static int findValueRows(boolean @Nullable [] nulls, int rowCount, int[] rows) {
+    if (nulls == null) {
+      for (int row = 0; row < rowCount; row++) {
+        rows[row] = row;
+      }
+      return rowCount;
+    }
+    int count = 0;
+    int row = 0;
+    for (; row <= rowCount - BYTE_LANES; row += BYTE_LANES) {
+      for (long rest = VectorMask.fromArray(BYTES, nulls, row).not().toLong();
+          rest != 0;
+          rest &= rest - 1) {
+        rows[count++] = row + Long.numberOfTrailingZeros(rest);
+      }
+    }
+    for (; row < rowCount; row++) {
+      if (!nulls[row]) {
+        rows[count++] = row;
+      }
+    }
+    return count;
+  }
+}

@@ -1,0 +1,102 @@
+package dev.skipline.storage.encoding;
+
+import dev.skipline.core.type.Representation;
+import dev.skipline.storage.io.ByteCursor;
+import dev.skipline.storage.io.ChecksummedFile;
+import dev.skipline.storage.io.Corruption;
+
+/**
+ * Opens column chunks. A descriptor is the encoded size, a tag, {@link RowCodes} and the tag's
+ * fields.
+ */
+public final class ChunkDecoder {
+  static final int NULL_TAG = 0;
+  static final int LONG_TAG = 1;
+  static final int DOUBLE_TAG = 2;
+  static final int DICTIONARY_TEXT_TAG = 3;
+  static final int PATTERN_TEXT_TAG = 4;
+  static final int HEAP_TEXT_TAG = 5;
+
+  private ChunkDecoder() {}
+
+  /** Opens the chunk whose descriptor is the {@code length} bytes at {@code offset}. */
+  public static ColumnChunk openChunk(
+      ChecksummedFile file, int offset, int length, int rowCount, Representation representation) {
+    ByteCursor descriptor = new ByteCursor(file.readBytes(offset, length), 0, length);
+    int byteCount = descriptor.readVarInt();
+    int tag = descriptor.readByte();
+    if (tag == NULL_TAG) {
+      return createNullChunk(file, rowCount, representation);
+    }
+    Representation stored =
+        switch (tag) {
+          case LONG_TAG -> Representation.LONG;
+          case DOUBLE_TAG -> Representation.DOUBLE;
+          default -> Representation.TEXT;
+        };
+    Corruption.check(stored == representation, "column chunk does not have its column's type");
+    RowCodes codes = RowCodes.open(file, descriptor, rowCount, byteCount);
+    return switch (tag) {
+      case LONG_TAG, DOUBLE_TAG -> openNumbers(file, descriptor, codes, tag == DOUBLE_TAG);
+      case DICTIONARY_TEXT_TAG -> openDictionaryText(file, descriptor, codes);
+      case PATTERN_TEXT_TAG -> {
+        PatternText text = new PatternText(file, descriptor, rowCount, codes.sequence());
+        yield new DirectTextChunk(codes, text, text.getPattern());
+      }
+      case HEAP_TEXT_TAG ->
+          new DirectTextChunk(codes, new HeapText(file, descriptor, rowCount), null);
+      default -> throw Corruption.createError("unknown column encoding " + tag);
+    };
+  }
+
+  /** Returns a chunk of {@code rowCount} NULLs, which reads nothing from {@code file}. */
+  public static ColumnChunk createNullChunk(
+      ChecksummedFile file, int rowCount, Representation representation) {
+    RowCodes codes = RowCodes.ofNulls(file, rowCount);
+    return switch (representation) {
+      case LONG -> new NumberChunk(codes, 0, 1, null, null);
+      case DOUBLE -> new NumberChunk(codes, 0, 1, null, new DoubleFormat(false, 0));
+      case TEXT ->
+          new DictionaryTextChunk(
+              codes, ColumnChunk.NO_SHARED_DICTIONARY, new HeapText(file, codes.sequence(), 0, 0));
+      case OBJECT -> throw new IllegalArgumentException("OBJECT columns are not stored");
+    };
+  }
+
+  private static ColumnChunk openNumbers(
+      ChecksummedFile file, ByteCursor descriptor, RowCodes codes, boolean isDouble) {
+    long base = descriptor.readSignedVarLong();
+    long divisor = descriptor.readVarLong();
+    Corruption.check(divisor > 0, "divisor is not positive");
+    LongSequence dictionary =
+        descriptor.readByte() == 0
+            ? null
+            : LongSequence.open(file, descriptor, getDictionarySize(codes));
+    return new NumberChunk(
+        codes,
+        base,
+        divisor,
+        dictionary,
+        isDouble ? DoubleFormat.fromByte(descriptor.readByte()) : null);
+  }
+
+  private static ColumnChunk openDictionaryText(
+      ChecksummedFile file, ByteCursor descriptor, RowCodes codes) {
+    int dictionaryId = descriptor.readVarInt();
+    int size = getDictionarySize(codes);
+    TextSequence entries =
+        descriptor.readByte() == PATTERN_TEXT_TAG
+            ? new PatternText(file, descriptor, size, LongSequence.open(file, descriptor, size))
+            : new HeapText(file, descriptor, size);
+    return new DictionaryTextChunk(codes, dictionaryId, entries);
+  }
+
+  private static int getDictionarySize(RowCodes codes) {
+    Corruption.check(
+        codes.minCode() >= 0
+            && codes.maxCode() < codes.nullCode()
+            && codes.nullCode() <= ColumnChunk.MAX_ROWS,
+        "dictionary codes are out of range");
+    return (int) codes.nullCode();
+  }
+}

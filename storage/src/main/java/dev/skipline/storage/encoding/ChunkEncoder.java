@@ -1,0 +1,46 @@
+package dev.skipline.storage.encoding;
+
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.io.ByteSink;
+import dev.skipline.storage.synopsis.Synopsis;
+import java.util.function.Consumer;
+
+/**
+ * Encodes the column chunks of one segment, column after column. Each chunk yields data and a
+ * descriptor, which names the encoding and locates the data, for {@link ChunkDecoder}.
+ */
+public final class ChunkEncoder {
+  private final ChunkOutput output;
+  private final NumberEncoder numbers;
+  private final TextEncoder texts;
+
+  /**
+   * Creates an encoder of chunks of up to {@code maxRowCount} rows.
+   *
+   * @param descriptors receives the descriptors in order, at the latest in {@link #finishColumn}
+   */
+  public ChunkEncoder(ByteSink data, int maxRowCount, Consumer<byte[]> descriptors) {
+    output = new ChunkOutput(data, maxRowCount, descriptors);
+    numbers = new NumberEncoder(output, maxRowCount);
+    texts = new TextEncoder(output, maxRowCount);
+  }
+
+  /** Encodes the next chunk of the current column. The vector is not retained. */
+  public ChunkStatistics writeChunk(Vector vector) {
+    int nullCount = ArrayKernels.countNulls(vector.nulls(), 0, vector.size());
+    if (nullCount == vector.size()) {
+      texts.flushDictionary();
+      output.beginChunk(ChunkDecoder.NULL_TAG);
+      output.endChunk(0);
+      return new ChunkStatistics(Synopsis.ofNulls(nullCount), 0);
+    }
+    return vector instanceof TextVector text
+        ? texts.writeChunk(text, nullCount)
+        : numbers.writeChunk(vector, nullCount);
+  }
+
+  public void finishColumn() {
+    texts.finishColumn();
+  }
+}

@@ -1,0 +1,264 @@
+package dev.skipline.storage.encoding;
+
+import dev.skipline.core.filter.Domain;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.synopsis.Synopses;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a column chunk reader that depends only on the codes, not on their values. */
+abstract sealed class CodedChunk implements ColumnChunk
+    permits NumberChunk, DictionaryTextChunk, DirectTextChunk {
+  /**
+   * A domain translated to codes.
+   *
+   * @param possible the codes of all rows that match
+   * @param certain the codes whose rows all match; null if these are all of {@code possible}
+   */
+  record CodeDomain(CodeSet possible, @Nullable CodeSet certain) {
+    CodeSet getCertainCodes() {
+      return certain == null ? possible : certain;
+    }
+  }
+
+  /** A page with at most this many selected rows is filtered by random access. */
+  private static final int MAX_RANDOM_ACCESS_ROWS = 6;
+
+  final RowCodes codes;
+  private @Nullable Domain lastDomain;
+  private @Nullable CodeDomain lastTranslation;
+  private @Nullable CodeSynopses pageSynopses;
+
+  CodedChunk(RowCodes codes) {
+    this.codes = codes;
+  }
+
+  /** Translates the non-NULL values of {@code domain}, for a chunk that has a non-NULL row. */
+  abstract CodeDomain translateValues(Domain domain);
+
+  /** Returns the values of two codes of the chunk, or null if codes do not determine values. */
+  abstract @Nullable Vector decodeBounds(long lowCode, long highCode);
+
+  final CodeDomain translateDomain(Domain domain) {
+    if (lastTranslation == null || !domain.equals(lastDomain)) {
+      CodeDomain translation =
+          codes.nullCount() == codes.rowCount()
+              ? new CodeDomain(new CodeSet(), null)
+              : translateValues(domain);
+      if (domain.includesNull() && codes.nullCount() > 0) {
+        translation.possible().addRange(codes.nullCode(), codes.nullCode());
+        translation.getCertainCodes().addRange(codes.nullCode(), codes.nullCode());
+      }
+      lastDomain = domain;
+      lastTranslation = translation;
+    }
+    return lastTranslation;
+  }
+
+  @Override
+  public final int getRowCount() {
+    return codes.rowCount();
+  }
+
+  @Override
+  public final int getNullCount() {
+    return codes.nullCount();
+  }
+
+  @Override
+  public final int countBytes(long pages) {
+    long pageCount = Long.bitCount(pages & ColumnChunk.getAllPages(getRowCount()));
+    return (int) Math.ceilDiv(pageCount * codes.byteCount(), ColumnChunk.countPages(getRowCount()));
+  }
+
+  @Override
+  public final Synopses getChunkSynopsis() {
+    return CodeSynopses.ofChunk(this);
+  }
+
+  @Override
+  public final CodeSynopses getPageSynopses() {
+    if (pageSynopses == null) {
+      pageSynopses = CodeSynopses.ofPages(this);
+    }
+    return pageSynopses;
+  }
+
+  @Override
+  public long retainMatches(Domain domain, long pages, long[] bitmap) {
+    return retainCodeSet(translateDomain(domain).possible(), pages, bitmap);
+  }
+
+  @Override
+  public final long retainCodes(boolean[] matchingCodes, long pages, long[] bitmap) {
+    CodeSet matching = new CodeSet();
+    for (int code = 0, codeCount = getCodeCount(); code < codeCount; code++) {
+      if (matchingCodes[code]) {
+        matching.addRange(code, code);
+      }
+    }
+    return retainCodeSet(matching, pages, bitmap);
+  }
+
+  private long retainCodeSet(CodeSet matching, long pages, long[] bitmap) {
+    long possiblePages = getPageSynopses().findPossibleUnits(matching, pages);
+    long fullPages = getPageSynopses().findFullUnits(matching, possiblePages);
+    long remainingPages = 0;
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      int page = Long.numberOfTrailingZeros(rest);
+      if ((possiblePages & (1L << page)) == 0) {
+        Arrays.fill(bitmap, page * PAGE_WORDS, (page + 1) * PAGE_WORDS, 0);
+        continue;
+      }
+      int selectedCount = 0;
+      for (int word = 0; word < PAGE_WORDS; word++) {
+        selectedCount += Long.bitCount(bitmap[page * PAGE_WORDS + word]);
+      }
+      boolean hasRows;
+      if (selectedCount == 0 || (fullPages & (1L << page)) != 0) {
+        hasRows = selectedCount > 0;
+      } else if (selectedCount <= MAX_RANDOM_ACCESS_ROWS) {
+        hasRows = filterRows(matching, page, bitmap);
+      } else {
+        hasRows = filterPage(matching, page, bitmap);
+      }
+      remainingPages |= hasRows ? 1L << page : 0;
+    }
+    return remainingPages;
+  }
+
+  private boolean filterPage(CodeSet matching, int page, long[] bitmap) {
+    long[] matches = findPageMatches(matching, page);
+    long remaining = 0;
+    for (int word = 0; word < PAGE_WORDS; word++) {
+      bitmap[page * PAGE_WORDS + word] &= matches[word];
+      remaining |= bitmap[page * PAGE_WORDS + word];
+    }
+    return remaining != 0;
+  }
+
+  private boolean filterRows(CodeSet matching, int page, long[] bitmap) {
+    long remaining = 0;
+    for (int word = page * PAGE_WORDS; word < (page + 1) * PAGE_WORDS; word++) {
+      for (long rest = bitmap[word]; rest != 0; rest &= rest - 1) {
+        if (!matching.contains(
+            codes.sequence().get(word * Long.SIZE + Long.numberOfTrailingZeros(rest)))) {
+          bitmap[word] ^= Long.lowestOneBit(rest);
+        }
+      }
+      remaining |= bitmap[word];
+    }
+    return remaining != 0;
+  }
+
+  /** Returns a temporary bitmap of the rows of {@code page} whose code is in {@code matching}. */
+  final long[] findPageMatches(CodeSet matching, int page) {
+    long[] matches = ReadBuffers.get().pageMatches;
+    int from = page * PAGE_ROWS;
+    codes
+        .sequence()
+        .findMatches(matching, from, Math.min(getRowCount(), from + PAGE_ROWS), matches, 0);
+    return matches;
+  }
+
+  /** Returns the codes of a range of rows in a temporary array. */
+  final long[] loadCodes(int from, int to) {
+    long[] rowCodes = ReadBuffers.get().getCodes(to - from);
+    codes.sequence().readLongs(from, to, rowCodes, 0);
+    return rowCodes;
+  }
+
+  /** Returns the codes of {@code rows[0..count)} in a temporary array. */
+  final long[] loadCodes(int[] rows, int count) {
+    long[] rowCodes = ReadBuffers.get().getCodes(count);
+    codes.sequence().gatherLongs(rows, count, rowCodes);
+    return rowCodes;
+  }
+
+  /** Returns the NULL flags of {@code rowCodes[0..count)}, or null if the chunk has no NULL. */
+  final boolean @Nullable [] findNulls(long[] rowCodes, int count) {
+    if (codes.nullCount() == 0) {
+      return null;
+    }
+    boolean[] nulls = new boolean[count];
+    ArrayKernels.markEqual(rowCodes, count, codes.nullCode(), nulls);
+    return nulls;
+  }
+
+  @Override
+  public final void readNulls(int from, int to, boolean[] output) {
+    if (codes.nullCount() == 0) {
+      Arrays.fill(output, 0, to - from, false);
+    } else {
+      ArrayKernels.markEqual(loadCodes(from, to), to - from, codes.nullCode(), output);
+    }
+  }
+
+  @Override
+  public final void readNulls(int[] rows, int count, boolean[] output) {
+    if (codes.nullCount() == 0) {
+      Arrays.fill(output, 0, count, false);
+    } else {
+      ArrayKernels.markEqual(loadCodes(rows, count), count, codes.nullCode(), output);
+    }
+  }
+
+  @Override
+  public int getCodeCount() {
+    if (codes.minCode() < 0 || codes.nullCode() < 0 || codes.nullCode() > MAX_ROWS) {
+      return 0;
+    }
+    return (int) codes.nullCode() + (codes.nullCount() > 0 ? 1 : 0);
+  }
+
+  @Override
+  public int getDictionaryId() {
+    return NO_SHARED_DICTIONARY;
+  }
+
+  @Override
+  public final void readCodes(int from, int to, int[] output) {
+    codes.sequence().readInts(from, to, output, 0);
+  }
+
+  @Override
+  public final void readCodes(int[] rows, int count, int[] output) {
+    long[] rowCodes = loadCodes(rows, count);
+    for (int i = 0; i < count; i++) {
+      output[i] = (int) rowCodes[i];
+    }
+  }
+
+  @Override
+  public final Vector readDictionary() {
+    int[] allCodes = new int[getCodeCount()];
+    for (int code = 0; code < allCodes.length; code++) {
+      allCodes[code] = code;
+    }
+    return decodeCodes(allCodes, allCodes.length);
+  }
+
+  @Override
+  public void readLongs(int from, int to, long[] output) {
+    throw createTextReadError();
+  }
+
+  @Override
+  public void readLongs(int[] rows, int count, long[] output) {
+    throw createTextReadError();
+  }
+
+  @Override
+  public void readDoubles(int from, int to, double[] output) {
+    throw createTextReadError();
+  }
+
+  @Override
+  public void readDoubles(int[] rows, int count, double[] output) {
+    throw createTextReadError();
+  }
+
+  private static UnsupportedOperationException createTextReadError() {
+    return new UnsupportedOperationException("a TEXT column cannot be read as numbers");
+  }
+}

@@ -1,0 +1,188 @@
+package dev.skipline.storage.encoding;
+
+import dev.skipline.core.filter.Domain;
+import dev.skipline.core.filter.TextDomain;
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.synopsis.DomainSearch;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Text stored as indexes into a sorted dictionary, which adjacent chunks may share. */
+final class DictionaryTextChunk extends CodedChunk {
+  /** The number of entries that a bulk read decodes in the time of one random access. */
+  private static final int RANDOM_ACCESS_COST = 8;
+
+  /** Up to this many random accesses are faster than decoding even a tiny dictionary. */
+  private static final int MIN_BULK_COUNT = 3;
+
+  private final int dictionaryId;
+  private final TextSequence entries;
+  private final int entryCount;
+
+  /** All entries, once enough of them have been read to repay it. */
+  private @Nullable TextVector decodedEntries;
+
+  private long accessCount;
+
+  DictionaryTextChunk(RowCodes codes, int dictionaryId, TextSequence entries) {
+    super(codes);
+    this.dictionaryId = dictionaryId;
+    this.entries = entries;
+    entryCount = (int) codes.nullCode();
+  }
+
+  @Override
+  public int getDictionaryId() {
+    return dictionaryId;
+  }
+
+  /** Searches the domain and the dictionary in turn, so the smaller of them bounds the cost. */
+  @Override
+  CodeDomain translateValues(Domain domain) {
+    TextDomain textDomain = (TextDomain) domain;
+    byte[][] bounds = textDomain.bounds();
+    CodeSet matching = new CodeSet();
+    int endCode = (int) codes.maxCode() + 1;
+    int code = (int) codes.minCode();
+    while (code < endCode) {
+      byte[] entry = getEntry(code);
+      int position = DomainSearch.findPosition(textDomain, entry, 0, entry.length);
+      int nextCode =
+          position == bounds.length
+              ? endCode
+              : findCeilingCode(bounds[position], code + 1, endCode);
+      if (DomainSearch.isInside(position)) {
+        matching.addRange(code, nextCode - 1L);
+      }
+      code = nextCode;
+    }
+    return new CodeDomain(matching, null);
+  }
+
+  /**
+   * Returns the first code in {@code from..to} whose entry is not less than {@code bound}, or
+   * {@code to}.
+   */
+  private int findCeilingCode(byte[] bound, int from, int to) {
+    int low = from;
+    int high = to;
+    // The range of an equality ends at the very next entry.
+    int probe = low;
+    while (low < high) {
+      if (Arrays.compareUnsigned(getEntry(probe), bound) < 0) {
+        low = probe + 1;
+      } else {
+        high = probe;
+      }
+      probe = (low + high) >>> 1;
+    }
+    return low;
+  }
+
+  private byte[] getEntry(int code) {
+    TextVector decoded = recordAccesses(1);
+    return decoded == null
+        ? entries.get(code)
+        : Arrays.copyOfRange(decoded.bytes(), decoded.starts()[code], decoded.ends()[code]);
+  }
+
+  /** Counts {@code count} accesses, and returns all entries if they are now worth decoding. */
+  private @Nullable TextVector recordAccesses(int count) {
+    accessCount += count;
+    if (decodedEntries == null
+        && (accessCount - MIN_BULK_COUNT) * RANDOM_ACCESS_COST > entryCount) {
+      decodedEntries = entries.readRange(0, entryCount);
+    }
+    return decodedEntries;
+  }
+
+  @Override
+  public Vector readVector(int from, int to) {
+    int[] rowCodes = new int[to - from];
+    readCodes(from, to, rowCodes);
+    return convertToVector(rowCodes);
+  }
+
+  @Override
+  public Vector readVector(int[] rows, int count) {
+    int[] rowCodes = new int[count];
+    readCodes(rows, count, rowCodes);
+    return convertToVector(rowCodes);
+  }
+
+  @Override
+  public Vector decodeCodes(int[] denseCodes, int count) {
+    return convertToVector(Arrays.copyOf(denseCodes, count));
+  }
+
+  @Override
+  Vector decodeBounds(long lowCode, long highCode) {
+    return convertToVector(new int[] {(int) lowCode, (int) highCode});
+  }
+
+  /** Returns the values of {@code rowCodes}, reusing that array for the ends of the strings. */
+  private TextVector convertToVector(int[] rowCodes) {
+    int count = rowCodes.length;
+    int[] starts = new int[count];
+    boolean[] nulls = getNullCount() == 0 ? null : new boolean[count];
+    if (nulls != null) {
+      for (int i = 0; i < count; i++) {
+        nulls[i] = rowCodes[i] == entryCount;
+      }
+    }
+    TextVector decoded = recordAccesses(count);
+    if (decoded == null) {
+      return new TextVector(count, concatenateEntries(rowCodes, starts), starts, rowCodes, nulls);
+    }
+    if (nulls != null && decoded.size() == entryCount) {
+      // An empty entry for NULL keeps the loop below free of branches.
+      decoded =
+          new TextVector(
+              entryCount + 1,
+              decoded.bytes(),
+              Arrays.copyOf(decoded.starts(), entryCount + 1),
+              Arrays.copyOf(decoded.ends(), entryCount + 1),
+              null);
+      decodedEntries = decoded;
+    }
+    for (int i = 0; i < count; i++) {
+      starts[i] = decoded.starts()[rowCodes[i]];
+      rowCodes[i] = decoded.ends()[rowCodes[i]];
+    }
+    return new TextVector(count, decoded.bytes(), starts, rowCodes, nulls);
+  }
+
+  /**
+   * Returns the entries of {@code rowCodes}, fills {@code starts}, and replaces each code by its
+   * end.
+   */
+  private byte[] concatenateEntries(int[] rowCodes, int[] starts) {
+    byte[] bytes = {};
+    int size = 0;
+    int previousCode = -1;
+    for (int i = 0; i < rowCodes.length; i++) {
+      int code = rowCodes[i];
+      starts[i] = code == previousCode ? starts[i - 1] : size;
+      if (code != previousCode && code != entryCount) {
+        byte[] entry = entries.get(code);
+        if (size == 0) {
+          bytes = entry;
+        } else {
+          bytes = ByteArrays.grow(bytes, Math.addExact(size, entry.length), size);
+          System.arraycopy(entry, 0, bytes, size, entry.length);
+        }
+        size += entry.length;
+      }
+      rowCodes[i] = size;
+      previousCode = code;
+    }
+    return bytes;
+  }
+
+  @Override
+  public String toString() {
+    return "text dictionary of " + entries + ": " + codes.sequence();
+  }
+}

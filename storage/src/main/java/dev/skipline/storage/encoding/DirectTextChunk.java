@@ -1,0 +1,134 @@
+package dev.skipline.storage.encoding;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.filter.Domain;
+import dev.skipline.core.filter.TextDomain;
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.synopsis.DomainSearch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Text stored row by row. A row's code is the first word of its {@link TextPattern}, or 0 without a
+ * pattern. Filters decode only the rows whose code does not decide the outcome.
+ */
+final class DirectTextChunk extends CodedChunk {
+  private final TextSequence strings;
+  private final @Nullable TextPattern pattern;
+
+  DirectTextChunk(RowCodes codes, TextSequence strings, @Nullable TextPattern pattern) {
+    super(codes);
+    this.strings = strings;
+    this.pattern = pattern;
+  }
+
+  @Override
+  CodeDomain translateValues(Domain domain) {
+    byte[][] bounds = ((TextDomain) domain).bounds();
+    long end = 2 * (codes.maxCode() + 1);
+    CodeSet possible = new CodeSet();
+    CodeSet certain = new CodeSet();
+    boolean isExact = true;
+    for (int i = 0; i < bounds.length; i += 2) {
+      long low = locateBound(bounds[i]);
+      long high = i + 1 < bounds.length ? Math.min(end, locateBound(bounds[i + 1])) : end;
+      possible.addRange(low / 2, (high + 1) / 2 - 1);
+      certain.addRange((low + 1) / 2, high / 2 - 1);
+      isExact &= ((low | high) & 1) == 0;
+    }
+    return new CodeDomain(possible, isExact ? null : certain);
+  }
+
+  /** See {@link TextPattern#locateBound}. */
+  private long locateBound(byte[] bound) {
+    return pattern == null ? Math.min(1, bound.length) : pattern.locateBound(bound);
+  }
+
+  @Override
+  public long retainMatches(Domain domain, long pages, long[] bitmap) {
+    long remainingPages = super.retainMatches(domain, pages, bitmap);
+    CodeSet certain = translateDomain(domain).certain();
+    if (certain != null && remainingPages != 0) {
+      int[] rows = new int[PAGE_ROWS];
+      for (long rest = remainingPages; rest != 0; rest &= rest - 1) {
+        if (!compareStrings(
+            (TextDomain) domain, certain, Long.numberOfTrailingZeros(rest), bitmap, rows)) {
+          remainingPages ^= Long.lowestOneBit(rest);
+        }
+      }
+    }
+    return remainingPages;
+  }
+
+  /**
+   * Filters the rows of {@code page} whose code is not {@code certain}; returns whether any row
+   * remains.
+   */
+  private boolean compareStrings(
+      TextDomain domain, CodeSet certain, int page, long[] bitmap, int[] rows) {
+    long[] certainRows = findPageMatches(certain, page);
+    int selectedCount = 0;
+    int count = 0;
+    for (int word = 0; word < PAGE_WORDS; word++) {
+      long selected = bitmap[page * PAGE_WORDS + word];
+      selectedCount += Long.bitCount(selected);
+      for (long rest = selected & ~certainRows[word]; rest != 0; rest &= rest - 1) {
+        rows[count++] = page * PAGE_ROWS + word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+      }
+    }
+    TextVector text = strings.gatherStrings(rows, count);
+    for (int i = 0; i < count; i++) {
+      if (!DomainSearch.isInside(
+          DomainSearch.findPosition(domain, text.bytes(), text.starts()[i], text.ends()[i]))) {
+        bitmap[rows[i] / Long.SIZE] ^= 1L << rows[i];
+        selectedCount--;
+      }
+    }
+    return selectedCount > 0;
+  }
+
+  @Override
+  public Vector readVector(int from, int to) {
+    TextVector text = strings.readRange(from, to);
+    return getNullCount() == 0 ? text : addNulls(text, loadCodes(from, to));
+  }
+
+  @Override
+  public Vector readVector(int[] rows, int count) {
+    TextVector text = strings.gatherStrings(rows, count);
+    return getNullCount() == 0 ? text : addNulls(text, loadCodes(rows, count));
+  }
+
+  private TextVector addNulls(TextVector text, long[] rowCodes) {
+    boolean[] nulls = requireNonNull(findNulls(rowCodes, text.size()));
+    int[] starts = text.starts();
+    int[] ends = text.ends();
+    for (int i = 0; i < text.size(); i++) {
+      int start = starts[i];
+      int end = ends[i];
+      ends[i] = nulls[i] ? start : end;
+    }
+    return new TextVector(text.size(), text.bytes(), starts, ends, nulls);
+  }
+
+  @Override
+  public int getCodeCount() {
+    return 0;
+  }
+
+  @Override
+  public Vector decodeCodes(int[] denseCodes, int count) {
+    throw new UnsupportedOperationException("the chunk has no dense codes");
+  }
+
+  @Override
+  @Nullable Vector decodeBounds(long lowCode, long highCode) {
+    return null;
+  }
+
+  @Override
+  public String toString() {
+    return "text " + strings + ": " + codes.sequence();
+  }
+}

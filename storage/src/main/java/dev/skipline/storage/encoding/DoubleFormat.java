@@ -1,0 +1,132 @@
+package dev.skipline.storage.encoding;
+
+import dev.skipline.core.type.SortKeys;
+import dev.skipline.storage.io.Corruption;
+
+/**
+ * A lossless mapping between the doubles of one chunk and integer keys in the same order. Key 0 is
+ * always 0.0. The decimal formats follow ALP (Afroozeh, Kuffó and Boncz, 2023) but have no
+ * exceptions, which would break the order.
+ *
+ * @param isFloat whether values are rounded to float precision
+ * @param scale a key is the value times {@code 10^scale}, or its IEEE 754 bits for {@link #BITS}
+ */
+record DoubleFormat(boolean isFloat, int scale) {
+  private static final int BITS = 15;
+  private static final int SAMPLE_SIZE = 32;
+  private static final double[] POWERS_OF_TEN = {
+    1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14
+  };
+
+  /** Adding this rounds a magnitude below 2^51 to an integer held in the low bits of the sum. */
+  private static final double ROUNDING_BIAS = 0x1.8p52;
+
+  private static final long ROUNDING_BIAS_BITS = Double.doubleToRawLongBits(ROUNDING_BIAS);
+
+  static DoubleFormat fromByte(int encoded) {
+    Corruption.check(encoded >>> 1 <= BITS, "unknown double format");
+    return new DoubleFormat((encoded & 1) != 0, encoded >>> 1);
+  }
+
+  int toByte() {
+    return (scale << 1) | (isFloat ? 1 : 0);
+  }
+
+  /** Chooses a format for {@code values[0..count)}, and writes their keys to {@code keys}. */
+  static DoubleFormat encodeValues(double[] values, int count, long[] keys) {
+    boolean isFloat = true;
+    for (int i = 0; i < count && isFloat; i++) {
+      isFloat = (float) values[i] == values[i] || Double.isNaN(values[i]);
+    }
+    // A value that one scale cannot hold usually rules out the next scales too.
+    int rejectedRow = 0;
+    for (int scale = 0; scale < BITS; scale++) {
+      DoubleFormat format = new DoubleFormat(isFloat, scale);
+      if (format.isExact(values[rejectedRow]) && format.fitsSample(values, count)) {
+        rejectedRow = format.encodeDecimals(values, count, keys);
+        if (rejectedRow == count) {
+          return format;
+        }
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      keys[i] =
+          isFloat
+              ? flipNegative(Float.floatToIntBits((float) values[i]))
+              : flipNegative(Double.doubleToLongBits(values[i]));
+    }
+    return new DoubleFormat(isFloat, BITS);
+  }
+
+  double decodeKey(long key) {
+    if (scale == BITS) {
+      return isFloat ? Float.intBitsToFloat(flipNegative((int) key)) : SortKeys.toDouble(key);
+    }
+    double value = (double) key / POWERS_OF_TEN[scale];
+    return isFloat ? (float) value : value;
+  }
+
+  /** Does {@link #decodeKey} in loops simple enough for auto-vectorization. */
+  void decodeKeys(long[] keys, int count, double[] output) {
+    if (scale == BITS) {
+      for (int i = 0; i < count; i++) {
+        output[i] = decodeKey(keys[i]);
+      }
+      return;
+    }
+    double divisor = POWERS_OF_TEN[scale];
+    for (int i = 0; i < count; i++) {
+      output[i] = (double) keys[i] / divisor;
+    }
+    if (isFloat) {
+      for (int i = 0; i < count; i++) {
+        output[i] = (float) output[i];
+      }
+    }
+  }
+
+  private boolean fitsSample(double[] values, int count) {
+    for (int i = 0; i < SAMPLE_SIZE; i++) {
+      if (!isExact(values[Sampling.getIndex(i, count)])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the first row that this format cannot hold, or {@code count}. */
+  private int encodeDecimals(double[] values, int count, long[] keys) {
+    for (int i = 0; i < count; i++) {
+      if (!isExact(values[i])) {
+        return i;
+      }
+      keys[i] = roundToKey(values[i]);
+    }
+    return count;
+  }
+
+  private boolean isExact(double value) {
+    // Larger keys would take more bits than the IEEE 754 form.
+    return Math.abs(value * POWERS_OF_TEN[scale]) < (isFloat ? 0x1p27 : 0x1p50)
+        && Double.doubleToRawLongBits(decodeKey(roundToKey(value)))
+            == Double.doubleToRawLongBits(value);
+  }
+
+  private long roundToKey(double value) {
+    return Double.doubleToRawLongBits(value * POWERS_OF_TEN[scale] + ROUNDING_BIAS)
+        - ROUNDING_BIAS_BITS;
+  }
+
+  private static int flipNegative(int bits) {
+    return bits ^ ((bits >> 31) >>> 1);
+  }
+
+  private static long flipNegative(long bits) {
+    return bits ^ ((bits >> 63) >>> 1);
+  }
+
+  @Override
+  public String toString() {
+    return (isFloat ? "float" : "double") + (scale == BITS ? " bits" : " decimal");
+  }
+}

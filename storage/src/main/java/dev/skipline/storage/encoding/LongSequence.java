@@ -1,0 +1,109 @@
+package dev.skipline.storage.encoding;
+
+import dev.skipline.storage.io.BitPacker;
+import dev.skipline.storage.io.ByteCursor;
+import dev.skipline.storage.io.ChecksummedFile;
+import dev.skipline.storage.io.Corruption;
+import java.util.Arrays;
+
+/**
+ * Up to 65,536 encoded integers with random access. A descriptor is a tag byte and the encoding's
+ * fields, which include the descriptors of nested sequences; the parent supplies the length.
+ */
+abstract sealed class LongSequence
+    permits PackedSequence, BlockedSequence, RunLengthSequence, PatchedSequence {
+  /** The depth at which only {@link PackedSequence} is allowed. */
+  static final int MAX_DEPTH = 3;
+
+  // A tag from 0 to 64 is the width of a PackedSequence.
+  static final int BLOCKED_TAG = 65;
+  static final int RUN_LENGTH_TAG = 66;
+  static final int PATCHED_TAG = 67;
+
+  /** The number of values that a bulk read decodes in the time of one {@link #get}. */
+  private static final int RANDOM_ACCESS_COST = 32;
+
+  /** The least number of indexes that repays the fixed cost of a bulk read. */
+  private static final int MIN_BULK_COUNT = 6;
+
+  static LongSequence open(ChecksummedFile file, ByteCursor descriptor, int length) {
+    return open(file, descriptor, length, 0);
+  }
+
+  static LongSequence open(ChecksummedFile file, ByteCursor descriptor, int length, int depth) {
+    int tag = descriptor.readByte();
+    if (tag <= BitPacker.MAX_UNALIGNED_WIDTH || tag == Long.SIZE) {
+      long base = descriptor.readSignedVarLong();
+      return new PackedSequence(file, tag == 0 ? 0 : descriptor.readVarInt(), tag, base);
+    }
+    Corruption.check(depth < MAX_DEPTH, "sequence encodings are nested too deeply");
+    return switch (tag) {
+      case BLOCKED_TAG -> new BlockedSequence(file, descriptor, length);
+      case RUN_LENGTH_TAG -> new RunLengthSequence(file, descriptor, length, depth);
+      case PATCHED_TAG -> new PatchedSequence(file, descriptor, length, depth);
+      default -> throw Corruption.createError("unknown sequence encoding " + tag);
+    };
+  }
+
+  abstract long get(int index);
+
+  /** Writes the values {@code from} to {@code to} (exclusive) to {@code output[offset..]}. */
+  abstract void readLongs(int from, int to, long[] output, int offset);
+
+  /** Like {@link #readLongs}, for sequences whose values all fit an int. */
+  abstract void readInts(int from, int to, int[] output, int offset);
+
+  /**
+   * Writes one bit per value, set if the value is in {@code codes}, to {@code bitmap[firstWord..]}.
+   * The excess bits of the last word are unspecified.
+   *
+   * @param from a multiple of 64
+   * @param to exclusive; at most a page, plus 64 for each level of nesting, after {@code from}
+   */
+  abstract void findMatches(CodeSet codes, int from, int to, long[] bitmap, int firstWord);
+
+  /** Reads the values at the strictly ascending {@code indexes[0..count)}. */
+  final void gatherLongs(int[] indexes, int count, long[] output) {
+    int start = 0;
+    while (start < count) {
+      int end = findWindowEnd(indexes, start, count);
+      int from = indexes[start];
+      int span = indexes[end - 1] + 1 - from;
+      if (!prefersBulkRead(end - start, span)) {
+        for (int i = start; i < end; i++) {
+          output[i] = get(indexes[i]);
+        }
+      } else if (span == end - start) {
+        readLongs(from, from + span, output, start);
+      } else {
+        long[] window = ReadBuffers.get().longs;
+        readLongs(from, from + span, window, 0);
+        for (int i = start; i < end; i++) {
+          output[i] = window[indexes[i] - from];
+        }
+      }
+      start = end;
+    }
+  }
+
+  /** Returns whether decoding {@code span} values is faster than {@code count} random accesses. */
+  static boolean prefersBulkRead(int count, int span) {
+    return count >= MIN_BULK_COUNT && (long) count * RANDOM_ACCESS_COST >= span;
+  }
+
+  /** Returns the end of the indexes that are less than a page after {@code indexes[start]}. */
+  private static int findWindowEnd(int[] indexes, int start, int count) {
+    int limit = indexes[start] + ColumnChunk.PAGE_ROWS;
+    if (indexes[count - 1] < limit) {
+      return count;
+    }
+    int position = Arrays.binarySearch(indexes, start, count, limit);
+    return position < 0 ? ~position : position;
+  }
+
+  /** Returns the 64 bits of {@code bitmap} from bit {@code position} on. */
+  static long extractBits(long[] bitmap, int position) {
+    int word = position >>> 6;
+    return (bitmap[word] >>> position) | ((bitmap[word + 1] << 1) << ~position);
+  }
+}

@@ -1,0 +1,212 @@
+package dev.skipline.storage.encoding;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.filter.Domain;
+import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.type.SortKeys;
+import dev.skipline.core.vector.DoubleVector;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.synopsis.DomainSearch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A LONG or DOUBLE column chunk. The key of a code is {@code base + divisor * code}, or with a
+ * sorted dictionary {@code base + divisor * dictionary[code]}. A LONG value is its key, and a
+ * DOUBLE value is decoded from its key by a {@link DoubleFormat}.
+ */
+final class NumberChunk extends CodedChunk {
+  private final long base;
+  private final long divisor;
+  private final @Nullable LongSequence dictionary;
+  private final @Nullable DoubleFormat doubleFormat;
+
+  /** The key of every dictionary code, once enough codes have been looked up to repay it. */
+  private long @Nullable [] dictionaryKeys;
+
+  private int lookupCount;
+
+  NumberChunk(
+      RowCodes codes,
+      long base,
+      long divisor,
+      @Nullable LongSequence dictionary,
+      @Nullable DoubleFormat doubleFormat) {
+    super(codes);
+    this.base = base;
+    this.divisor = divisor;
+    this.dictionary = dictionary;
+    this.doubleFormat = doubleFormat;
+  }
+
+  @Override
+  CodeDomain translateValues(Domain domain) {
+    long[] bounds = ((LongDomain) domain).bounds();
+    long minimum = getSortKey(codes.minCode());
+    long maximum = getSortKey(codes.maxCode());
+    CodeSet matching = new CodeSet();
+    int rangeCount = bounds.length / 2;
+    int range = DomainSearch.findRange(bounds, rangeCount, minimum);
+    while (range < rangeCount && bounds[2 * range] <= maximum) {
+      long low = bounds[2 * range];
+      long high = bounds[2 * range + 1];
+      long firstCode = low <= minimum ? codes.minCode() : findCeilingCode(low, codes.minCode());
+      if (high >= maximum) {
+        matching.addRange(firstCode, codes.maxCode());
+        break;
+      }
+      long endCode = findCeilingCode(high + 1, firstCode);
+      if (endCode > firstCode) {
+        matching.addRange(firstCode, endCode - 1);
+      }
+      // Skip the ranges that end before the next value, so a small dictionary costs few searches.
+      range++;
+      if (range < rangeCount && bounds[2 * range + 1] < getSortKey(endCode)) {
+        range = DomainSearch.findRange(bounds, rangeCount, getSortKey(endCode));
+      }
+    }
+    return new CodeDomain(matching, null);
+  }
+
+  /**
+   * Returns the least code, known to be at least {@code fromCode}, whose value is not below {@code
+   * sortKey}, which is above the chunk's minimum and not above its maximum.
+   */
+  private long findCeilingCode(long sortKey, long fromCode) {
+    if (dictionary == null && doubleFormat == null) {
+      return divisor == 1 ? sortKey - base : Math.ceilDiv(sortKey - base, divisor);
+    }
+    long low = fromCode;
+    long high = codes.maxCode();
+    while (low < high) {
+      long middle = low + ((high - low) >>> 1);
+      if (getSortKey(middle) < sortKey) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private long getKey(long code) {
+    return base + divisor * (dictionary == null ? code : dictionary.get((int) code));
+  }
+
+  private long getSortKey(long code) {
+    return doubleFormat == null
+        ? getKey(code)
+        : SortKeys.fromDouble(doubleFormat.decodeKey(getKey(code)));
+  }
+
+  /** Replaces each of {@code values[0..count)}, a code, by its key, and NULL by 0. */
+  private void convertToKeys(long[] values, int count) {
+    if (dictionary != null) {
+      lookUpKeys(dictionary, values, count);
+    } else if (codes.nullCount() > 0) {
+      ArrayKernels.scaleCodes(values, count, base, divisor, codes.nullCode(), 0);
+    } else if (base != 0 || divisor != 1) {
+      ArrayKernels.scaleCodes(values, count, base, divisor, 0, base);
+    }
+  }
+
+  private void lookUpKeys(LongSequence entries, long[] values, int count) {
+    int entryCount = (int) codes.nullCode();
+    long[] keys = dictionaryKeys;
+    if (keys == null) {
+      lookupCount += count;
+      if (!LongSequence.prefersBulkRead(lookupCount / 2, entryCount)) {
+        for (int i = 0; i < count; i++) {
+          values[i] = values[i] == entryCount ? 0 : getKey(values[i]);
+        }
+        return;
+      }
+      keys = new long[entryCount + 1];
+      entries.readLongs(0, entryCount, keys, 0);
+      ArrayKernels.scaleCodes(keys, entryCount, base, divisor, 0, base);
+      dictionaryKeys = keys;
+    }
+    for (int i = 0; i < count; i++) {
+      values[i] = keys[(int) values[i]];
+    }
+  }
+
+  private void convertToDoubles(long[] rowCodes, int count, double[] output) {
+    convertToKeys(rowCodes, count);
+    requireNonNull(doubleFormat, "a LONG column cannot be read as doubles")
+        .decodeKeys(rowCodes, count, output);
+  }
+
+  /** Returns the values of {@code rowCodes}, taking ownership of the array. */
+  private Vector convertToVector(long[] rowCodes) {
+    int count = rowCodes.length;
+    boolean[] nulls = findNulls(rowCodes, count);
+    if (doubleFormat == null) {
+      convertToKeys(rowCodes, count);
+      return new LongVector(count, rowCodes, nulls);
+    }
+    double[] values = new double[count];
+    convertToDoubles(rowCodes, count, values);
+    return new DoubleVector(count, values, nulls);
+  }
+
+  @Override
+  public void readLongs(int from, int to, long[] output) {
+    codes.sequence().readLongs(from, to, output, 0);
+    convertToKeys(output, to - from);
+  }
+
+  @Override
+  public void readLongs(int[] rows, int count, long[] output) {
+    codes.sequence().gatherLongs(rows, count, output);
+    convertToKeys(output, count);
+  }
+
+  @Override
+  public void readDoubles(int from, int to, double[] output) {
+    convertToDoubles(loadCodes(from, to), to - from, output);
+  }
+
+  @Override
+  public void readDoubles(int[] rows, int count, double[] output) {
+    convertToDoubles(loadCodes(rows, count), count, output);
+  }
+
+  @Override
+  public Vector readVector(int from, int to) {
+    long[] rowCodes = new long[to - from];
+    codes.sequence().readLongs(from, to, rowCodes, 0);
+    return convertToVector(rowCodes);
+  }
+
+  @Override
+  public Vector readVector(int[] rows, int count) {
+    long[] rowCodes = new long[count];
+    codes.sequence().gatherLongs(rows, count, rowCodes);
+    return convertToVector(rowCodes);
+  }
+
+  @Override
+  public Vector decodeCodes(int[] denseCodes, int count) {
+    long[] rowCodes = new long[count];
+    for (int i = 0; i < count; i++) {
+      rowCodes[i] = denseCodes[i];
+    }
+    return convertToVector(rowCodes);
+  }
+
+  @Override
+  Vector decodeBounds(long lowCode, long highCode) {
+    return convertToVector(new long[] {lowCode, highCode});
+  }
+
+  @Override
+  public String toString() {
+    return (doubleFormat == null ? "integer" : doubleFormat.toString())
+        + (divisor == 1 ? "" : " scaled")
+        + (dictionary == null ? "" : " dictionary")
+        + ": "
+        + codes.sequence();
+  }
+}

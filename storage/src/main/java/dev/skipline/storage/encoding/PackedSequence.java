@@ -1,0 +1,109 @@
+package dev.skipline.storage.encoding;
+
+import dev.skipline.storage.io.BitPacker;
+import dev.skipline.storage.io.ChecksummedFile;
+import java.util.Arrays;
+
+/** Frame of reference: differences from one base at one bit width. Width 0 is a constant. */
+final class PackedSequence extends LongSequence {
+  /** With more ranges, one table lookup per value is faster than one SIMD pass per range. */
+  private static final int MAX_RANGE_PASSES = 12;
+
+  private final ChecksummedFile file;
+  private final int dataOffset;
+  private final int width;
+  private final long base;
+
+  PackedSequence(ChecksummedFile file, int dataOffset, int width, long base) {
+    this.file = file;
+    this.dataOffset = dataOffset;
+    this.width = width;
+    this.base = base;
+  }
+
+  @Override
+  long get(int index) {
+    if (width == 0) {
+      return base;
+    }
+    int bit = index * width;
+    return base + ((file.getLong(dataOffset + (bit >>> 3)) >>> (bit & 7)) & (-1L >>> -width));
+  }
+
+  @Override
+  void readLongs(int from, int to, long[] output, int offset) {
+    if (width == 0) {
+      Arrays.fill(output, offset, offset + to - from, base);
+      return;
+    }
+    int index = from;
+    for (; index < to && index % Byte.SIZE != 0; index++) {
+      output[offset + index - from] = get(index);
+    }
+    for (; index < to; index += ColumnChunk.PAGE_ROWS) {
+      int count = Math.min(ColumnChunk.PAGE_ROWS, to - index);
+      UnpackKernels.unpackLongs(
+          copyPacked(index, count), width, count, base, output, offset + index - from);
+    }
+  }
+
+  @Override
+  void readInts(int from, int to, int[] output, int offset) {
+    if (width == 0) {
+      Arrays.fill(output, offset, offset + to - from, (int) base);
+      return;
+    }
+    int index = from;
+    for (; index < to && (index % Byte.SIZE != 0 || width > UnpackKernels.MAX_INT_WIDTH); index++) {
+      output[offset + index - from] = (int) get(index);
+    }
+    for (; index < to; index += ColumnChunk.PAGE_ROWS) {
+      int count = Math.min(ColumnChunk.PAGE_ROWS, to - index);
+      UnpackKernels.unpackInts(
+          copyPacked(index, count), width, count, (int) base, output, offset + index - from);
+    }
+  }
+
+  @Override
+  void findMatches(CodeSet codes, int from, int to, long[] bitmap, int firstWord) {
+    int wordCount = Math.ceilDiv(to - from, Long.SIZE);
+    long mask = BitPacker.getMask(width);
+    long maximum =
+        Long.compareUnsigned(mask, Long.MAX_VALUE - base) > 0 ? Long.MAX_VALUE : base + mask;
+    boolean matchesAll = codes.containsAll(base, maximum);
+    Arrays.fill(bitmap, firstWord, firstWord + wordCount, matchesAll ? -1L : 0);
+    if (matchesAll || !codes.intersects(base, maximum)) {
+      return;
+    }
+    int firstRange = codes.findRange(base);
+    if (codes.findRange(maximum) - firstRange > MAX_RANGE_PASSES) {
+      long[] values = ReadBuffers.get().longs;
+      readLongs(from, to, values, 0);
+      for (int word = 0; word < wordCount; word++) {
+        bitmap[firstWord + word] = codes.findMembers(values, word * Long.SIZE);
+      }
+      return;
+    }
+    byte[] packed = copyPacked(from, to - from);
+    for (int range = firstRange;
+        range < codes.getRangeCount() && codes.getLow(range) <= maximum;
+        range++) {
+      long low = Math.max(base, codes.getLow(range)) - base;
+      long high = Math.min(maximum, codes.getHigh(range)) - base;
+      UnpackKernels.markRange(packed, width, low, high, bitmap, firstWord, wordCount);
+    }
+  }
+
+  /** Returns the bytes of {@code count} values from index {@code from}, a multiple of 8. */
+  private byte[] copyPacked(int from, int count) {
+    byte[] packed = ReadBuffers.get().packed;
+    file.copyBytes(
+        dataOffset + from / Byte.SIZE * width, (int) BitPacker.countBytes(count, width), packed, 0);
+    return packed;
+  }
+
+  @Override
+  public String toString() {
+    return width == 0 ? "constant" : "packed" + width;
+  }
+}

@@ -1,0 +1,106 @@
+package dev.skipline.storage.encoding;
+
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.storage.io.ByteCursor;
+import dev.skipline.storage.io.ChecksummedFile;
+import dev.skipline.storage.io.LittleEndian;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Strings stored as one {@link LongSequence} for each word of a {@link TextPattern}. */
+final class PatternText implements TextSequence {
+  /** Lookup tables replace division once this many strings have been decoded. */
+  private static final int TABLE_THRESHOLD = 96;
+
+  private final TextPattern pattern;
+  private final LongSequence[] words;
+  private long @Nullable [][] groupTables;
+  private int decodedCount;
+
+  PatternText(ChecksummedFile file, ByteCursor descriptor, int length, LongSequence firstWord) {
+    pattern = new TextPattern(descriptor.readBytes(descriptor.readVarInt()));
+    words = new LongSequence[pattern.getWordCount()];
+    words[0] = firstWord;
+    for (int word = 1; word < words.length; word++) {
+      words[word] = LongSequence.open(file, descriptor, length);
+    }
+  }
+
+  TextPattern getPattern() {
+    return pattern;
+  }
+
+  @Override
+  public byte[] get(int index) {
+    TextVector text = decodeStrings(1, (sequence, output) -> output[0] = sequence.get(index));
+    return Arrays.copyOf(text.bytes(), text.getLength(0));
+  }
+
+  @Override
+  public TextVector readRange(int from, int to) {
+    return decodeStrings(to - from, (sequence, output) -> sequence.readLongs(from, to, output, 0));
+  }
+
+  @Override
+  public TextVector gatherStrings(int[] indexes, int count) {
+    return decodeStrings(count, (sequence, output) -> sequence.gatherLongs(indexes, count, output));
+  }
+
+  private TextVector decodeStrings(int count, BiConsumer<LongSequence, long[]> wordReader) {
+    int groupCount = pattern.getGroupCount();
+    decodedCount += count;
+    if (groupTables == null && decodedCount >= TABLE_THRESHOLD) {
+      groupTables = new long[groupCount][];
+      Arrays.setAll(groupTables, pattern::buildGroupTable);
+    }
+    // Each group stores eight bytes, and the next group overwrites the excess.
+    int stride = pattern.getStart(groupCount - 1) + Long.BYTES;
+    byte[] bytes = new byte[count * stride];
+    long[] values = ReadBuffers.get().getCodes(count);
+    for (int group = 0; group < groupCount; group++) {
+      if (group == 0 || pattern.getWord(group) != pattern.getWord(group - 1)) {
+        wordReader.accept(words[pattern.getWord(group)], values);
+      }
+      int start = pattern.getStart(group);
+      if (groupTables != null) {
+        expandGroup(
+            values, count, pattern.getShift(group), groupTables[group], bytes, start, stride);
+      } else {
+        for (int i = 0; i < count; i++) {
+          LittleEndian.putLong(bytes, start + i * stride, pattern.decodeGroup(group, values[i]));
+        }
+      }
+    }
+    return createVector(bytes, count, stride);
+  }
+
+  private static void expandGroup(
+      long[] values, int count, int shift, long[] table, byte[] output, int start, int stride) {
+    for (int i = 0, offset = start; i < count; i++, offset += stride) {
+      LittleEndian.putLong(output, offset, table[(int) (values[i] >>> shift) & (table.length - 1)]);
+    }
+  }
+
+  private TextVector createVector(byte[] bytes, int count, int stride) {
+    int minLength = pattern.getMinLength();
+    int[] starts = new int[count];
+    int[] ends = new int[count];
+    for (int i = 0; i < count; i++) {
+      starts[i] = i * stride;
+      ends[i] = i * stride + minLength;
+    }
+    for (int position = minLength; position < pattern.getMaxLength(); position++) {
+      for (int i = 0; i < count; i++) {
+        // Adds 1 for a byte that is not 0.
+        ends[i] += -(bytes[starts[i] + position] & 0xFF) >>> 31;
+      }
+    }
+    return new TextVector(count, bytes, starts, ends, null);
+  }
+
+  @Override
+  public String toString() {
+    return "pattern" + pattern.countBits();
+  }
+}

@@ -1,0 +1,193 @@
+package dev.skipline.storage.encoding;
+
+import dev.skipline.storage.io.ByteCursor;
+import dev.skipline.storage.io.ByteSink;
+import dev.skipline.storage.io.ChecksummedFile;
+import dev.skipline.storage.io.LittleEndian;
+import java.util.Arrays;
+
+/**
+ * A set of fewer than 65,536 indexes with constant-time rank.
+ *
+ * <p>The data starts with the rank of every 256th index and the total (u16 each). A bitmap follows
+ * if at least one index in eight is a member, and otherwise the low byte of each member.
+ */
+final class PositionSet {
+  private static final int GROUP_LENGTH = 256;
+
+  private final ChecksummedFile file;
+  private final int memberCount;
+  private final int ranksOffset;
+  private final int membersOffset;
+  private final boolean isBitmap;
+
+  PositionSet(ChecksummedFile file, ByteCursor descriptor, int length) {
+    this.file = file;
+    memberCount = descriptor.readVarInt(length - 1);
+    ranksOffset = descriptor.readVarInt();
+    membersOffset = ranksOffset + countRanks(length) * Short.BYTES;
+    isBitmap = usesBitmap(memberCount, length);
+  }
+
+  /** Writes the ascending {@code positions[0..count)}, which are less than {@code length}. */
+  static void writePositions(
+      int[] positions, int count, int length, ByteSink descriptor, ByteSink data) {
+    descriptor.writeVarLong(count);
+    descriptor.writeVarLong(data.getPosition());
+    int rank = 0;
+    for (int group = 0; group < countRanks(length); group++) {
+      int found =
+          Arrays.binarySearch(
+              positions, rank, Math.min(count, rank + GROUP_LENGTH), group * GROUP_LENGTH);
+      rank = found < 0 ? ~found : found;
+      data.writeShort(rank);
+    }
+    if (usesBitmap(count, length)) {
+      int start = data.allocate((long) Math.ceilDiv(length, Long.SIZE) * Long.BYTES);
+      byte[] bitmap = data.getArray();
+      Arrays.fill(bitmap, start, data.size(), (byte) 0);
+      for (int i = 0; i < count; i++) {
+        bitmap[start + (positions[i] >>> 3)] |= (byte) (1 << (positions[i] & 7));
+      }
+    } else {
+      int start = data.allocate(count);
+      byte[] lowBytes = data.getArray();
+      for (int i = 0; i < count; i++) {
+        lowBytes[start + i] = (byte) positions[i];
+      }
+    }
+  }
+
+  /** Returns the encoded size of {@code count} members among {@code length} indexes. */
+  static long estimateBits(long count, int length) {
+    return (long) countRanks(length) * Short.SIZE + Math.min(length, count * Byte.SIZE);
+  }
+
+  private static int countRanks(int length) {
+    return Math.ceilDiv(length, GROUP_LENGTH) + 1;
+  }
+
+  private static boolean usesBitmap(int count, int length) {
+    return count * Byte.SIZE >= length;
+  }
+
+  int getMemberCount() {
+    return memberCount;
+  }
+
+  /** Returns the number of members below {@code index}, complemented if it is not a member. */
+  int findIndex(int index) {
+    int ranks = file.getInt(ranksOffset + index / GROUP_LENGTH * Short.BYTES);
+    int rank = ranks & 0xFFFF;
+    if (isBitmap) {
+      int lastWord = index / Long.SIZE;
+      for (int word = (index & -GROUP_LENGTH) / Long.SIZE; word < lastWord; word++) {
+        rank += Long.bitCount(file.getLong(membersOffset + word * Long.BYTES));
+      }
+      long bits = file.getLong(membersOffset + lastWord * Long.BYTES);
+      rank += Long.bitCount(bits & ~(-1L << index));
+      return ((bits >>> index) & 1) != 0 ? rank : ~rank;
+    }
+    int end = ranks >>> Short.SIZE;
+    while (rank < end) {
+      int middle = (rank + end) >>> 1;
+      int difference = (file.getInt(membersOffset + middle) & 0xFF) - index % GROUP_LENGTH;
+      if (difference == 0) {
+        return middle;
+      } else if (difference < 0) {
+        rank = middle + 1;
+      } else {
+        end = middle;
+      }
+    }
+    return ~rank;
+  }
+
+  /** Returns the number of members below {@code index}, which must be less than the length. */
+  int getRank(int index) {
+    if (index % GROUP_LENGTH == 0) {
+      return getGroupRank(index / GROUP_LENGTH);
+    }
+    int found = findIndex(index);
+    return found < 0 ? ~found : found;
+  }
+
+  /**
+   * Writes the members from {@code from} to {@code to} (exclusive), less {@code from}, to {@code
+   * output} and returns their count. The range is not empty and fits {@link ReadBuffers}.
+   */
+  int readPositions(int from, int to, int[] output) {
+    return isBitmap ? readBitmapPositions(from, to, output) : readListedPositions(from, to, output);
+  }
+
+  /**
+   * Writes the bitmap of {@code from}, a multiple of 64, to {@code to} into {@code
+   * buffers.positionWords}, and returns the number of members.
+   */
+  int readWords(int from, int to, ReadBuffers.Level buffers) {
+    long[] words = buffers.positionWords;
+    int wordCount = Math.ceilDiv(to - from, Long.SIZE);
+    int count = 0;
+    if (isBitmap) {
+      byte[] bitmap = copyBitmap(from, to);
+      for (int word = 0; word < wordCount; word++) {
+        words[word] = LittleEndian.getLong(bitmap, word * Long.BYTES);
+        count += Long.bitCount(words[word]);
+      }
+    } else {
+      count = readListedPositions(from, to, buffers.positions);
+      Arrays.fill(words, 0, wordCount, 0);
+      for (int i = 0; i < count; i++) {
+        words[buffers.positions[i] >>> 6] |= 1L << buffers.positions[i];
+      }
+    }
+    return count;
+  }
+
+  /** Copies the words that overlap the range, with the bits outside it cleared. */
+  private byte[] copyBitmap(int from, int to) {
+    byte[] bitmap = ReadBuffers.get().packed;
+    int lastWordOffset = ((to - 1) / Long.SIZE - from / Long.SIZE) * Long.BYTES;
+    file.copyBytes(
+        membersOffset + from / Long.SIZE * Long.BYTES, lastWordOffset + Long.BYTES, bitmap, 0);
+    LittleEndian.putLong(bitmap, 0, LittleEndian.getLong(bitmap, 0) & (-1L << from));
+    LittleEndian.putLong(
+        bitmap, lastWordOffset, LittleEndian.getLong(bitmap, lastWordOffset) & (-1L >>> -to));
+    return bitmap;
+  }
+
+  private int readBitmapPositions(int from, int to, int[] output) {
+    byte[] bitmap = copyBitmap(from, to);
+    int count = 0;
+    for (int start = from & -Long.SIZE, offset = 0;
+        start < to;
+        start += Long.SIZE, offset += Long.BYTES) {
+      for (long bits = LittleEndian.getLong(bitmap, offset); bits != 0; bits &= bits - 1) {
+        output[count++] = start - from + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return count;
+  }
+
+  private int readListedPositions(int from, int to, int[] output) {
+    int lastGroup = (to - 1) / GROUP_LENGTH;
+    int firstRank = getRank(from);
+    byte[] lowBytes = ReadBuffers.get().packed;
+    file.copyBytes(membersOffset + firstRank, getGroupRank(lastGroup + 1) - firstRank, lowBytes, 0);
+    int count = 0;
+    for (int group = from / GROUP_LENGTH; group <= lastGroup; group++) {
+      for (int end = getGroupRank(group + 1) - firstRank; count < end; count++) {
+        int position = group * GROUP_LENGTH + (lowBytes[count] & 0xFF);
+        if (position >= to) {
+          return count;
+        }
+        output[count] = position - from;
+      }
+    }
+    return count;
+  }
+
+  private int getGroupRank(int group) {
+    return file.getInt(ranksOffset + group * Short.BYTES) & 0xFFFF;
+  }
+}

@@ -1,0 +1,79 @@
+package dev.skipline.storage.encoding;
+
+import dev.skipline.storage.io.ByteCursor;
+import dev.skipline.storage.io.ChecksummedFile;
+
+/** The indexes at which the value changes, and the value of each run. */
+final class RunLengthSequence extends LongSequence {
+  private final PositionSet changes;
+  private final LongSequence runValues;
+  private final int depth;
+
+  RunLengthSequence(ChecksummedFile file, ByteCursor descriptor, int length, int depth) {
+    this.depth = depth;
+    changes = new PositionSet(file, descriptor, length);
+    runValues = open(file, descriptor, changes.getMemberCount() + 1, depth + 1);
+  }
+
+  @Override
+  long get(int index) {
+    int rank = changes.findIndex(index);
+    return runValues.get(rank < 0 ? ~rank : rank + 1);
+  }
+
+  @Override
+  void readLongs(int from, int to, long[] output, int offset) {
+    ReadBuffers.Level runs = ReadBuffers.get().levels[depth];
+    for (int start = from; start < to; start += ColumnChunk.PAGE_ROWS) {
+      ArrayKernels.fillRuns(
+          runs.values, runs.positions, readRuns(start, to, runs), output, offset + start - from);
+    }
+  }
+
+  @Override
+  void readInts(int from, int to, int[] output, int offset) {
+    ReadBuffers.Level runs = ReadBuffers.get().levels[depth];
+    for (int start = from; start < to; start += ColumnChunk.PAGE_ROWS) {
+      ArrayKernels.fillRuns(
+          runs.values, runs.positions, readRuns(start, to, runs), output, offset + start - from);
+    }
+  }
+
+  /** Reads the values and ends of the runs of up to a page, of which the first may be empty. */
+  private int readRuns(int from, int limit, ReadBuffers.Level runs) {
+    int to = Math.min(limit, from + ColumnChunk.PAGE_ROWS);
+    int changeCount = changes.readPositions(from, to, runs.positions);
+    runs.positions[changeCount] = to - from;
+    int firstRun = changes.getRank(from);
+    runValues.readLongs(firstRun, firstRun + changeCount + 1, runs.values, 0);
+    return changeCount + 1;
+  }
+
+  @Override
+  void findMatches(CodeSet codes, int from, int to, long[] bitmap, int firstWord) {
+    ReadBuffers.Level buffers = ReadBuffers.get().levels[depth];
+    int firstRun = changes.getRank(from);
+    int endRun = firstRun + changes.readWords(from, to, buffers) + 1;
+    runValues.findMatches(codes, firstRun & -Long.SIZE, endRun, buffers.childMatches, 0);
+    int run = firstRun % Long.SIZE;
+    for (int word = 0; word * Long.SIZE < to - from; word++) {
+      // Deposit a bit at each run start where the outcome flips, then take the prefix XOR.
+      long starts = buffers.positionWords[word];
+      long previous = extractBits(buffers.childMatches, run);
+      long flips = Long.expand(previous ^ extractBits(buffers.childMatches, run + 1), starts);
+      flips ^= flips << 1;
+      flips ^= flips << 2;
+      flips ^= flips << 4;
+      flips ^= flips << 8;
+      flips ^= flips << 16;
+      flips ^= flips << 32;
+      bitmap[firstWord + word] = flips ^ -(previous & 1);
+      run += Long.bitCount(starts);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "runs(" + runValues + ")";
+  }
+}

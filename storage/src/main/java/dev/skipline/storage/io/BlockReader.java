@@ -1,0 +1,55 @@
+package dev.skipline.storage.io;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's positional reads. The descriptor stays open until {@link #close} or a read of
+ * another file, so open files hold no descriptor while idle. It is reusable after closing.
+ */
+final class BlockReader implements AutoCloseable {
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
+  private @Nullable Path openPath;
+  private @Nullable FileChannel channel;
+
+  FileChannel getChannel(Path path) throws IOException {
+    if (channel == null || !path.equals(openPath)) {
+      close();
+      channel = FileChannel.open(path);
+      openPath = path;
+    }
+    return channel;
+  }
+
+  /** Returns {@code length} bytes at {@code offset}, in a buffer that the next call reuses. */
+  ByteBuffer readRange(Path path, int offset, int length) throws IOException {
+    if (buffer.capacity() < length) {
+      buffer = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
+    }
+    buffer.clear().limit(length);
+    while (buffer.hasRemaining()) {
+      if (getChannel(path).read(buffer, (long) offset + buffer.position()) < 0) {
+        throw Corruption.createError("file " + path + " is truncated");
+      }
+    }
+    return buffer;
+  }
+
+  @Override
+  public void close() {
+    FileChannel closing = channel;
+    channel = null;
+    if (closing != null) {
+      try {
+        closing.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}

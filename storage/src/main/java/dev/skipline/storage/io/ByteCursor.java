@@ -1,0 +1,78 @@
+package dev.skipline.storage.io;
+
+import java.util.Arrays;
+
+/** Reads what {@link ByteSink} writes. Reading past the end fails with DATA_CORRUPTED. */
+public final class ByteCursor {
+  private final byte[] bytes;
+  private final int end;
+  private int position;
+
+  public ByteCursor(byte[] bytes, int start, int end) {
+    this.bytes = bytes;
+    this.position = start;
+    this.end = end;
+  }
+
+  public byte[] getArray() {
+    return bytes;
+  }
+
+  public int getRemaining() {
+    return end - position;
+  }
+
+  /** Advances by {@code length} bytes and returns the index of the first of them. */
+  public int skipBytes(long length) {
+    Corruption.check(length >= 0 && length <= end - position, "field exceeds its record");
+    int start = position;
+    position += (int) length;
+    return start;
+  }
+
+  public int readByte() {
+    return bytes[skipBytes(1)] & 0xFF;
+  }
+
+  public int readInt() {
+    int start = skipBytes(Integer.BYTES);
+    return (int) LittleEndian.getPrefix(bytes, start, position);
+  }
+
+  public long readLong() {
+    return LittleEndian.getLong(bytes, skipBytes(Long.BYTES));
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    int shift = 0;
+    int next;
+    do {
+      next = readByte();
+      value |= (long) (next & 0x7F) << shift;
+      shift += 7;
+    } while (next >= 0x80);
+    return value;
+  }
+
+  public long readSignedVarLong() {
+    long zigzag = readVarLong();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  public int readVarInt() {
+    return readVarInt(Integer.MAX_VALUE);
+  }
+
+  /** Reads an integer that must be between 0 and {@code maximum}. */
+  public int readVarInt(int maximum) {
+    long value = readVarLong();
+    Corruption.check(value >= 0 && value <= maximum, "integer field is out of range");
+    return (int) value;
+  }
+
+  public byte[] readBytes(int length) {
+    int start = skipBytes(length);
+    return Arrays.copyOfRange(bytes, start, position);
+  }
+}

@@ -1,0 +1,36 @@
+package dev.skipline.storage.segment;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+
+/**
+ * The hashing of membership filters, which is part of the file format. Each filter is a Bloom
+ * filter in which a key sets four bits of one 64-bit word.
+ */
+final class MembershipHash {
+  private static final Hasher64 TEXT_HASHER = Hashing.komihash5_0();
+
+  private MembershipHash() {}
+
+  /** Returns the key of a string. The key of an integer is its value. */
+  static long getTextKey(byte[] bytes, int start, int end) {
+    return TEXT_HASHER.hashBytesToLong(bytes, start, end - start);
+  }
+
+  /** Hashes {@code key} for filter number {@code filter}, so that filters err independently. */
+  static long hashKey(long key, int filter) {
+    // The SplitMix64 generator.
+    long hash = key + (filter + 1L) * 0x9E3779B97F4A7C15L;
+    hash = (hash ^ (hash >>> 30)) * 0xBF58476D1CE4E5B9L;
+    hash = (hash ^ (hash >>> 27)) * 0x94D049BB133111EBL;
+    return hash ^ (hash >>> 31);
+  }
+
+  static int getWordIndex(long hash, int wordCount) {
+    return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
+  }
+
+  static long getBits(long hash) {
+    return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12)) | (1L << (hash >>> 18));
+  }
+}

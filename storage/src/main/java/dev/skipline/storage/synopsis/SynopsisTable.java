@@ -1,0 +1,192 @@
+package dev.skipline.storage.synopsis;
+
+import dev.skipline.core.filter.Domain;
+import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.filter.TextDomain;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Representation;
+import dev.skipline.core.type.SortKeys;
+import dev.skipline.core.vector.DoubleVector;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.storage.io.ByteCursor;
+import dev.skipline.storage.io.Corruption;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The synopses of many units as bit-packed columns, which are queried in their stored form.
+ *
+ * <p>A <i>key</i> is a sort key, or for text an index into the table's strings. The layout is the
+ * state, minimum key, maximum key and NULL count of each unit; the count, offsets and keys of the
+ * distinct value sets; and the count, offsets and bytes of the distinct strings.
+ */
+public final class SynopsisTable implements Synopses {
+  // The states of a unit. From FIRST_SET on, the state also selects a value set.
+  static final int ONLY_NULLS = 0;
+  static final int BOUNDS = 1;
+  static final int EXTREMES = 2;
+  static final int FIRST_SET = 3;
+
+  private final Representation representation;
+  private final PackedArray states;
+  private final PackedArray minKeys;
+  private final PackedArray maxKeys;
+  private final PackedArray nullCounts;
+  private final PackedArray setOffsets;
+  private final PackedArray setKeys;
+  private final PackedArray stringOffsets;
+  private final byte[] bytes;
+  private final int stringsStart;
+
+  /**
+   * Reads and validates a table. The cursor's array is retained and ends with eight spare bytes.
+   */
+  public SynopsisTable(ByteCursor cursor, int unitCount, Representation representation) {
+    this.representation = representation;
+    bytes = cursor.getArray();
+    states = PackedArray.readArray(cursor, unitCount);
+    minKeys = PackedArray.readArray(cursor, unitCount);
+    maxKeys = PackedArray.readArray(cursor, unitCount);
+    nullCounts = PackedArray.readArray(cursor, unitCount);
+    int setCount = cursor.readVarInt(unitCount);
+    states.checkRange(unitCount, 0, FIRST_SET + setCount - 1L);
+    setOffsets = PackedArray.readArray(cursor, setCount + 1);
+    int setKeyCount = setOffsets.checkOffsets(setCount + 1);
+    Corruption.check(
+        setKeyCount <= (long) setCount * Synopsis.MAX_SET_SIZE, "value sets are too large");
+    setKeys = PackedArray.readArray(cursor, setKeyCount);
+    int stringCount = cursor.readVarInt(cursor.getRemaining());
+    stringOffsets = PackedArray.readArray(cursor, stringCount + 1);
+    stringsStart = cursor.skipBytes(stringOffsets.checkOffsets(stringCount + 1));
+    if (representation == Representation.TEXT) {
+      minKeys.checkRange(unitCount, 0, stringCount - 1L);
+      maxKeys.checkRange(unitCount, 0, stringCount - 1L);
+      setKeys.checkRange(setKeyCount, 0, stringCount - 1L);
+    }
+  }
+
+  @Override
+  public long findPossibleMatches(Domain domain, int first, long candidates) {
+    long possible = 0;
+    for (long rest = candidates; rest != 0; rest &= rest - 1) {
+      int unit = first + Long.numberOfTrailingZeros(rest);
+      if (mayHaveValueIn(domain, unit) || (domain.includesNull() && nullCounts.get(unit) > 0)) {
+        possible |= Long.lowestOneBit(rest);
+      }
+    }
+    return possible;
+  }
+
+  @Override
+  public long findFullMatches(Domain domain, int first, long candidates) {
+    long full = 0;
+    for (long rest = candidates; rest != 0; rest &= rest - 1) {
+      int unit = first + Long.numberOfTrailingZeros(rest);
+      if ((domain.includesNull() || nullCounts.get(unit) == 0) && hasOnlyValuesIn(domain, unit)) {
+        full |= Long.lowestOneBit(rest);
+      }
+    }
+    return full;
+  }
+
+  @Override
+  public long getNullCount(int unit, long rowCount) {
+    return nullCounts.get(unit);
+  }
+
+  @Override
+  public @Nullable Vector getExtremes(int unit) {
+    int state = states.getInt(unit);
+    if (state == BOUNDS) {
+      return null;
+    }
+    boolean[] nulls = state == ONLY_NULLS ? new boolean[] {true, true} : null;
+    long minKey = minKeys.get(unit);
+    long maxKey = maxKeys.get(unit);
+    return switch (representation) {
+      case DOUBLE ->
+          new DoubleVector(
+              2, new double[] {SortKeys.toDouble(minKey), SortKeys.toDouble(maxKey)}, nulls);
+      case TEXT -> {
+        VectorBuilder builder = new VectorBuilder(DataType.TEXT, 2);
+        for (long key : new long[] {minKey, maxKey}) {
+          if (nulls == null) {
+            builder.appendText(bytes, getStringStart(key), getStringStart(key + 1));
+          } else {
+            builder.appendNull();
+          }
+        }
+        yield builder.build();
+      }
+      default -> new LongVector(2, new long[] {minKey, maxKey}, nulls);
+    };
+  }
+
+  private boolean mayHaveValueIn(Domain domain, int unit) {
+    int low = findPosition(domain, minKeys.get(unit));
+    if (DomainSearch.isInside(low)) {
+      return states.get(unit) != ONLY_NULLS;
+    }
+    if (!reachesNextBoundary(domain, low, maxKeys.get(unit))) {
+      return false;
+    }
+    int state = states.getInt(unit);
+    return state < FIRST_SET ? state != ONLY_NULLS : hasSetMember(state - FIRST_SET, domain, true);
+  }
+
+  private boolean hasOnlyValuesIn(Domain domain, int unit) {
+    int state = states.getInt(unit);
+    if (state == ONLY_NULLS) {
+      return true;
+    }
+    int low = findPosition(domain, minKeys.get(unit));
+    return DomainSearch.isInside(low)
+        && (!reachesNextBoundary(domain, low, maxKeys.get(unit))
+            || (state >= FIRST_SET && !hasSetMember(state - FIRST_SET, domain, false)));
+  }
+
+  /**
+   * Returns whether {@code set} has a value inside {@code domain}, or outside it if not {@code
+   * isInside}.
+   */
+  private boolean hasSetMember(int set, Domain domain, boolean isInside) {
+    for (int i = setOffsets.getInt(set), end = setOffsets.getInt(set + 1); i < end; i++) {
+      if (DomainSearch.isInside(findPosition(domain, setKeys.get(i))) == isInside) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private int findPosition(Domain domain, long key) {
+    return domain instanceof LongDomain numbers
+        ? DomainSearch.findPosition(numbers, key)
+        : DomainSearch.findPosition(
+            (TextDomain) domain, bytes, getStringStart(key), getStringStart(key + 1));
+  }
+
+  /** Returns whether the position of {@code key} in {@code domain} exceeds {@code position}. */
+  private boolean reachesNextBoundary(Domain domain, int position, long key) {
+    if (domain instanceof LongDomain numbers) {
+      long[] bounds = numbers.bounds();
+      return position < bounds.length
+          && (DomainSearch.isInside(position) ? key > bounds[position] : key >= bounds[position]);
+    }
+    byte[][] bounds = ((TextDomain) domain).bounds();
+    return position < bounds.length
+        && Arrays.compareUnsigned(
+                bytes,
+                getStringStart(key),
+                getStringStart(key + 1),
+                bounds[position],
+                0,
+                bounds[position].length)
+            >= 0;
+  }
+
+  private int getStringStart(long key) {
+    return stringsStart + stringOffsets.getInt((int) key);
+  }
+}
