@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.SortKeys;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,5 +58,15 @@ public sealed interface Domain permits LongDomain, TextDomain {
           case OBJECT -> throw new IllegalArgumentException("type " + type + " has no domain");
         };
     return domain.withNull(includesNull);
+  }
+
+  /** Combines one or more domains in a balanced tree, which takes O(n log n) time for n ranges. */
+  static Domain reduceDomains(List<? extends Domain> domains, BinaryOperator<Domain> operator) {
+    int middle = domains.size() / 2;
+    return middle == 0
+        ? domains.getFirst()
+        : operator.apply(
+            reduceDomains(domains.subList(0, middle), operator),
+            reduceDomains(domains.subList(middle, domains.size()), operator));
   }
 }

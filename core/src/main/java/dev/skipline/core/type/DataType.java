@@ -46,6 +46,17 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
     return kind.getRepresentation();
   }
 
+  /** Returns the most digits that a value of this numeric type has before the decimal point. */
+  public int getIntegerDigits() {
+    return switch (kind) {
+      case SMALLINT -> 5;
+      case INTEGER -> 10;
+      case BIGINT -> 19;
+      case DECIMAL -> precision - scale;
+      default -> Decimals.MAX_NUMERIC_DIGITS;
+    };
+  }
+
   @Override
   public String toString() {
     if (elementType != null) {

@@ -48,6 +48,23 @@ public record Interval(int months, int days, long microseconds) implements Compa
     return scaleFields(field -> field / divisor);
   }
 
+  /** Returns the length as a stride of {@code date_bin}, or throws if it is not a valid one. */
+  public long toStrideMicros() {
+    long length =
+        LongMath.saturatedAdd(LongMath.saturatedMultiply(days, MICROS_PER_DAY), microseconds);
+    if (months != 0) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "timestamps cannot be binned into intervals containing months or years");
+    }
+    if (length <= 0 || length > Timestamps.MAX_TIMESTAMP) {
+      throw new SqlException(
+          SqlState.DATETIME_FIELD_OVERFLOW,
+          "stride must be greater than zero and at most 28000 years");
+    }
+    return length;
+  }
+
   /** Returns the length in whole days, rounded down. */
   long getTotalDays() {
     return (long) months * DAYS_PER_MONTH + days + Math.floorDiv(microseconds, MICROS_PER_DAY);

@@ -1,0 +1,263 @@
+package dev.skipline.core.expression;
+
+import static dev.skipline.core.expression.CastBinder.foldCall;
+import static dev.skipline.core.type.TypeKind.BOOLEAN;
+import static dev.skipline.core.type.TypeKind.DECIMAL;
+import static dev.skipline.core.type.TypeKind.UNKNOWN;
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression.Call;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Decimals;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Types the operators and conditionals that accept operands of many types. */
+final class OperatorBinder {
+  private final CastBinder casts;
+
+  OperatorBinder(CastBinder casts) {
+    this.casts = casts;
+  }
+
+  static DataType findCommonType(List<DataType> types) {
+    DataType common = DataType.UNKNOWN;
+    for (DataType type : types) {
+      DataType widened = TypeRules.findCommonType(common, type);
+      if (widened == null) {
+        throw SqlException.of(
+            SqlState.DATATYPE_MISMATCH, "types %s and %s cannot be matched", common, type);
+      }
+      common = widened;
+    }
+    // An untyped literal may be longer, or have more digits, than the typed operands.
+    return types.isEmpty() || types.contains(DataType.UNKNOWN)
+        ? TypeRules.removeModifiers(common)
+        : common;
+  }
+
+  /** Casts {@code operands} to their common type. */
+  List<Expression> unifyOperands(List<Expression> operands) {
+    List<Expression> resolved = casts.resolveOperands(operands);
+    DataType type = findCommonType(resolved.stream().map(Expression::type).toList());
+    return resolved.stream().map(operand -> casts.createCast(operand, type)).toList();
+  }
+
+  Expression coerceToBoolean(Expression operand) {
+    if (!TypeRules.isImplicitlyCastable(operand.type().kind(), BOOLEAN)) {
+      throw SqlException.of(
+          SqlState.DATATYPE_MISMATCH, "argument must be type boolean, not type %s", operand.type());
+    }
+    return casts.createCast(operand, DataType.BOOLEAN);
+  }
+
+  Expression createLogical(String name, List<Expression> arguments) {
+    Constant identity = name.equals("and") ? Expression.TRUE : Expression.FALSE;
+    List<Expression> operands =
+        arguments.stream()
+            .map(this::coerceToBoolean)
+            .filter(operand -> !operand.equals(identity))
+            .toList();
+    for (Expression operand : operands) {
+      if (operand instanceof Constant(Long _, _) || operands.size() == 1) {
+        return operand;
+      }
+    }
+    return foldCall(name, operands, DataType.BOOLEAN);
+  }
+
+  /** The arguments alternate condition and result, and end with the ELSE result. */
+  Expression createCase(List<Expression> arguments) {
+    List<Expression> branches = new ArrayList<>();
+    for (int i = 1; i < arguments.size(); i += 2) {
+      branches.add(arguments.get(i));
+    }
+    branches.add(
+        arguments.size() % 2 == 1 ? arguments.getLast() : new Constant(null, DataType.UNKNOWN));
+    List<Expression> results = unifyOperands(branches);
+    List<Expression> operands = new ArrayList<>();
+    Expression fallback = results.getLast();
+    for (int i = 0; i < results.size() - 1; i++) {
+      Expression condition = coerceToBoolean(arguments.get(2 * i));
+      if (condition.equals(Expression.TRUE)) {
+        fallback = results.get(i);
+        break;
+      }
+      if (!(condition instanceof Constant)) {
+        Collections.addAll(operands, condition, results.get(i));
+      }
+    }
+    operands.add(fallback);
+    return operands.size() == 1 ? fallback : new Call("case", operands, fallback.type());
+  }
+
+  Expression createCoalesce(List<Expression> arguments) {
+    List<Expression> unified = unifyOperands(arguments);
+    List<Expression> operands = new ArrayList<>();
+    for (Expression operand : unified) {
+      if (!(operand instanceof Constant constant)) {
+        operands.add(operand);
+      } else if (constant.value() != null) {
+        operands.add(operand);
+        break;
+      }
+    }
+    return operands.size() == 1
+        ? operands.getFirst()
+        : foldCall("coalesce", operands, unified.getFirst().type());
+  }
+
+  Expression createNullIf(List<Expression> arguments) {
+    List<Expression> operands = coerceComparisonOperands("=", arguments);
+    Expression result = foldCall("nullif", operands, operands.getFirst().type());
+    // PostgreSQL converts the first operand only when no operator compares the two types directly.
+    DataType firstType = arguments.getFirst().type();
+    if (firstType.kind().isDateTime()
+        || (firstType.kind() == DECIMAL && !result.type().kind().isFloatingPoint())) {
+      return createCase(
+          List.of(
+              createComparison("=", arguments),
+              new Constant(null, firstType),
+              arguments.getFirst()));
+    }
+    return result;
+  }
+
+  Expression createComparison(String name, List<Expression> arguments) {
+    return foldCall(
+        name,
+        coerceComparisonOperands(name.equals("is_distinct") ? "=" : name, arguments),
+        DataType.BOOLEAN);
+  }
+
+  /** Both {@code arguments} are numeric or untyped. */
+  Expression createArithmetic(String name, List<Expression> arguments) {
+    List<Expression> operands = casts.resolveOperands(arguments);
+    DataType left = operands.get(0).type();
+    DataType right = operands.get(1).type();
+    DataType type = TypeRules.findOperatorType(left, right);
+    if (type == null
+        || !type.kind().isNumeric()
+        || (name.equals("%") && type.kind().isFloatingPoint())) {
+      throw TypeRules.createUndefinedError(name, arguments);
+    }
+    DataType resultType =
+        type.kind() != DECIMAL
+            ? type
+            : switch (name) {
+              case "+", "-" -> Decimals.selectType(type.getIntegerDigits() + 1, type.scale());
+              case "*" ->
+                  Decimals.selectType(
+                      left.getIntegerDigits() + right.getIntegerDigits(),
+                      left.scale() + right.scale());
+              case "%" -> type;
+              default -> DataType.NUMERIC;
+            };
+    if (!name.equals("*") || resultType.kind() != DECIMAL) {
+      operands.replaceAll(operand -> casts.coerceOperand(operand, resultType));
+    }
+    return foldCall(name, operands, resultType);
+  }
+
+  /** As in PostgreSQL, several constant items are converted to one type along with the value. */
+  Expression createIn(List<Expression> arguments) {
+    Expression value = arguments.getFirst();
+    List<Expression> items = arguments.subList(1, arguments.size());
+    List<Expression> group = new ArrayList<>(List.of(value));
+    items.stream().filter(Constant.class::isInstance).forEach(group::add);
+    group = casts.resolveOperands(group);
+    DataType type = group.size() > 2 ? DataType.UNKNOWN : null;
+    for (int i = 0; i < group.size() && type != null; i++) {
+      type = TypeRules.findCommonType(type, group.get(i).type());
+    }
+    List<Expression> alternatives = new ArrayList<>();
+    if (type != null) {
+      DataType operatorType =
+          requireNonNull(TypeRules.findOperatorType(group.getFirst().type(), type));
+      alternatives.add(
+          createMembershipTest(
+              casts.coerceOperand(group.getFirst(), operatorType),
+              group.subList(1, group.size()),
+              type));
+    }
+    for (Expression item : items) {
+      if (type == null || !(item instanceof Constant)) {
+        alternatives.add(createComparison("=", List.of(value, item)));
+      }
+    }
+    return createLogical("or", alternatives);
+  }
+
+  /** Creates {@code any(value, array)} or {@code array_position(array, value)}. */
+  Expression createArraySearch(String name, Expression untypedValue, Expression untypedArray) {
+    Expression array =
+        untypedArray.type().kind() == UNKNOWN
+            ? casts.createCast(
+                untypedArray, DataType.ofArray(TypeRules.removeModifiers(untypedValue.type())))
+            : untypedArray;
+    DataType elementType = getElementType(array);
+    Expression value =
+        untypedValue.type().kind() == UNKNOWN
+            ? casts.createCast(untypedValue, TypeRules.removeModifiers(elementType))
+            : untypedValue;
+    DataType type = TypeRules.findOperatorType(value.type(), elementType);
+    if (type == null) {
+      throw TypeRules.createUndefinedError("=", List.of(value, new Constant(null, elementType)));
+    }
+    value = casts.coerceOperand(value, type);
+    if (name.equals("any") && array instanceof Constant(List<?> elements, _)) {
+      return createMembershipTest(
+          value,
+          elements.stream().<Expression>map(element -> new Constant(element, elementType)).toList(),
+          type);
+    }
+    array = casts.coerceOperand(array, DataType.ofArray(type));
+    return name.equals("any")
+        ? foldCall(name, List.of(value, array), DataType.BOOLEAN)
+        : foldCall(name, List.of(array, value), DataType.INTEGER);
+  }
+
+  static DataType getElementType(Expression array) {
+    DataType elementType = array.type().elementType();
+    if (elementType == null) {
+      throw SqlException.of(
+          SqlState.DATATYPE_MISMATCH, "argument must be an array, not type %s", array.type());
+    }
+    return elementType;
+  }
+
+  /** A call of {@code in} lists only non-NULL constants; other items become comparisons. */
+  private Expression createMembershipTest(
+      Expression value, List<Expression> items, DataType itemType) {
+    List<Expression> operands = new ArrayList<>(List.of(value));
+    List<Expression> alternatives = new ArrayList<>();
+    for (Expression item : items) {
+      Expression coerced = casts.coerceOperand(item, itemType);
+      if (!(coerced instanceof Constant constant)) {
+        alternatives.add(new Call("=", List.of(value, coerced), DataType.BOOLEAN));
+      } else if (constant.value() == null) {
+        alternatives.add(new Constant(null, DataType.BOOLEAN));
+      } else {
+        operands.add(coerced);
+      }
+    }
+    if (operands.size() > 1) {
+      alternatives.addFirst(foldCall("in", operands, DataType.BOOLEAN));
+    }
+    return createLogical("or", alternatives);
+  }
+
+  private List<Expression> coerceComparisonOperands(String operator, List<Expression> arguments) {
+    List<Expression> operands = casts.resolveOperands(arguments);
+    DataType type = TypeRules.findOperatorType(operands.get(0).type(), operands.get(1).type());
+    if (type == null) {
+      throw TypeRules.createUndefinedError(operator, arguments);
+    }
+    return List.of(
+        casts.coerceOperand(operands.get(0), type), casts.coerceOperand(operands.get(1), type));
+  }
+}

@@ -1,0 +1,267 @@
+package dev.skipline.core.filter;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.Call;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.Expression.Parameter;
+import dev.skipline.core.expression.TypeRules;
+import dev.skipline.core.filter.Filter.InDomain;
+import dev.skipline.core.filter.Filter.Residual;
+import dev.skipline.core.function.LikePattern;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Representation;
+import dev.skipline.core.type.SortKeys;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Translates a predicate into an equivalent {@link Filter}. Every domain is exact, except that one
+ * which only narrows a LIKE pattern stays conjoined with the pattern. In each conjunction and
+ * disjunction there is one domain per column; these come first, in column order, and the other
+ * operands keep their order.
+ */
+public final class FilterTranslator {
+  private FilterTranslator() {}
+
+  /** Returns the rows for which {@code predicate} is TRUE. */
+  public static Filter translate(Expression predicate) {
+    return selectRows(predicate, true);
+  }
+
+  /** Returns the rows for which {@code predicate} is {@code expected}, and so not NULL. */
+  private static Filter selectRows(Expression predicate, boolean expected) {
+    Filter filter =
+        switch (predicate) {
+          case Constant constant ->
+              constant.equals(expected ? Expression.TRUE : Expression.FALSE)
+                  ? Filter.ALL
+                  : Filter.NONE;
+          case ColumnReference column -> new InDomain(column, LongDomain.ofKeys(expected ? 1 : 0));
+          case Parameter _ -> null;
+          case Call call -> translateCall(call, expected);
+        };
+    return filter != null
+        ? filter
+        : new Residual(expected ? predicate : createTest("not", predicate));
+  }
+
+  private static @Nullable Filter translateCall(Call call, boolean expected) {
+    List<Expression> arguments = call.arguments();
+    String name = call.function();
+    return switch (name) {
+      case "and", "or" ->
+          combineFilters(
+              arguments.stream().map(argument -> selectRows(argument, expected)).toList(),
+              name.equals("and") == expected);
+      case "not" -> selectRows(arguments.getFirst(), !expected);
+      case "is_true", "is_false" -> {
+        Filter matches = selectRows(arguments.getFirst(), name.equals("is_true"));
+        yield expected ? matches : complementFilter(matches);
+      }
+      case "is_null" -> translateIdentity(arguments.getFirst(), null, expected);
+      case "is_distinct" ->
+          arguments.get(1) instanceof Constant constant
+              ? translateIdentity(arguments.get(0), constant.value(), !expected)
+              : arguments.get(0) instanceof Constant constant
+                  ? translateIdentity(arguments.get(1), constant.value(), !expected)
+                  : null;
+      case "=", "<>", "<", "<=", ">", ">=" -> translateComparison(call, expected);
+      case "in" ->
+          translateIn(arguments.getFirst(), arguments.subList(1, arguments.size()), expected);
+      case "like" ->
+          arguments.get(1) instanceof Constant(String pattern, _)
+              ? translateLike(call, new LikePattern(pattern, false), expected)
+              : null;
+      case "starts_with" ->
+          arguments.get(1) instanceof Constant(String prefix, _)
+              ? constrainStrictly(
+                  arguments.getFirst(), TextDomain.ofPrefix(prefix.getBytes(UTF_8)), expected)
+              : null;
+      case "coalesce" -> constrainValue(call, LongDomain.ofKeys(expected ? 1 : 0));
+      default -> null;
+    };
+  }
+
+  /** Translates {@code value IS NOT DISTINCT FROM constant}. */
+  private static @Nullable Filter translateIdentity(
+      Expression value, @Nullable Object constant, boolean expected) {
+    if (value.type().getRepresentation() == Representation.OBJECT) {
+      return null;
+    }
+    Domain domain = Domain.ofValues(value.type(), Collections.singleton(constant));
+    return constrainValue(value, expected ? domain : domain.complement());
+  }
+
+  private static @Nullable Filter translateComparison(Call call, boolean expected) {
+    int index = Monotonicity.findVariableIndex(call);
+    if (index < 0) {
+      return call.arguments().stream()
+              .anyMatch(
+                  argument -> argument instanceof Constant constant && constant.value() == null)
+          ? Filter.NONE
+          : null;
+    }
+    String operator = call.function();
+    Expression value = call.arguments().get(index);
+    Constant constant = (Constant) call.arguments().get(1 - index);
+    if (operator.equals("=") || operator.equals("<>")) {
+      return translateIn(value, List.of(constant), operator.equals("=") == expected);
+    }
+    if (value.type().getRepresentation() == Representation.OBJECT) {
+      // A NUMERIC has no sort key, but the comparison as a whole may be a monotonic function.
+      return constrainStrictly(call, LongDomain.ofRange(1, Long.MAX_VALUE), expected);
+    }
+    // Each operator selects the values below some bound, or their complement.
+    boolean selectsLower = operator.startsWith("<") == (index == 0);
+    Domain lower =
+        createLowerRange(requireNonNull(constant.value()), operator.endsWith("=") == selectsLower);
+    return constrainStrictly(value, lower, selectsLower == expected);
+  }
+
+  private static Domain createLowerRange(Object bound, boolean inclusive) {
+    if (bound instanceof String text) {
+      byte[] bytes = text.getBytes(UTF_8);
+      return TextDomain.ofRange(new byte[0], inclusive ? TextDomain.getSuccessor(bytes) : bytes);
+    }
+    long key = bound instanceof Double number ? SortKeys.fromDouble(number) : (Long) bound;
+    return !inclusive && key == Long.MIN_VALUE
+        ? LongDomain.EMPTY
+        : LongDomain.ofRange(Long.MIN_VALUE, inclusive ? key : key - 1);
+  }
+
+  private static @Nullable Filter translateIn(
+      Expression value, List<Expression> items, boolean expected) {
+    if (value.type().getRepresentation() != Representation.OBJECT) {
+      return constrainStrictly(
+          value,
+          Domain.ofValues(
+              value.type(), items.stream().map(item -> ((Constant) item).value()).toList()),
+          expected);
+    }
+    if (MonotonicFunction.of(createTest(">=", value, items.getFirst())) == null) {
+      return null;
+    }
+    return combineFilters(
+        items.stream()
+            .map(item ->
+                selectRows(
+                    createTest("and", createTest(">=", value, item), createTest("<=", value, item)),
+                    expected))
+            .toList(),
+        !expected);
+  }
+
+  private static @Nullable Filter translateLike(Call call, LikePattern pattern, boolean expected) {
+    Domain domain = pattern.getDomain();
+    Filter filter = constrainStrictly(call.arguments().getFirst(), domain, expected);
+    if (filter == null || pattern.isDomainExact()) {
+      return filter;
+    }
+    return expected && !domain.withNull(true).isAll()
+        ? Filter.allOf(List.of(filter, new Residual(call)))
+        : null;
+  }
+
+  /**
+   * Selects the non-NULL values that are in {@code domain} or, unless {@code expected}, outside it.
+   */
+  private static @Nullable Filter constrainStrictly(
+      Expression value, Domain domain, boolean expected) {
+    return constrainValue(value, expected ? domain : domain.complement().withNull(false));
+  }
+
+  /**
+   * Returns the rows for which {@code value} is in {@code domain}, or null if no domain describes
+   * them.
+   */
+  private static @Nullable Filter constrainValue(Expression value, Domain domain) {
+    if (value instanceof ColumnReference column) {
+      return createLeaf(column, domain);
+    }
+    if (!(value instanceof Call call) || call.arguments().isEmpty()) {
+      return null;
+    }
+    Expression operand = call.arguments().getFirst();
+    if (call.function().equals("cast")
+        && TypeRules.isBinaryCompatible(operand.type(), call.type())) {
+      return constrainValue(operand, domain);
+    }
+    if (call.function().equals("coalesce")
+        && call.arguments().size() == 2
+        && call.arguments().get(1) instanceof Constant fallback) {
+      return constrainValue(
+          operand,
+          domain.withNull(
+              domain.contains(
+                  Domain.ofValues(call.type(), Collections.singleton(fallback.value())))));
+    }
+    MonotonicFunction function = MonotonicFunction.of(call);
+    return function == null
+        ? null
+        : constrainValue(function.getOperand(), function.findPreimage((LongDomain) domain));
+  }
+
+  private static Filter createLeaf(ColumnReference column, Domain domain) {
+    return domain.isEmpty()
+        ? Filter.NONE
+        : domain.isAll() ? Filter.ALL : new InDomain(column, domain);
+  }
+
+  /** Returns the rows that {@code filter} does not select. */
+  private static Filter complementFilter(Filter filter) {
+    return switch (filter) {
+      case Filter.And and ->
+          combineFilters(
+              and.operands().stream().map(FilterTranslator::complementFilter).toList(), false);
+      case Filter.Or or ->
+          combineFilters(
+              or.operands().stream().map(FilterTranslator::complementFilter).toList(), true);
+      case InDomain leaf -> createLeaf(leaf.column(), leaf.domain().complement());
+      case Residual residual ->
+          new Residual(createTest("not", createTest("is_true", residual.predicate())));
+    };
+  }
+
+  /** Returns the conjunction or disjunction of {@code filters}, with one domain per column. */
+  public static Filter combineFilters(List<Filter> filters, boolean isConjunction) {
+    Filter flattened = isConjunction ? Filter.allOf(filters) : Filter.anyOf(filters);
+    List<Filter> operands =
+        switch (flattened) {
+          case Filter.And and when isConjunction -> and.operands();
+          case Filter.Or or when !isConjunction -> or.operands();
+          default -> List.of(flattened);
+        };
+    Map<ColumnReference, List<Domain>> domains =
+        new TreeMap<>(Comparator.comparingInt(ColumnReference::column));
+    List<Filter> others = new ArrayList<>();
+    for (Filter operand : operands) {
+      if (operand instanceof InDomain leaf) {
+        domains.computeIfAbsent(leaf.column(), _ -> new ArrayList<>()).add(leaf.domain());
+      } else {
+        others.add(operand);
+      }
+    }
+    List<Filter> merged = new ArrayList<>();
+    domains.forEach((column, columnDomains) ->
+        merged.add(
+            createLeaf(
+                column,
+                Domain.reduceDomains(
+                    columnDomains, isConjunction ? Domain::intersect : Domain::union))));
+    merged.addAll(others);
+    return isConjunction ? Filter.allOf(merged) : Filter.anyOf(merged);
+  }
+
+  private static Call createTest(String function, Expression... arguments) {
+    return new Call(function, List.of(arguments), DataType.BOOLEAN);
+  }
+}

@@ -1,0 +1,213 @@
+package dev.skipline.core.filter;
+
+import static dev.skipline.core.type.Timestamps.MICROS_PER_DAY;
+import static dev.skipline.core.type.TypeKind.TIMESTAMPTZ;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.Call;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Decimals;
+import dev.skipline.core.type.Integers;
+import dev.skipline.core.type.Representation;
+import dev.skipline.core.type.SortKeys;
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.core.type.ZoneOffsets;
+import dev.skipline.core.vector.DoubleVector;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An expression that is a monotonic function of one LONG operand, and maps NULL to NULL. It is
+ * inverted by binary search over the expression's own kernels, so a preimage is exact and there is
+ * no second implementation of any function that could disagree with the first.
+ *
+ * <p>A function of a time zone is monotonic between the zone's transitions, and across any distance
+ * over {@link #REORDER_DISTANCE}. Near a transition each piece is searched by itself.
+ *
+ * <p>An operand for which the function overflows counts as mapping beyond every bound.
+ */
+final class MonotonicFunction {
+  private static final long REORDER_DISTANCE = 3 * MICROS_PER_DAY;
+
+  private final Expression operand;
+  private final boolean isIncreasing;
+  private final @Nullable ZoneOffsets zone;
+  private final ExpressionEvaluator evaluator;
+  private final long minInput;
+  private final long maxInput;
+
+  private MonotonicFunction(Call call, Monotonicity monotonicity) {
+    operand = monotonicity.operand();
+    isIncreasing = monotonicity.isIncreasing();
+    zone = monotonicity.zone();
+    DataType type = operand.type();
+    ColumnReference input = new ColumnReference(0, type);
+    evaluator =
+        ExpressionEvaluator.compile(
+            Expressions.rewrite(call, node -> node.equals(monotonicity.operand()) ? input : null));
+    maxInput =
+        switch (type.kind()) {
+          case DATE -> Timestamps.MAX_DATE;
+          case TIMESTAMP, TIMESTAMPTZ -> Timestamps.MAX_TIMESTAMP;
+          case DECIMAL -> Decimals.getPowerOfTen(type.precision()) - 1;
+          default -> Integers.getMaxValue(type.kind());
+        };
+    minInput =
+        switch (type.kind()) {
+          case DATE -> Timestamps.MIN_DATE;
+          case TIMESTAMP, TIMESTAMPTZ -> Timestamps.MIN_TIMESTAMP;
+          case DECIMAL -> -maxInput;
+          default -> ~maxInput;
+        };
+  }
+
+  /** Returns {@code expression} as a function of its outermost LONG operand, or null. */
+  static @Nullable MonotonicFunction of(Expression expression) {
+    if (!(expression instanceof Call call)
+        || call.type().getRepresentation() == Representation.OBJECT) {
+      return null;
+    }
+    Monotonicity monotonicity = Monotonicity.analyzeCall(call);
+    if (monotonicity == null) {
+      return null;
+    }
+    try {
+      // The operands that do not overflow are a range; this verifies that the range includes 0.
+      MonotonicFunction function = new MonotonicFunction(call, monotonicity);
+      function.computeKey(0);
+      return function;
+    } catch (SqlException _) {
+      return null;
+    }
+  }
+
+  Expression getOperand() {
+    return operand;
+  }
+
+  /** Returns exactly the operands whose result is in {@code results}. */
+  LongDomain findPreimage(LongDomain results) {
+    long[] bounds = results.bounds();
+    List<LongDomain> preimages = new ArrayList<>();
+    for (int i = 0; i < bounds.length; i += 2) {
+      LongDomain atLeast =
+          bounds[i] == Long.MIN_VALUE ? LongDomain.NOT_NULL : findInputsAtLeast(bounds[i]);
+      preimages.add(
+          bounds[i + 1] == Long.MAX_VALUE
+              ? atLeast
+              : atLeast.intersect(findInputsAtLeast(bounds[i + 1] + 1).complement()));
+    }
+    preimages.add(LongDomain.EMPTY.withNull(results.includesNull()));
+    return (LongDomain) Domain.reduceDomains(preimages, Domain::union);
+  }
+
+  /** Returns a superset of the results for the operands in {@code inputs}. */
+  LongDomain findImage(LongDomain inputs) {
+    long[] bounds = inputs.intersect(LongDomain.ofRange(minInput, maxInput)).bounds();
+    long[] lows = new long[bounds.length / 2];
+    long[] highs = new long[lows.length];
+    for (int i = 0; i < lows.length; i++) {
+      long low = bounds[2 * i];
+      long high = bounds[2 * i + 1];
+      LongArrayList keys = new LongArrayList();
+      for (long end : new long[] {low, high}) {
+        for (long input : splitNeighborhood(end)) {
+          keys.add(computeSaturatedKey(Math.clamp(input, low, high)));
+        }
+        if (end == minInput || end == maxInput) {
+          keys.add(getOverflowKey(end));
+        }
+      }
+      lows[i] = Collections.min(keys);
+      highs[i] = Collections.max(keys);
+    }
+    return LongDomain.ofRanges(lows, highs).withNull(inputs.includesNull());
+  }
+
+  /** Returns the operands whose result's sort key is at least {@code threshold}. */
+  private LongDomain findInputsAtLeast(long threshold) {
+    LongPredicate isAfterCrossing =
+        input -> (computeSaturatedKey(input) >= threshold) == isIncreasing;
+    LongDomain after = findSuffix(minInput, maxInput, isAfterCrossing);
+    long[] pieces = splitNeighborhood(after.isEmpty() ? maxInput : after.bounds()[0]);
+    for (int i = 0; pieces.length > 2 && i < pieces.length; i += 2) {
+      after =
+          after
+              .intersect(LongDomain.ofRange(pieces[i], pieces[i + 1]).complement())
+              .union(findSuffix(pieces[i], pieces[i + 1], isAfterCrossing));
+    }
+    // A range that reaches an end of the operand's type is unbounded on that side.
+    if (after.contains(minInput)) {
+      after = after.union(LongDomain.ofRange(Long.MIN_VALUE, minInput));
+    }
+    if (after.contains(maxInput)) {
+      after = after.union(LongDomain.ofRange(maxInput, Long.MAX_VALUE));
+    }
+    return isIncreasing ? after : after.complement().withNull(false);
+  }
+
+  /** Returns the part of {@code min..max} where {@code predicate}, false and then true, holds. */
+  private static LongDomain findSuffix(long min, long max, LongPredicate predicate) {
+    long low = min;
+    long high = max;
+    while (low < high) {
+      long middle = low + ((high - low) >>> 1);
+      if (predicate.test(middle)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low < max || predicate.test(max) ? LongDomain.ofRange(low, max) : LongDomain.EMPTY;
+  }
+
+  /**
+   * Returns the inclusive bounds of monotonic pieces that cover the operands near {@code center}.
+   */
+  private long[] splitNeighborhood(long center) {
+    if (zone == null) {
+      return new long[] {center, center};
+    }
+    long low = Math.max(minInput, center - REORDER_DISTANCE);
+    long high = Math.min(maxInput, center + REORDER_DISTANCE);
+    LongArrayList pieces = LongArrayList.of(low);
+    for (long instant : zone.findTransitions(low - MICROS_PER_DAY, high + MICROS_PER_DAY)) {
+      long start = operand.type().kind() == TIMESTAMPTZ ? instant : zone.toLocal(instant);
+      if (start > low && start <= high) {
+        pieces.add(start - 1);
+        pieces.add(start);
+      }
+    }
+    pieces.add(high);
+    return pieces.toLongArray();
+  }
+
+  private long computeSaturatedKey(long input) {
+    try {
+      return computeKey(input);
+    } catch (SqlException _) {
+      return getOverflowKey(input);
+    }
+  }
+
+  private long getOverflowKey(long input) {
+    return (input > 0) == isIncreasing ? Long.MAX_VALUE : Long.MIN_VALUE;
+  }
+
+  private long computeKey(long input) {
+    Vector result = evaluator.evaluate(_ -> LongVector.of(input), 1);
+    return result instanceof DoubleVector doubles
+        ? SortKeys.fromDouble(doubles.values()[0])
+        : ((LongVector) result).values()[0];
+  }
+}

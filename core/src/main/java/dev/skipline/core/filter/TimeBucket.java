@@ -1,0 +1,113 @@
+package dev.skipline.core.filter;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.Call;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.ExpressionFactory;
+import dev.skipline.core.expression.Expressions;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rollup key that is a monotonic function of a date or timestamp column, such as {@code
+ * date_trunc}, {@code date_bin}, a cast to DATE, or the column itself.
+ */
+public final class TimeBucket {
+  /**
+   * Whole buckets.
+   *
+   * @param keys their key values
+   * @param times exactly the column values whose key is in {@code keys}
+   */
+  public record Coverage(LongDomain keys, LongDomain times) {}
+
+  private final Expression key;
+  private final ColumnReference column;
+
+  /** The steps from the key down to the column. */
+  private final List<MonotonicFunction> functions;
+
+  private final @Nullable TimeGrid grid;
+
+  private TimeBucket(Expression key, ColumnReference column, List<MonotonicFunction> functions) {
+    this.key = key;
+    this.column = column;
+    this.functions = functions;
+    grid = key.type().kind().isDateTime() ? TimeGrid.of(key) : null;
+  }
+
+  /** Returns null if {@code key} is not such a function. */
+  public static @Nullable TimeBucket of(Expression key) {
+    List<MonotonicFunction> functions = new ArrayList<>();
+    Expression operand = key;
+    for (MonotonicFunction function = MonotonicFunction.of(key);
+        function != null;
+        function = MonotonicFunction.of(operand)) {
+      functions.add(function);
+      operand = function.getOperand();
+    }
+    return operand instanceof ColumnReference column && column.type().kind().isDateTime()
+        ? new TimeBucket(key, column, functions)
+        : null;
+  }
+
+  public ColumnReference column() {
+    return column;
+  }
+
+  /** Returns buckets that lie wholly in {@code times}. NULL is a bucket of its own. */
+  public Coverage cover(LongDomain times) {
+    LongDomain excluded = times.complement();
+    for (MonotonicFunction function : functions.reversed()) {
+      excluded = function.findImage(excluded);
+    }
+    LongDomain keys = excluded.complement();
+    LongDomain covered = keys;
+    for (MonotonicFunction function : functions) {
+      covered = function.findPreimage(covered);
+    }
+    return new Coverage(keys, covered);
+  }
+
+  /** Like {@link #rewrite(Expression, Expression, long, long)}, for rows of any time. */
+  public @Nullable Expression rewrite(Expression expression, Expression storedKey) {
+    return rewrite(expression, storedKey, Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns an expression over {@code storedKey} with the same value as {@code expression}, or null
+   * if that reads another column or can vary within a bucket.
+   *
+   * <p>{@code minTime} and {@code maxTime} bound the column in the rows concerned. They matter
+   * across time zones: days in New York consist of whole UTC hours only since 1883.
+   */
+  public @Nullable Expression rewrite(
+      Expression expression, Expression storedKey, long minTime, long maxTime) {
+    if (expression.equals(key)) {
+      return storedKey;
+    }
+    if (!(expression instanceof Call call)) {
+      return expression instanceof Constant ? expression : null;
+    }
+    TimeGrid coarse = TimeGrid.of(call);
+    if (grid != null
+        && grid.source().equals(column)
+        && coarse != null
+        && coarse.isCoarseningOf(grid, minTime, maxTime)) {
+      Expression bucketStart =
+          new ExpressionFactory(grid.zone(), 0).createCast(storedKey, column.type());
+      return Expressions.rewrite(call, node -> node.equals(column) ? bucketStart : null);
+    }
+    List<Expression> arguments = new ArrayList<>();
+    for (Expression argument : call.arguments()) {
+      Expression rewritten = rewrite(argument, storedKey, minTime, maxTime);
+      if (rewritten == null) {
+        return null;
+      }
+      arguments.add(rewritten);
+    }
+    return new Call(call.function(), arguments, call.type());
+  }
+}

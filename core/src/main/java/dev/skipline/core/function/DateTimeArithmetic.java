@@ -1,0 +1,151 @@
+package dev.skipline.core.function;
+
+import static dev.skipline.core.function.Kernels.combineLongs;
+import static dev.skipline.core.function.Kernels.getLongs;
+import static dev.skipline.core.function.Kernels.getZone;
+import static dev.skipline.core.function.Kernels.isPresent;
+import static dev.skipline.core.function.Kernels.mergeNulls;
+import static dev.skipline.core.type.Timestamps.MICROS_PER_DAY;
+import static dev.skipline.core.type.TypeKind.DATE;
+import static dev.skipline.core.type.TypeKind.DOUBLE;
+import static dev.skipline.core.type.TypeKind.INTEGER;
+import static dev.skipline.core.type.TypeKind.INTERVAL;
+import static dev.skipline.core.type.TypeKind.TIMESTAMP;
+import static dev.skipline.core.type.TypeKind.TIMESTAMPTZ;
+
+import com.google.common.math.LongMath;
+import dev.skipline.core.type.Interval;
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.type.ZoneOffsets;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ObjectVector;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+
+/**
+ * Operators on dates, timestamps and intervals. Binding moves a date or time to the left of "+".
+ */
+final class DateTimeArithmetic {
+  private DateTimeArithmetic() {}
+
+  static void registerFunctions(FunctionRegistry registry) {
+    ZoneOffsets utc = ZoneOffsets.of(ZoneOffset.UTC);
+    for (String name : List.of("+", "-")) {
+      long sign = name.equals("+") ? 1 : -1;
+      registry
+          .define(name, DATE, INTEGER)
+          .asKernel(combineLongs((date, days) -> Timestamps.checkDate(date + sign * days)));
+      registry.define(name, TIMESTAMP, INTERVAL).asKernel(createIntervalAddition(sign, utc));
+      registry
+          .define(name, TIMESTAMPTZ, INTERVAL)
+          .withZone()
+          .asKernelFactory(call -> createIntervalAddition(sign, getZone(call)));
+    }
+    registry
+        .define("-", DATE, DATE)
+        .withResult(INTEGER)
+        .asKernel(combineLongs((left, right) -> left - right));
+    for (TypeKind kind : List.of(TIMESTAMP, TIMESTAMPTZ)) {
+      registry
+          .define("-", kind, kind)
+          .withResult(INTERVAL)
+          .asRowFunction(row -> {
+            long micros = row.getLong(0) - row.getLong(1);
+            return Interval.of(0, micros / MICROS_PER_DAY, micros % MICROS_PER_DAY);
+          });
+    }
+    registry.define("-", INTERVAL).asRowFunction(row -> row.getInterval(0).negate());
+    registry
+        .define("+", INTERVAL, INTERVAL)
+        .asRowFunction(row -> row.getInterval(0).add(row.getInterval(1)));
+    registry
+        .define("-", INTERVAL, INTERVAL)
+        .asRowFunction(row -> row.getInterval(0).add(row.getInterval(1).negate()));
+    registry
+        .define("*", INTERVAL, DOUBLE)
+        .asRowFunction(row -> row.getInterval(0).multiply(row.getDouble(1)));
+    registry
+        .define("*", DOUBLE, INTERVAL)
+        .withResult(INTERVAL)
+        .asRowFunction(row -> row.getInterval(1).multiply(row.getDouble(0)));
+    registry
+        .define("/", INTERVAL, DOUBLE)
+        .asRowFunction(row -> row.getInterval(0).divide(row.getDouble(1)));
+    registry
+        .define("age", TIMESTAMP, TIMESTAMP)
+        .withResult(INTERVAL)
+        .asRowFunction(row -> computeAge(row.getLong(0), row.getLong(1)));
+    registry
+        .define("age", TIMESTAMPTZ, TIMESTAMPTZ)
+        .withZone()
+        .withResult(INTERVAL)
+        .asRowFunctionFactory(call -> {
+          ZoneOffsets zone = getZone(call);
+          return row -> computeAge(zone.toLocal(row.getLong(0)), zone.toLocal(row.getLong(1)));
+        });
+  }
+
+  private static Kernel createIntervalAddition(long sign, ZoneOffsets zone) {
+    return (arguments, rowCount) -> {
+      long[] times = getLongs(arguments[0]);
+      Object[] intervals = ((ObjectVector) arguments[1]).values();
+      boolean[] nulls = mergeNulls(arguments, rowCount);
+      long[] output = new long[rowCount];
+      for (int row = 0; row < rowCount; row++) {
+        if (isPresent(nulls, row)) {
+          output[row] = addInterval(times[row], (Interval) intervals[row], sign, zone);
+        }
+      }
+      return new LongVector(rowCount, output, nulls);
+    };
+  }
+
+  /** Adds months and then days in local time, then the microseconds as elapsed time. */
+  private static long addInterval(long time, Interval interval, long sign, ZoneOffsets zone) {
+    long result = time;
+    if (interval.months() != 0) {
+      long local = zone.toLocal(result);
+      long epochDay =
+          Timestamps.checkDate(
+              Timestamps.toLocalDate(local).plusMonths(sign * interval.months()).toEpochDay());
+      result = zone.toInstant(epochDay * MICROS_PER_DAY + Timestamps.getMicroOfDay(local));
+    }
+    if (interval.days() != 0) {
+      result =
+          zone.toInstant(
+              addMicros(
+                  zone.toLocal(result),
+                  LongMath.saturatedMultiply(sign * interval.days(), MICROS_PER_DAY)));
+    }
+    return addMicros(result, LongMath.saturatedMultiply(sign, interval.microseconds()));
+  }
+
+  private static long addMicros(long time, long micros) {
+    return Timestamps.checkTimestamp(LongMath.saturatedAdd(time, micros));
+  }
+
+  /** Subtracts field by field, borrowing the length of the earlier time's month. */
+  private static Interval computeAge(long end, long start) {
+    if (end < start) {
+      return computeElapsedFields(end, start).negate();
+    }
+    return computeElapsedFields(start, end);
+  }
+
+  private static Interval computeElapsedFields(long earlier, long later) {
+    LocalDate earlierDate = Timestamps.toLocalDate(earlier);
+    LocalDate laterDate = Timestamps.toLocalDate(later);
+    long micros = Timestamps.getMicroOfDay(later) - Timestamps.getMicroOfDay(earlier);
+    int days = laterDate.getDayOfMonth() - earlierDate.getDayOfMonth() - (micros < 0 ? 1 : 0);
+    int months =
+        (laterDate.getYear() - earlierDate.getYear()) * 12
+            + laterDate.getMonthValue()
+            - earlierDate.getMonthValue();
+    return new Interval(
+        days < 0 ? months - 1 : months,
+        days < 0 ? days + earlierDate.lengthOfMonth() : days,
+        Timestamps.getMicroOfDay(micros));
+  }
+}

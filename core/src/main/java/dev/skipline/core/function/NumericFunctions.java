@@ -1,0 +1,218 @@
+package dev.skipline.core.function;
+
+import static dev.skipline.core.function.Kernels.getArgumentType;
+import static dev.skipline.core.function.Kernels.mapLongs;
+import static dev.skipline.core.type.TypeKind.DECIMAL;
+import static dev.skipline.core.type.TypeKind.INTEGER;
+import static dev.skipline.core.type.TypeKind.NUMERIC;
+
+import ch.obermuhlner.math.big.BigDecimalMath;
+import com.google.common.math.LongMath;
+import dev.skipline.core.expression.Expression.Call;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Decimals;
+import dev.skipline.core.type.Integers;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Functions of DECIMAL and NUMERIC values, with PostgreSQL 15's result scales. */
+final class NumericFunctions {
+  private NumericFunctions() {}
+
+  static void registerFunctions(FunctionRegistry registry) {
+    FunctionDefinition.ResultTypeRule argumentType = arguments -> arguments.getFirst().type();
+    registry.define("-", DECIMAL).withResult(argumentType).asKernel(mapLongs(0, value -> -value));
+    registry.define("abs", DECIMAL).withResult(argumentType).asKernel(mapLongs(0, Math::abs));
+    registry
+        .define("sign", DECIMAL)
+        .withResult(_ -> DataType.ofDecimal(1, 0))
+        .asKernel(mapLongs(0, Long::signum));
+    registry.define("-", NUMERIC).asRowFunction(row -> row.getNumeric(0).negate());
+    registry.define("abs", NUMERIC).asRowFunction(row -> row.getNumeric(0).abs());
+    registry
+        .define("sign", NUMERIC)
+        .asRowFunction(row -> BigDecimal.valueOf(row.getNumeric(0).signum()));
+
+    defineRounding(registry, "ceil", RoundingMode.CEILING);
+    defineRounding(registry, "floor", RoundingMode.FLOOR);
+    defineRoundingToScale(registry, "round", RoundingMode.HALF_UP);
+    defineRoundingToScale(registry, "trunc", RoundingMode.DOWN);
+
+    registry
+        .define("div", NUMERIC, NUMERIC)
+        .asRowFunction(row ->
+            Decimals.checkNumeric(
+                row.getNumeric(0)
+                    .divide(Decimals.checkDivisor(row.getNumeric(1)), 0, RoundingMode.DOWN)));
+    registry.define("sqrt", NUMERIC).asRowFunction(row -> computeSquareRoot(row.getNumeric(0)));
+    registry.define("exp", NUMERIC).asRowFunction(row -> computeExponential(row.getNumeric(0)));
+    registry.define("ln", NUMERIC).asRowFunction(row -> computeNaturalLogarithm(row.getNumeric(0)));
+    registry
+        .define("log", NUMERIC)
+        .asRowFunction(row -> computeLogarithm(BigDecimal.TEN, row.getNumeric(0)));
+    registry
+        .define("log", NUMERIC, NUMERIC)
+        .asRowFunction(row -> computeLogarithm(row.getNumeric(0), row.getNumeric(1)));
+    registry
+        .define("power", NUMERIC, NUMERIC)
+        .asRowFunction(row -> computePower(row.getNumeric(0), row.getNumeric(1)));
+    registry
+        .define("width_bucket", NUMERIC, NUMERIC, NUMERIC, INTEGER)
+        .withResult(INTEGER)
+        .asRowFunction(row ->
+            findBucket(row.getNumeric(0), row.getNumeric(1), row.getNumeric(2), row.getLong(3)));
+  }
+
+  private static void defineRounding(FunctionRegistry registry, String name, RoundingMode mode) {
+    registry
+        .define(name, DECIMAL)
+        .withResult(arguments -> findRoundedType(arguments.getFirst().type(), 0))
+        .asKernelFactory(call -> createDecimalRounding(call, mode));
+    registry
+        .define(name, NUMERIC)
+        .withResult(arguments -> {
+          FloorQuotient quotient =
+              mode == RoundingMode.FLOOR ? FloorQuotient.matchQuotient(arguments.getFirst()) : null;
+          return quotient == null ? DataType.NUMERIC : quotient.getResultType();
+        })
+        .asRowFunctionFactory(call ->
+            row -> {
+              BigDecimal rounded = row.getNumeric(0).setScale(0, mode);
+              return call.type().kind() == NUMERIC ? rounded : (Object) rounded.longValue();
+            });
+  }
+
+  private static void defineRoundingToScale(
+      FunctionRegistry registry, String name, RoundingMode mode) {
+    defineRounding(registry, name, mode);
+    registry
+        .define(name, DECIMAL, INTEGER)
+        .withResult(arguments ->
+            arguments.get(1) instanceof Constant(Long scale, _)
+                ? findRoundedType(arguments.getFirst().type(), scale.intValue())
+                : null)
+        .asKernelFactory(call -> createDecimalRounding(call, mode));
+    registry
+        .define(name, NUMERIC, INTEGER)
+        .asRowFunction(row -> {
+          int limit = Decimals.MAX_NUMERIC_DIGITS;
+          return Decimals.checkNumeric(
+              row.getNumeric(0).setScale(Math.clamp(row.getLong(1), 1 - limit, limit), mode));
+        });
+  }
+
+  private static @Nullable DataType findRoundedType(DataType type, int scale) {
+    return scale < 0 || scale > type.scale()
+        ? null
+        : Decimals.selectType(type.getIntegerDigits() + (scale < type.scale() ? 1 : 0), scale);
+  }
+
+  private static Kernel createDecimalRounding(Call call, RoundingMode mode) {
+    long divisor = Decimals.getPowerOfTen(getArgumentType(call, 0).scale() - call.type().scale());
+    return mapLongs(0, value -> LongMath.divide(value, divisor, mode));
+  }
+
+  private static BigDecimal computeSquareRoot(BigDecimal value) {
+    MathFunctions.checkSquareRootArgument(value.signum());
+    int exponent = 2 * Math.floorDiv(getExponent(value), 4) + 1;
+    return computeRounded(
+        exponent, Decimals.selectResultScale(exponent, value.scale()), value::sqrt);
+  }
+
+  private static BigDecimal computeExponential(BigDecimal value) {
+    int exponent = (int) (value.doubleValue() / Math.log(10));
+    return computeRounded(
+        exponent,
+        Decimals.selectResultScale(exponent, value.scale()),
+        context -> BigDecimalMath.exp(value, context));
+  }
+
+  private static BigDecimal computeNaturalLogarithm(BigDecimal value) {
+    int exponent = estimateLogarithmExponent(value);
+    return computeRounded(
+        exponent,
+        Decimals.selectResultScale(exponent, value.scale()),
+        context -> BigDecimalMath.log(value, context));
+  }
+
+  private static BigDecimal computeLogarithm(BigDecimal base, BigDecimal value) {
+    int exponent = estimateLogarithmExponent(value) - estimateLogarithmExponent(base);
+    return computeRounded(
+        exponent,
+        Decimals.selectResultScale(exponent, Math.max(base.scale(), value.scale())),
+        context ->
+            BigDecimalMath.log(value, context)
+                .divide(Decimals.checkDivisor(BigDecimalMath.log(base, context)), context));
+  }
+
+  private static BigDecimal computePower(BigDecimal base, BigDecimal power) {
+    boolean isInteger = power.stripTrailingZeros().scale() <= 0;
+    MathFunctions.checkPowerArguments(base.signum(), power.signum(), isInteger);
+    if (base.signum() == 0) {
+      return (power.signum() == 0 ? BigDecimal.ONE : BigDecimal.ZERO)
+          .setScale(Decimals.selectResultScale(0, base.scale()));
+    }
+    if (getExponent(power) >= 9) {
+      throw Decimals.createNumericOverflowError();
+    }
+    int exponent = (int) (estimateLog10(base.abs()) * power.doubleValue());
+    int scale =
+        isInteger
+            ? Decimals.selectResultScale(0, base.scale())
+            : Decimals.selectResultScale(exponent, Math.max(base.scale(), power.scale()));
+    return computeRounded(
+        exponent,
+        scale,
+        context ->
+            isInteger
+                ? base.pow(power.intValue(), context)
+                : BigDecimalMath.pow(base, power, context));
+  }
+
+  /**
+   * Computes a result near 10^{@code exponent} with guard digits, and rounds it to {@code scale}.
+   */
+  private static BigDecimal computeRounded(
+      int exponent, int scale, Function<MathContext, BigDecimal> function) {
+    if (exponent > Decimals.MAX_NUMERIC_DIGITS) {
+      throw Decimals.createNumericOverflowError();
+    }
+    if (exponent < -scale - 2) {
+      return BigDecimal.valueOf(0, scale);
+    }
+    return Decimals.checkNumeric(
+        function
+            .apply(new MathContext(exponent + scale + 20))
+            .setScale(scale, RoundingMode.HALF_UP));
+  }
+
+  private static int estimateLogarithmExponent(BigDecimal value) {
+    MathFunctions.checkLogarithmArgument(value.signum());
+    BigDecimal distance = value.subtract(BigDecimal.ONE);
+    return distance.abs().compareTo(BigDecimal.valueOf(1, 1)) <= 0
+        ? getExponent(distance)
+        : (int) Math.log10(Math.abs(estimateLog10(value) * Math.log(10)));
+  }
+
+  private static double estimateLog10(BigDecimal value) {
+    int exponent = getExponent(value);
+    return exponent + Math.log10(value.scaleByPowerOfTen(-exponent).doubleValue());
+  }
+
+  private static int getExponent(BigDecimal value) {
+    return value.signum() == 0 ? 0 : value.precision() - value.scale() - 1;
+  }
+
+  private static long findBucket(
+      BigDecimal value, BigDecimal low, BigDecimal high, long bucketCount) {
+    MathFunctions.checkBucketArguments(low.compareTo(high) != 0, bucketCount);
+    BigDecimal count = BigDecimal.valueOf(bucketCount);
+    BigDecimal index =
+        value.subtract(low).multiply(count).divide(high.subtract(low), 0, RoundingMode.FLOOR);
+    return index.signum() < 0 ? 0 : Integers.checkRange(index.min(count).longValue() + 1, INTEGER);
+  }
+}
