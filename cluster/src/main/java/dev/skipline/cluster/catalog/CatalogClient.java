@@ -2,11 +2,13 @@ package dev.skipline.cluster.catalog;
 
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
+import dev.skipline.cluster.NodeConfig;
 import dev.skipline.cluster.catalog.CatalogProtocol.ClusterHealth;
 import dev.skipline.cluster.catalog.CatalogProtocol.LeaderUpdate;
 import dev.skipline.cluster.catalog.CatalogProtocol.ReadRequest;
 import dev.skipline.cluster.catalog.state.CatalogCommand;
 import dev.skipline.cluster.catalog.state.CatalogEntry;
+import dev.skipline.cluster.catalog.state.CatalogSnapshot;
 import dev.skipline.cluster.catalog.state.CatalogState;
 import dev.skipline.cluster.catalog.state.Commit;
 import dev.skipline.cluster.placement.PlacementInput;
@@ -27,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +49,9 @@ public final class CatalogClient implements AutoCloseable {
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(2);
 
   private final CatalogConnection connection;
+  private final @Nullable NodeConfig broker;
+  private final MetricsSampler sampler = new MetricsSampler();
+  private final AtomicReference<@Nullable NodeReport> dueReport = new AtomicReference<>();
   private final long clientId = ThreadLocalRandom.current().nextLong();
   private final Set<Long> openWriteIds = ConcurrentHashMap.newKeySet();
   private final List<Consumer<CatalogState>> stateListeners = new CopyOnWriteArrayList<>();
@@ -62,6 +68,16 @@ public final class CatalogClient implements AutoCloseable {
   private volatile CatalogState state = CatalogState.EMPTY;
 
   public CatalogClient(RpcClient rpc, List<NodeAddress> members) {
+    this(rpc, members, null);
+  }
+
+  /** Creates the client of a broker, which then appears in the cluster's health. */
+  public CatalogClient(RpcClient rpc, NodeConfig broker) {
+    this(rpc, broker.catalogMembers(), broker);
+  }
+
+  private CatalogClient(RpcClient rpc, List<NodeAddress> members, @Nullable NodeConfig broker) {
+    this.broker = broker;
     connection = new CatalogConnection(rpc, members, RETRY_INTERVAL);
     var _ =
         renewer.scheduleWithFixedDelay(
@@ -187,29 +203,34 @@ public final class CatalogClient implements AutoCloseable {
   private void advanceState(long deadlineNanos) {
     CatalogState current = state;
     LeaderUpdate update = connection.readConfirmed(createReadRequest(), deadlineNanos).update();
-    if (update.position() < current.position()
-        || (current.position() > 0 && !update.clusterId().equals(current.clusterId()))) {
-      throw SqlException.of(
-          SqlState.CLUSTER_UNAVAILABLE,
-          "the catalog is at position %d of cluster %s, but this node has read position %d of cluster %s;"
-              + " restore the catalog, then restart this node",
-          update.position(),
-          update.clusterId(),
-          current.position(),
-          current.clusterId());
-    }
     List<CatalogEntry> entries = update.entries();
     if (entries == null) {
-      publishState(
-          connection
-              .callLeader(CatalogProtocol.GET_SNAPSHOT, Empty.INSTANCE, SNAPSHOT_TIMEOUT)
-              .toState());
+      publishState(fetchSnapshot(update));
     } else if (!entries.isEmpty()) {
       for (CatalogEntry entry : entries) {
         current = current.applyEntry(entry);
       }
       publishState(current);
     }
+  }
+
+  private CatalogState fetchSnapshot(LeaderUpdate update) {
+    CatalogSnapshot snapshot =
+        connection.callLeader(CatalogProtocol.GET_SNAPSHOT, Empty.INSTANCE, SNAPSHOT_TIMEOUT);
+    boolean sameCluster =
+        state.tables().isEmpty() || snapshot.clusterId().equals(state.clusterId());
+    if (!sameCluster
+        || snapshot.position() < update.position()
+        || snapshot.loadVersion() < state.loadVersion()) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE,
+          "the catalog is at load version %d of cluster %s, but this node has read version %d of cluster %s",
+          snapshot.loadVersion(),
+          snapshot.clusterId(),
+          state.loadVersion(),
+          state.clusterId());
+    }
+    return snapshot.toState();
   }
 
   private void publishState(CatalogState newState) {
@@ -223,7 +244,9 @@ public final class CatalogClient implements AutoCloseable {
         leasedPositions.isEmpty() ? position : leasedPositions.elementSet().first();
     return new ReadRequest(
         position,
-        new CatalogProtocol.ClientLease(clientId, oldestPosition, List.copyOf(openWriteIds)));
+        state.getRequestId(position),
+        new CatalogProtocol.ClientLease(
+            clientId, oldestPosition, List.copyOf(openWriteIds), dueReport.getAndSet(null)));
   }
 
   private synchronized void releasePosition(long position) {
@@ -231,6 +254,11 @@ public final class CatalogClient implements AutoCloseable {
   }
 
   private void renewLeases() {
+    if (broker != null) {
+      NodeMetrics metrics =
+          sampler.sampleMetrics(broker.dataDirectory().toFile().getUsableSpace(), 0);
+      dueReport.set(new NodeReport("broker", null, broker.address(), broker.zone(), "up", metrics));
+    }
     try {
       awaitFreshRead();
     } catch (SqlException failure) {

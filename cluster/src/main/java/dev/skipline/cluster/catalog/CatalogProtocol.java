@@ -9,7 +9,6 @@ import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcMethod;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that catalog members serve to brokers, storage nodes and operators. */
@@ -17,14 +16,21 @@ public final class CatalogProtocol {
   /**
    * Asks a member for its term, and the leader also for the entries after {@code knownPosition}.
    *
+   * @param knownRequestId the request that produced {@code knownPosition}
    * @param lease null if the caller keeps no catalog state
    */
-  public record ReadRequest(long knownPosition, @Nullable ClientLease lease) {
-    static final ReadRequest LEADER_ONLY = new ReadRequest(Long.MAX_VALUE, null);
+  public record ReadRequest(
+      long knownPosition, String knownRequestId, @Nullable ClientLease lease) {
+    static final ReadRequest LEADER_ONLY = new ReadRequest(0, "", null);
   }
 
-  /** Protects the files that were live at or after {@code position}, and keeps writes open. */
-  public record ClientLease(long clientId, long position, List<Long> openWriteIds) {}
+  /**
+   * Protects the files that were live at or after {@code position}, and keeps writes open.
+   *
+   * @param report a broker's periodic report, if one is due
+   */
+  public record ClientLease(
+      long clientId, long position, List<Long> openWriteIds, @Nullable NodeReport report) {}
 
   /** A member's term, with {@code update} set if it is the leader of that term. */
   public record ReadResponse(NodeAddress member, long term, @Nullable LeaderUpdate update) {}
@@ -59,11 +65,22 @@ public final class CatalogProtocol {
   /** The tombstones that no lease delays, by ascending position. */
   public record HeartbeatResponse(long position, List<Tombstone> tombstones) {}
 
+  /** The catalog members, brokers and storage nodes, and the leader's view of replication. */
+  public record ClusterHealth(List<NodeReport> nodes, ReplicationStatus replication) {}
+
   /**
-   * The latest metrics of the nodes that the leader has heard from, and its view of replication.
+   * Restores the catalog.
+   *
+   * @param backup an encoded snapshot, or null to start from the catalog's own state
+   * @param acceptDataLoss whether to proceed although commit markers are unreachable
    */
-  public record ClusterHealth(
-      Map<Integer, NodeMetrics> metricsByNode, ReplicationStatus replication) {}
+  public record RestoreRequest(byte @Nullable [] backup, boolean acceptDataLoss) {}
+
+  /** The load versions before and after rolling forward. */
+  public record RestoreResponse(long backupLoadVersion, long loadVersion) {}
+
+  /** The new membership of the Raft group. */
+  public record Membership(List<NodeAddress> members) {}
 
   public static final RpcMethod<ReadRequest, ReadResponse> READ =
       new RpcMethod<>("catalog.read", ReadRequest.class, ReadResponse.class);
@@ -75,6 +92,12 @@ public final class CatalogProtocol {
       new RpcMethod<>("catalog.heartbeat", Heartbeat.class, HeartbeatResponse.class);
   public static final RpcMethod<Empty, ClusterHealth> GET_HEALTH =
       new RpcMethod<>("catalog.getHealth", Empty.class, ClusterHealth.class);
+  public static final RpcMethod<Empty, NodeReport> GET_MEMBER_REPORT =
+      new RpcMethod<>("catalog.getMemberReport", Empty.class, NodeReport.class);
+  public static final RpcMethod<RestoreRequest, RestoreResponse> RESTORE =
+      new RpcMethod<>("catalog.restore", RestoreRequest.class, RestoreResponse.class).asBulk();
+  public static final RpcMethod<Membership, Empty> SET_MEMBERS =
+      new RpcMethod<>("catalog.setMembers", Membership.class, Empty.class);
 
   private CatalogProtocol() {}
 }

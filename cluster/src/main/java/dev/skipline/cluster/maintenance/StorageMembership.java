@@ -2,12 +2,15 @@ package dev.skipline.cluster.maintenance;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.cluster.NodeConfig;
 import dev.skipline.cluster.catalog.CatalogConnection;
 import dev.skipline.cluster.catalog.CatalogProtocol;
 import dev.skipline.cluster.catalog.CatalogProtocol.Heartbeat;
 import dev.skipline.cluster.catalog.CatalogProtocol.HeartbeatResponse;
+import dev.skipline.cluster.catalog.MetricsSampler;
 import dev.skipline.cluster.catalog.NodeMetrics;
+import dev.skipline.cluster.catalog.marker.MarkerStore;
 import dev.skipline.cluster.catalog.state.CatalogCommand;
 import dev.skipline.cluster.catalog.state.Tombstone;
 import dev.skipline.cluster.rpc.Empty;
@@ -45,6 +48,7 @@ public final class StorageMembership implements AutoCloseable {
   private final NodeConfig config;
   private final FileStore store;
   private final CatalogConnection catalog;
+  private final MetricsSampler sampler = new MetricsSampler();
   private final ScheduledExecutorService heartbeats =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("heartbeat").daemon().factory());
@@ -53,8 +57,6 @@ public final class StorageMembership implements AutoCloseable {
   // Confined to the heartbeat thread once it has started.
   private long seenPosition;
   private long deletedPosition;
-  private long reportedCpuNanos;
-  private long reportTimeNanos = System.nanoTime();
 
   /** Registers this node's maintenance methods with {@code server}. */
   public StorageMembership(NodeConfig config, RpcServer server, RpcClient client, FileStore store)
@@ -63,6 +65,7 @@ public final class StorageMembership implements AutoCloseable {
     this.store = store;
     catalog = new CatalogConnection(client, config.catalogMembers(), RETRY_INTERVAL);
     identity = NodeIdentity.readFrom(config.dataDirectory());
+    MarkerStore.registerHandlers(server, config.dataDirectory());
     server.registerBlocking(
         GET_INVENTORY,
         _ ->
@@ -92,6 +95,7 @@ public final class StorageMembership implements AutoCloseable {
           throw failure;
         }
         LOGGER.info("Waiting for the catalog: {}", failure.getMessage());
+        Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
       }
     }
   }
@@ -99,15 +103,19 @@ public final class StorageMembership implements AutoCloseable {
   private int registerNode() throws IOException {
     CatalogProtocol.LeaderUpdate cluster = catalog.findLeader(CALL_TIMEOUT).update();
     NodeIdentity stored = identity;
-    if (stored == null
-        ? !store.listFiles().isEmpty()
-        : !stored.clusterId().equals(cluster.clusterId())) {
+    if (stored == null && !store.listFiles().isEmpty()) {
+      throw new IOException(
+          config.dataDirectory()
+              + " holds files but no node identity; empty it to join the cluster");
+    }
+    if (cluster.clusterId().isEmpty()) {
+      throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the catalog is not initialized");
+    }
+    if (stored != null && !stored.clusterId().equals(cluster.clusterId())) {
+      sendHeartbeat(); // Tells a catalog that has lost its disks that it needs a restore.
+      Uninterruptibles.sleepUninterruptibly(HEARTBEAT_INTERVAL);
       throw SqlException.of(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "%s holds files of cluster %s, but the catalog belongs to cluster %s",
-          config.dataDirectory(),
-          stored == null ? "(unknown)" : stored.clusterId(),
-          cluster.clusterId());
+          SqlState.CLUSTER_UNAVAILABLE, "it is not that of cluster %s", stored.clusterId());
     }
     var command =
         new CatalogCommand.RegisterNode(
@@ -125,9 +133,11 @@ public final class StorageMembership implements AutoCloseable {
   private void sendHeartbeat() {
     NodeIdentity node = requireNonNull(identity);
     try {
+      NodeMetrics metrics =
+          sampler.sampleMetrics(store.getUsableBytes(), store.listDamagedFiles().size());
       Heartbeat heartbeat =
           new Heartbeat(
-              node.clusterId(), node.nodeId(), config.address(), deletedPosition, measureMetrics());
+              node.clusterId(), node.nodeId(), config.address(), deletedPosition, metrics);
       HeartbeatResponse response =
           catalog.callLeader(CatalogProtocol.HEARTBEAT, heartbeat, CALL_TIMEOUT);
       // A deposed leader may still hold a tombstone of a file that has since been copied back.
@@ -151,24 +161,6 @@ public final class StorageMembership implements AutoCloseable {
         deletedPosition = tombstone.position();
       }
     }
-  }
-
-  private NodeMetrics measureMetrics() {
-    long now = System.nanoTime();
-    long cpuNanos =
-        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
-    double cpuCores =
-        reportedCpuNanos == 0
-            ? 0
-            : (double) (cpuNanos - reportedCpuNanos) / (now - reportTimeNanos);
-    reportedCpuNanos = cpuNanos;
-    reportTimeNanos = now;
-    return new NodeMetrics(
-        cpuNanos,
-        cpuCores,
-        Runtime.getRuntime().availableProcessors(),
-        store.getUsableBytes(),
-        store.listDamagedFiles().size());
   }
 
   @Override

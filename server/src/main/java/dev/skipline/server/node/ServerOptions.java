@@ -167,7 +167,7 @@ final class ServerOptions {
         members,
         address);
     return new NodeConfig(
-        dataDirectory, bindHost, address, members, zone, new ClusterSecret(secret));
+        dataDirectory, bindHost, port, address, members, zone, new ClusterSecret(secret));
   }
 
   User createAdminUser() throws IOException {

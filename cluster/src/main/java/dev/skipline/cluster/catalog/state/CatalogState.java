@@ -43,6 +43,13 @@ public record CatalogState(
     PSortedMap<Long, Long> openWrites,
     RecentResults recentResults) {
   public static final int DEFAULT_REPLICA_COUNT = 3;
+  private static final int MAX_REPLICA_COUNT = 9;
+
+  /** The range of positions, versions and IDs that one generation may use. */
+  private static final long GENERATION_SIZE = 1_000_000_000_000L;
+
+  /** The node and projection IDs that a new generation skips. */
+  private static final int SKIPPED_ID_COUNT = 1000;
 
   public static final CatalogState EMPTY =
       new CatalogState(
@@ -72,13 +79,53 @@ public record CatalogState(
     try {
       StateEditor editor = new StateEditor(this, entry);
       return editor.buildAccepted(editor.applyCommand());
-    } catch (SqlException rejection) {
-      return new StateEditor(this, entry).buildRejected(rejection);
+    } catch (RuntimeException rejection) {
+      // Every member fails alike, and a malformed command must not stop them all.
+      return new StateEditor(this, entry).buildRejected(SqlException.from(rejection));
     }
   }
 
   public @Nullable CommandResult findResult(String requestId) {
     return recentResults.byRequestId().get(requestId);
+  }
+
+  /** Returns the ID of the request that produced a position; empty if it is not remembered. */
+  public String getRequestId(long requestPosition) {
+    CommandResult result = recentResults.byPosition().get(requestPosition);
+    return result == null ? "" : result.requestId();
+  }
+
+  /**
+   * Returns this state with counters beyond any that lost successors may have used. The outcome of
+   * earlier generations' writes is then unknown, so their unlisted files are never collected.
+   */
+  public CatalogState beginNewGeneration() {
+    long first = (nextId / GENERATION_SIZE + 1) * GENERATION_SIZE;
+    return new CatalogState(
+        first,
+        clusterId,
+        replicaCount,
+        first,
+        first,
+        nextProjectionId + SKIPPED_ID_COUNT,
+        nextNodeId + SKIPPED_ID_COUNT,
+        tables,
+        users,
+        nodes,
+        nodeFiles,
+        loads,
+        TreePMap.empty(),
+        recentResults);
+  }
+
+  public static void checkReplicaCount(int count) {
+    if (count < 1 || count > MAX_REPLICA_COUNT) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "replica count %d is not between 1 and %d",
+          count,
+          MAX_REPLICA_COUNT);
+    }
   }
 
   public @Nullable Table findTable(long tableId) {
@@ -119,7 +166,9 @@ public record CatalogState(
 
   /** Returns whether the write has committed or aborted, so that it can add no more files. */
   public boolean isWriteClosed(long writeId) {
-    return writeId < nextId && !openWrites.containsKey(writeId);
+    return writeId < nextId
+        && writeId / GENERATION_SIZE == nextId / GENERATION_SIZE
+        && !openWrites.containsKey(writeId);
   }
 
   /** Returns the segments and the manifest of {@code part}. */

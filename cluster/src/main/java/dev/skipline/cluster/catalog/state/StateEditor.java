@@ -1,7 +1,6 @@
 package dev.skipline.cluster.catalog.state;
 
 import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.User;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
@@ -16,7 +15,6 @@ import org.pcollections.PSortedMap;
 
 /** The working copy of a state while one entry is applied. It is discarded on rejection. */
 final class StateEditor {
-  private static final int MAX_REPLICA_COUNT = 9;
 
   final CatalogState previous;
   final CatalogEntry entry;
@@ -93,13 +91,7 @@ final class StateEditor {
   }
 
   private void setReplicaCount(int count) {
-    if (count < 1 || count > MAX_REPLICA_COUNT) {
-      throw SqlException.of(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "replica count %d is not between 1 and %d",
-          count,
-          MAX_REPLICA_COUNT);
-    }
+    CatalogState.checkReplicaCount(count);
     replicaCount = count;
   }
 

@@ -1,0 +1,173 @@
+package dev.skipline.cluster.catalog;
+
+import dev.skipline.cluster.NodeConfig;
+import dev.skipline.cluster.catalog.CatalogProtocol.LeaderUpdate;
+import dev.skipline.cluster.catalog.CatalogProtocol.ReadRequest;
+import dev.skipline.cluster.catalog.CatalogProtocol.ReadResponse;
+import dev.skipline.cluster.catalog.raft.AppliedLog;
+import dev.skipline.cluster.catalog.raft.LeaderTerm;
+import dev.skipline.cluster.catalog.raft.RaftSupervisor;
+import dev.skipline.cluster.catalog.state.CatalogCommand;
+import dev.skipline.cluster.catalog.state.CatalogEntry;
+import dev.skipline.cluster.catalog.state.CatalogSnapshot;
+import dev.skipline.cluster.catalog.state.CatalogState;
+import dev.skipline.cluster.maintenance.CatalogLeader;
+import dev.skipline.cluster.rpc.Empty;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.cluster.rpc.RpcServer;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.User;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The catalog role: one Raft member, which also maintains the cluster while it is the leader. */
+public final class CatalogNode implements AutoCloseable {
+  private static final long LEADERSHIP_POLL_MILLIS = 200;
+
+  private final NodeAddress address;
+  private final CatalogCommand.Initialize initialization;
+  private final RpcClient rpc;
+  private final RpcServer server;
+  private final RaftSupervisor raft;
+  private final ScheduledExecutorService leadershipPoller =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("catalog-leadership").daemon().factory());
+  private volatile @Nullable CatalogLeader leader;
+
+  private CatalogNode(NodeConfig config, CatalogCommand.Initialize initialization)
+      throws IOException {
+    this.initialization = initialization;
+    address = config.address();
+    rpc = new RpcClient(config.secret());
+    server = new RpcServer(config.secret());
+    raft = new RaftSupervisor(config, server, rpc);
+    server.register(
+        CatalogProtocol.READ, request -> CompletableFuture.completedFuture(readState(request)));
+    server.register(
+        CatalogProtocol.HEARTBEAT,
+        heartbeat -> CompletableFuture.completedFuture(getLeader().handleHeartbeat(heartbeat)));
+    server.registerBlocking(CatalogProtocol.SUBMIT, request -> getLeader().submitRequest(request));
+    server.registerBlocking(
+        CatalogProtocol.GET_SNAPSHOT, _ -> CatalogSnapshot.of(getLeader().getServedLog().state()));
+    server.registerBlocking(CatalogProtocol.GET_HEALTH, _ -> getLeader().getClusterHealth());
+    MetricsSampler sampler = new MetricsSampler();
+    server.registerBlocking(
+        CatalogProtocol.GET_MEMBER_REPORT,
+        _ ->
+            new NodeReport(
+                "catalog",
+                null,
+                address,
+                config.zone(),
+                raft.getMember().getRole(),
+                sampler.sampleMetrics(config.dataDirectory().toFile().getUsableSpace(), 0)));
+    server.registerBlocking(
+        CatalogProtocol.RESTORE, request -> getLeader().restoreCatalog(request));
+    server.registerBlocking(
+        CatalogProtocol.SET_MEMBERS,
+        request -> {
+          getLeader().getTerm().setMembers(request.members());
+          return Empty.INSTANCE;
+        });
+    var _ =
+        leadershipPoller.scheduleWithFixedDelay(
+            this::findLeader, 0, LEADERSHIP_POLL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * Starts a member and waits until it has recovered, which needs the other members to be starting
+   * or running. {@code administrator} and {@code replicaCount} apply only to a new cluster.
+   */
+  public static CatalogNode start(NodeConfig config, User administrator, int replicaCount)
+      throws IOException, InterruptedException {
+    if (!config.catalogMembers().contains(config.address())) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the address %s of a catalog member must be one of the catalog members %s",
+          config.address(),
+          config.catalogMembers());
+    }
+    CatalogState.checkReplicaCount(replicaCount);
+    var initialization =
+        new CatalogCommand.Initialize(UUID.randomUUID().toString(), administrator, replicaCount);
+    CatalogNode node = new CatalogNode(config, initialization);
+    try {
+      node.server.listen(config.bindHost(), config.bindPort());
+      node.raft.awaitRecovery();
+      return node;
+    } catch (RuntimeException | InterruptedException failure) {
+      node.close();
+      throw failure;
+    }
+  }
+
+  private ReadResponse readState(ReadRequest request) {
+    CatalogLeader current = findLeader();
+    if (current == null) {
+      return new ReadResponse(address, raft.getMember().getTerm(), null);
+    }
+    LeaderTerm term = current.getTerm();
+    CatalogProtocol.ClientLease lease = request.lease();
+    List<CatalogEntry> entries = null;
+    AppliedLog log;
+    if (lease == null) {
+      log = term.getAppliedLog();
+    } else {
+      current.renewLease(lease);
+      log = current.getServedLog();
+      // After a restore the client's position may belong to another history.
+      if (log.state().getRequestId(request.knownPosition()).equals(request.knownRequestId())) {
+        entries = log.findEntriesAfter(request.knownPosition());
+      }
+    }
+    return new ReadResponse(
+        address,
+        term.term(),
+        new LeaderUpdate(
+            term.getVoterSets(), log.state().clusterId(), log.state().position(), entries));
+  }
+
+  private CatalogLeader getLeader() {
+    CatalogLeader current = findLeader();
+    if (current == null) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE, "catalog member %s is not the leader", address);
+    }
+    return current;
+  }
+
+  private @Nullable CatalogLeader findLeader() {
+    CatalogLeader current = leader;
+    return current != null && current.getTerm().isCurrent() ? current : updateLeader();
+  }
+
+  private synchronized @Nullable CatalogLeader updateLeader() {
+    LeaderTerm term = leadershipPoller.isShutdown() ? null : raft.getMember().findLeaderTerm();
+    CatalogLeader current = leader;
+    if (current == null || !current.getTerm().equals(term)) {
+      if (current != null) {
+        current.close();
+      }
+      current = term == null ? null : new CatalogLeader(term, rpc, initialization);
+      leader = current;
+    }
+    return current;
+  }
+
+  @Override
+  public void close() throws IOException {
+    leadershipPoller.shutdownNow();
+    updateLeader();
+    server.close();
+    raft.close();
+    rpc.close();
+  }
+}

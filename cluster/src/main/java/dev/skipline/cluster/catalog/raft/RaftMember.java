@@ -1,0 +1,209 @@
+package dev.skipline.cluster.catalog.raft;
+
+import dev.skipline.cluster.NodeConfig;
+import dev.skipline.cluster.catalog.state.CatalogCodec;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a member's Ratis server. Ratis ends it after a disk error. */
+public final class RaftMember implements AutoCloseable {
+  private static final long REPLY_TIMEOUT_SECONDS = 120;
+
+  private final NodeAddress self;
+  private final RpcClient rpc;
+  private final CatalogStateMachine stateMachine = new CatalogStateMachine();
+  private final ClientId clientId = ClientId.randomId();
+  private final RaftTransport transport;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+
+  /** Opens the log. The member takes no part in the group until {@link #recoverFloor} returns. */
+  RaftMember(NodeConfig config, Path directory, RpcClient rpc) throws IOException {
+    this.rpc = rpc;
+    self = config.address();
+    transport = new RaftTransport(rpc, self, stateMachine);
+    Parameters parameters = new Parameters();
+    parameters.put(ClusterRpcType.TRANSPORT_PARAMETER, transport, RaftTransport.class);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftSettings.toPeer(self).getId())
+            .setGroup(RaftGroup.valueOf(RaftSettings.GROUP_ID, toPeers(config.catalogMembers())))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(stateMachine)
+            .setProperties(RaftSettings.createProperties(directory))
+            .setParameters(parameters)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(RaftSettings.GROUP_ID);
+    } catch (IOException | RuntimeException failure) {
+      server.close();
+      throw failure;
+    }
+  }
+
+  void recoverFloor() throws InterruptedException {
+    transport.setFloor(RecoveryFloor.fetchFloor(rpc, self, getStatus()));
+  }
+
+  RaftTransport getTransport() {
+    return transport;
+  }
+
+  boolean isAlive() {
+    return division.getInfo().isAlive();
+  }
+
+  /** Returns whether the log holds everything that this member may have acknowledged. */
+  boolean isCaughtUp() {
+    RecoveryFloor floor = transport.findFloor();
+    return floor != null && getLastEntry().compareTo(floor.lastEntry()) >= 0;
+  }
+
+  AppliedLog getAppliedLog() {
+    return stateMachine.getAppliedLog();
+  }
+
+  /** Returns the latest term in which this member may have voted. */
+  public long getTerm() {
+    RecoveryFloor floor = transport.findFloor();
+    if (floor == null) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE,
+          "catalog member %s has restarted and is waiting to hear from the other members",
+          self);
+    }
+    return Math.max(floor.term(), division.getInfo().getCurrentTerm());
+  }
+
+  /** Returns whether this member leads {@code term} and has applied all earlier terms' commits. */
+  boolean isLeader(long term) {
+    DivisionInfo info = division.getInfo();
+    return info.getCurrentTerm() == term && info.isLeaderReady() && info.getCurrentTerm() == term;
+  }
+
+  public @Nullable LeaderTerm findLeaderTerm() {
+    long term = division.getInfo().getCurrentTerm();
+    return isLeader(term) ? new LeaderTerm(this, term) : null;
+  }
+
+  public String getRole() {
+    return isCaughtUp()
+        ? division.getInfo().getCurrentRole().name().toLowerCase(Locale.ROOT)
+        : "recovering";
+  }
+
+  MemberStatus getStatus() {
+    TermIndex lastEntry = getLastEntry();
+    DivisionInfo info = division.getInfo();
+    return new MemberStatus(
+        transport.findFloor() == null ? info.getCurrentTerm() : getTerm(),
+        lastEntry.getTerm(),
+        lastEntry.getIndex(),
+        getVoterSets());
+  }
+
+  List<List<NodeAddress>> getVoterSets() {
+    RaftConfiguration configuration = division.getRaftConf();
+    return Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
+        .filter(peers -> !peers.isEmpty())
+        .map(peers -> peers.stream().map(peer -> RaftSettings.toAddress(peer.getId())).toList())
+        .toList();
+  }
+
+  private TermIndex getLastEntry() {
+    TermIndex logged = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+    TermIndex snapshotted = snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
+    return logged != null && logged.compareTo(snapshotted) > 0 ? logged : snapshotted;
+  }
+
+  /** Blocks until {@code record} is committed and applied on this member. */
+  void commitRecord(LogRecord record) {
+    byte[] content = CatalogCodec.encodeRecord(record);
+    if (content.length > RaftSettings.MAX_RECORD_BYTES) {
+      throw SqlException.of(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "catalog change of %d bytes exceeds the limit of %d bytes",
+          content.length,
+          RaftSettings.MAX_RECORD_BYTES);
+    }
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(RaftSettings.GROUP_ID)
+            .setCallId(CallId.getAndIncrement())
+            .setMessage(Message.valueOf(ByteString.copyFrom(content)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    awaitSuccess(() -> server.submitClientRequestAsync(request));
+  }
+
+  void setMembers(List<NodeAddress> members) {
+    awaitSuccess(() ->
+        server.setConfigurationAsync(
+            new SetConfigurationRequest(
+                clientId,
+                server.getId(),
+                RaftSettings.GROUP_ID,
+                CallId.getAndIncrement(),
+                toPeers(members))));
+  }
+
+  private void awaitSuccess(Callable<CompletableFuture<RaftClientReply>> submission) {
+    Exception failure;
+    try {
+      RaftClientReply reply = submission.call().get(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      if (reply.isSuccess()) {
+        return;
+      }
+      failure = reply.getException();
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      failure = interruption;
+    } catch (Exception exception) {
+      failure = exception;
+    }
+    throw new SqlException(
+        SqlState.CLUSTER_UNAVAILABLE,
+        "catalog member " + self + " cannot commit: " + failure,
+        failure);
+  }
+
+  private static List<RaftPeer> toPeers(List<NodeAddress> members) {
+    return members.stream().map(RaftSettings::toPeer).toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+}

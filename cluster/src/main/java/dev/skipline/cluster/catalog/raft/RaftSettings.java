@@ -1,0 +1,76 @@
+package dev.skipline.cluster.catalog.raft;
+
+import dev.skipline.cluster.rpc.NodeAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** The Ratis configuration of a catalog member. */
+final class RaftSettings {
+  static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
+  static final int MAX_RECORD_BYTES = 8 << 20;
+
+  private RaftSettings() {}
+
+  static RaftProperties createProperties(Path directory) {
+    RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new ClusterRpcType());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
+
+    // A follower checks for silence once per timeout, so detection takes up to twice the maximum.
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, ofMillis(200));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, ofMillis(320));
+    RaftServerConfigKeys.Rpc.setSleepTime(properties, ofMillis(100));
+    // By default a leader that lost its quorum does not campaign for 10 s, even if only it can win.
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, ofMillis(500));
+    // By default a pause of 60 s closes the server.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.ONE_DAY);
+    RaftServerConfigKeys.setStagingTimeout(properties, ofMillis(20_000));
+
+    // Logging the commit index would double the fsyncs of a commit.
+    Log.setLogMetadataEnabled(properties, false);
+    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_RECORD_BYTES + 1024));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_RECORD_BYTES + 2048));
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("1MB"));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+    Log.setSegmentCacheNumMax(properties, 2);
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgePreservationLogNum(properties, 256);
+
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 2048);
+    RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+    return properties;
+  }
+
+  /** Avoids a colon in the ID, which Ratis puts in JMX names. */
+  static RaftPeer toPeer(NodeAddress address) {
+    return RaftPeer.newBuilder()
+        .setId(address.host() + "_" + address.port())
+        .setAddress(address.toString())
+        .build();
+  }
+
+  static NodeAddress toAddress(RaftPeerId peerId) {
+    String text = peerId.toString();
+    int separator = text.lastIndexOf('_');
+    return new NodeAddress(
+        text.substring(0, separator), Integer.parseInt(text.substring(separator + 1)));
+  }
+
+  private static TimeDuration ofMillis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

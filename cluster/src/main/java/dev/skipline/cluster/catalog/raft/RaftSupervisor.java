@@ -1,0 +1,135 @@
+package dev.skipline.cluster.catalog.raft;
+
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.skipline.cluster.NodeConfig;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.cluster.rpc.RpcServer;
+import dev.skipline.cluster.store.DurableFiles;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.apache.ratis.io.CorruptedFileException;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a {@link RaftMember} running, and routes the other members' calls to it. */
+public final class RaftSupervisor implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftSupervisor.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+
+  private final NodeConfig config;
+  private final RpcClient rpc;
+  private final Path directory;
+  private final Thread thread =
+      Thread.ofPlatform().name("raft-supervisor").daemon().unstarted(this::superviseMember);
+  private volatile RaftMember member;
+
+  /** Opens the member's log, registers its methods with {@code server} and begins its recovery. */
+  public RaftSupervisor(NodeConfig config, RpcServer server, RpcClient rpc) throws IOException {
+    this.config = config;
+    this.rpc = rpc;
+    directory = config.dataDirectory().resolve("raft");
+    member = openMember();
+    server.registerBlocking(
+        RaftTransport.REQUEST_VOTE, request -> member.getTransport().handleRequestVote(request));
+    server.registerBlocking(
+        RaftTransport.APPEND_ENTRIES,
+        request -> member.getTransport().handleAppendEntries(request));
+    server.registerBlocking(
+        RaftTransport.INSTALL_SNAPSHOT,
+        request -> member.getTransport().handleInstallSnapshot(request));
+
+    server.registerBlocking(
+        MemberStatus.RECOVER,
+        _ -> {
+          if (member.findLeaderTerm() == null) {
+            member.getTransport().setHistoryVerified(false);
+          }
+          return member.getStatus();
+        });
+    thread.start();
+  }
+
+  public RaftMember getMember() {
+    return member;
+  }
+
+  /**
+   * Waits until the member has caught up, or has learned that it has yet to be added to the group.
+   */
+  public void awaitRecovery() throws InterruptedException {
+    while (true) {
+      RecoveryFloor floor = member.getTransport().findFloor();
+      if (floor != null && (!floor.voter() || member.isCaughtUp())) {
+        return;
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /**
+   * Sets a corrupt log or snapshot aside, so that the member recovers like one with an empty disk.
+   */
+  private RaftMember openMember() throws IOException {
+    DurableFiles.createDirectories(directory);
+    try {
+      return new RaftMember(config, directory, rpc);
+    } catch (IOException | RuntimeException failure) {
+      if (config.catalogMembers().size() == 1
+          || Throwables.getCausalChain(failure).stream().noneMatch(RaftSupervisor::isCorruption)) {
+        throw failure;
+      }
+      Path quarantine = directory.resolveSibling("raft-corrupt-" + System.currentTimeMillis());
+      LOGGER.error("Moving the corrupt Raft storage to {}", quarantine, failure);
+      Files.move(directory, quarantine);
+      DurableFiles.createDirectories(directory);
+      return new RaftMember(config, directory, rpc);
+    }
+  }
+
+  private static boolean isCorruption(Throwable failure) {
+    return failure instanceof ChecksumException
+        || failure instanceof CorruptedFileException
+        || (failure instanceof SqlException error && error.getState() == SqlState.DATA_CORRUPTED);
+  }
+
+  private void superviseMember() {
+    try {
+      while (true) {
+        if (member.isAlive()) {
+          member.recoverFloor();
+          LOGGER.info(
+              "Catalog member {} joins the group at {}",
+              config.address(),
+              member.getTransport().findFloor());
+        }
+        while (member.isAlive()) {
+          Thread.sleep(RESTART_DELAY);
+        }
+        Thread.sleep(RESTART_DELAY);
+        try {
+          LOGGER.warn("Restarting the stopped Raft server");
+          member.close();
+          member = openMember();
+        } catch (IOException | RuntimeException failure) {
+          LOGGER.error("Cannot restart the Raft server", failure);
+        }
+      }
+    } catch (InterruptedException _) {
+      // Closed.
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    thread.interrupt();
+    Uninterruptibles.joinUninterruptibly(thread);
+    member.close();
+  }
+}

@@ -1,0 +1,260 @@
+package dev.skipline.cluster.catalog.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.cluster.rpc.RpcMethod;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries one Ratis server's messages over the cluster's authenticated RPC. Every vote and
+ * acknowledgement passes through it, so it enforces the {@link RecoveryFloor} and {@link
+ * DirectorySync}.
+ */
+final class RaftTransport implements ServerFactory, RaftServerRpc {
+  /**
+   * A Ratis protobuf message.
+   *
+   * @param historyVerified see {@link LeaderTerm#isHistoryVerified}
+   */
+  record Envelope(byte[] message, boolean historyVerified) {}
+
+  static final RpcMethod<Envelope, byte[]> REQUEST_VOTE =
+      new RpcMethod<>("raft.requestVote", Envelope.class, byte[].class);
+  static final RpcMethod<Envelope, byte[]> APPEND_ENTRIES =
+      new RpcMethod<>("raft.appendEntries", Envelope.class, byte[].class);
+  static final RpcMethod<Envelope, byte[]> INSTALL_SNAPSHOT =
+      new RpcMethod<>("raft.installSnapshot", Envelope.class, byte[].class);
+
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+  private static final long LIVENESS_CHECK_MILLIS = 100;
+
+  private final RpcClient rpc;
+  private final NodeAddress self;
+  private final CatalogStateMachine stateMachine;
+  private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+  private volatile @Nullable RaftServer server;
+  private volatile @Nullable RecoveryFloor floor;
+  private volatile boolean historyVerified;
+
+  RaftTransport(RpcClient rpc, NodeAddress self, CatalogStateMachine stateMachine) {
+    this.rpc = rpc;
+    this.self = self;
+    this.stateMachine = stateMachine;
+  }
+
+  @Nullable RecoveryFloor findFloor() {
+    return floor;
+  }
+
+  void setFloor(RecoveryFloor floor) {
+    this.floor = floor;
+  }
+
+  boolean isHistoryVerified() {
+    return historyVerified;
+  }
+
+  void setHistoryVerified(boolean historyVerified) {
+    this.historyVerified = historyVerified;
+  }
+
+  byte[] handleRequestVote(Envelope envelope) throws IOException {
+    RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(envelope.message());
+    checkFloor(acceptsCandidate(request));
+    RequestVoteReplyProto reply = requireNonNull(server).requestVote(request);
+    if (!request.getPreVote()) {
+      stateMachine.getDirectorySync().syncVote();
+    }
+    return reply.toByteArray();
+  }
+
+  byte[] handleAppendEntries(Envelope envelope) throws IOException {
+    AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(envelope.message());
+    checkFloor(acceptsLeader(request.getLeaderTerm()));
+    AppendEntriesReplyProto reply = requireNonNull(server).appendEntries(request);
+    if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+      stateMachine.getDirectorySync().syncLog(request.getLeaderTerm());
+      historyVerified = envelope.historyVerified();
+    }
+    return reply.toByteArray();
+  }
+
+  byte[] handleInstallSnapshot(Envelope envelope) throws IOException {
+    InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(envelope.message());
+    checkFloor(acceptsLeader(request.getLeaderTerm()));
+    InstallSnapshotReplyProto reply = requireNonNull(server).installSnapshot(request);
+    if (request.getSnapshotChunk().getDone()) {
+      stateMachine.getDirectorySync().syncSnapshots();
+    }
+    return reply.toByteArray();
+  }
+
+  private boolean acceptsLeader(long term) {
+    RecoveryFloor known = floor;
+    return known != null && known.acceptsLeader(term);
+  }
+
+  private boolean acceptsCandidate(RequestVoteRequestProto request) {
+    RecoveryFloor known = floor;
+    return known != null
+        && known.acceptsCandidate(
+            request.getCandidateTerm(),
+            TermIndex.valueOf(request.getCandidateLastEntry()),
+            request.getPreVote());
+  }
+
+  private void checkFloor(boolean accepted) {
+    if (!accepted) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE, "catalog member %s is recovering to %s", self, floor);
+    }
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (!acceptsCandidate(request)) {
+      throw new IOException("this member cannot be a candidate below " + floor);
+    }
+    if (!request.getPreVote()) {
+      stateMachine.getDirectorySync().syncVote();
+    }
+    return RequestVoteReplyProto.parseFrom(
+        callPeer(REQUEST_VOTE, request.getServerRequest(), request));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    FollowerInfo follower = findFollower(request.getServerRequest());
+    var reply =
+        AppendEntriesReplyProto.parseFrom(
+            callPeer(APPEND_ENTRIES, request.getServerRequest(), request));
+    if (follower != null
+        && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+        && reply.getNextIndex() <= follower.getMatchIndex()) {
+      // The follower lost entries that it had acknowledged. Ratis never resends those, and this
+      // is its only setter that can lower the match index.
+      follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+    }
+    return reply;
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        callPeer(INSTALL_SNAPSHOT, request.getServerRequest(), request));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("the catalog does not transfer leadership");
+  }
+
+  private byte[] callPeer(
+      RpcMethod<Envelope, byte[]> method, RaftRpcRequestProto header, MessageLite message)
+      throws IOException {
+    NodeAddress peer = RaftSettings.toAddress(RaftPeerId.valueOf(header.getReplyId()));
+    CompletableFuture<byte[]> call =
+        rpc.call(peer, method, new Envelope(message.toByteArray(), historyVerified), CALL_TIMEOUT);
+    try {
+      while (true) {
+        try {
+          return call.get(LIVENESS_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException _) {
+          // Ratis sends no heartbeat during an append, so a slow fsync would depose the leader.
+          FollowerInfo follower = findFollower(header);
+          if (follower != null
+              && rpc.getSilenceNanos(peer) < TimeUnit.MILLISECONDS.toNanos(LIVENESS_CHECK_MILLIS)) {
+            follower.updateLastRpcResponseTime();
+          }
+        }
+      }
+    } catch (ExecutionException failure) {
+      throw new IOException(failure.getCause());
+    } catch (InterruptedException _) {
+      call.cancel(false);
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(method.name() + " to " + peer + " was interrupted");
+    }
+  }
+
+  private @Nullable FollowerInfo findFollower(RaftRpcRequestProto header) {
+    return followers.get(RaftPeerId.valueOf(header.getReplyId()));
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division division, LeaderState state, FollowerInfo follower) {
+    followers.put(follower.getId(), follower);
+    return LogAppender.newLogAppenderDefault(division, state, follower);
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    this.server = server;
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new ClusterRpcType();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), self.port()); // Only logged.
+  }
+
+  // The catalog node owns the sockets, and a peer's ID is its address.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peerId, Exception failure, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,143 @@
+package dev.skipline.cluster.catalog.state;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.SchemaChange;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.jsontype.NamedType;
+import tools.jackson.dataformat.smile.SmileMapper;
+
+/**
+ * The durable encoding of log entries, snapshots, commit markers and backups: {@code int magic, int
+ * formatVersion, Smile document, int CRC32C of all preceding bytes}.
+ *
+ * <p>Fields are stored under their record component names, so a later release may add one: older
+ * data then decodes with null or zero in it. An unknown field or type is an error, since ignoring
+ * it would make members diverge.
+ */
+public final class CatalogCodec {
+  private static final int MAGIC = 0x534B4354; // "SKCT"
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 8;
+
+  /** The stored names of the variants of each sealed type. They must never change. */
+  static final Map<Class<?>, String> TYPE_NAMES =
+      Map.ofEntries(
+          Map.entry(Commit.class, "commit"),
+          Map.entry(CatalogCommand.Initialize.class, "initialize"),
+          Map.entry(CatalogCommand.ChangeSchema.class, "change_schema"),
+          Map.entry(CatalogCommand.BeginWrite.class, "begin_write"),
+          Map.entry(CatalogCommand.AbortWrite.class, "abort_write"),
+          Map.entry(CatalogCommand.SetReplicaCount.class, "set_replica_count"),
+          Map.entry(CatalogCommand.RegisterNode.class, "register_node"),
+          Map.entry(CatalogCommand.SetNodeHealth.class, "set_node_health"),
+          Map.entry(CatalogCommand.SetDraining.class, "set_draining"),
+          Map.entry(CatalogCommand.RemoveNode.class, "remove_node"),
+          Map.entry(CatalogCommand.ChangeReplicas.class, "change_replicas"),
+          Map.entry(CatalogCommand.TombstoneOrphans.class, "tombstone_orphans"),
+          Map.entry(CatalogCommand.ClearTombstones.class, "clear_tombstones"),
+          Map.entry(SchemaChange.CreateTable.class, "create_table"),
+          Map.entry(SchemaChange.DropTable.class, "drop_table"),
+          Map.entry(SchemaChange.AddColumn.class, "add_column"),
+          Map.entry(SchemaChange.SetRetention.class, "set_retention"),
+          Map.entry(SchemaChange.CreateProjection.class, "create_projection"),
+          Map.entry(SchemaChange.DropProjection.class, "drop_projection"),
+          Map.entry(SchemaChange.CreateUser.class, "create_user"),
+          Map.entry(SchemaChange.AlterUser.class, "alter_user"),
+          Map.entry(SchemaChange.DropUser.class, "drop_user"),
+          Map.entry(Projection.Index.class, "index"),
+          Map.entry(Projection.Rollup.class, "rollup"),
+          Map.entry(Expression.ColumnReference.class, "column"),
+          Map.entry(Expression.Constant.class, "constant"),
+          Map.entry(Expression.Parameter.class, "parameter"),
+          Map.entry(Expression.Call.class, "call"));
+
+  static final List<Class<?>> SEALED_TYPES =
+      List.of(CatalogCommand.class, SchemaChange.class, Projection.class, Expression.class);
+
+  private static final SmileMapper MAPPER = createMapper();
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+  private interface SealedTypeMixIn {}
+
+  /** Annotates {@link Expression.Constant}. */
+  interface ConstantMixIn {
+    @JsonSerialize(converter = StoredValue.Encoder.class)
+    @JsonDeserialize(converter = StoredValue.Decoder.class)
+    Object value();
+  }
+
+  private CatalogCodec() {}
+
+  public static byte[] encodeRecord(Record value) {
+    byte[] document = MAPPER.writeValueAsBytes(value);
+    ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + document.length + Integer.BYTES);
+    buffer.putInt(MAGIC).putInt(FORMAT_VERSION).put(document);
+    return buffer.putInt(computeChecksum(buffer.array(), buffer.position())).array();
+  }
+
+  /** Throws DATA_CORRUPTED for damaged bytes, and FEATURE_NOT_SUPPORTED for a later release's. */
+  public static <T extends Record> T decodeRecord(Class<T> type, byte[] bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    int end = bytes.length - Integer.BYTES;
+    if (end < HEADER_BYTES
+        || buffer.getInt(0) != MAGIC
+        || buffer.getInt(end) != computeChecksum(bytes, end)) {
+      throw SqlException.of(
+          SqlState.DATA_CORRUPTED,
+          "catalog data of %d bytes has a wrong magic number or checksum",
+          bytes.length);
+    }
+    int version = buffer.getInt(Integer.BYTES);
+    if (version != FORMAT_VERSION) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "catalog data has format version %d; this release reads version %d",
+          version,
+          FORMAT_VERSION);
+    }
+    try {
+      return MAPPER.readValue(bytes, HEADER_BYTES, end - HEADER_BYTES, type);
+    } catch (JacksonException failure) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "this release cannot read the catalog data: " + failure.getMessage(),
+          failure);
+    }
+  }
+
+  private static int computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+
+  private static SmileMapper createMapper() {
+    SmileMapper.Builder builder =
+        SmileMapper.builder()
+            .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .disable(
+                EnumFeature.READ_ENUMS_USING_TO_STRING, EnumFeature.WRITE_ENUMS_USING_TO_STRING)
+            .changeDefaultPropertyInclusion(
+                inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
+            .addMixIn(Expression.Constant.class, ConstantMixIn.class);
+    SEALED_TYPES.forEach(type -> builder.addMixIn(type, SealedTypeMixIn.class));
+    TYPE_NAMES.forEach((type, name) -> builder.registerSubtypes(new NamedType(type, name)));
+    return builder.build();
+  }
+}

@@ -1,0 +1,301 @@
+package dev.skipline.cluster.maintenance;
+
+import dev.skipline.cluster.catalog.CatalogProtocol;
+import dev.skipline.cluster.catalog.CatalogProtocol.ClientLease;
+import dev.skipline.cluster.catalog.CatalogProtocol.ClusterHealth;
+import dev.skipline.cluster.catalog.CatalogProtocol.Heartbeat;
+import dev.skipline.cluster.catalog.CatalogProtocol.HeartbeatResponse;
+import dev.skipline.cluster.catalog.CatalogProtocol.RestoreRequest;
+import dev.skipline.cluster.catalog.CatalogProtocol.RestoreResponse;
+import dev.skipline.cluster.catalog.CatalogProtocol.SubmitRequest;
+import dev.skipline.cluster.catalog.NodeReport;
+import dev.skipline.cluster.catalog.ReplicationStatus;
+import dev.skipline.cluster.catalog.marker.MarkerReader;
+import dev.skipline.cluster.catalog.marker.MarkerWriter;
+import dev.skipline.cluster.catalog.raft.AppliedLog;
+import dev.skipline.cluster.catalog.raft.LeaderTerm;
+import dev.skipline.cluster.catalog.state.CatalogCodec;
+import dev.skipline.cluster.catalog.state.CatalogCommand;
+import dev.skipline.cluster.catalog.state.CatalogSnapshot;
+import dev.skipline.cluster.catalog.state.CatalogState;
+import dev.skipline.cluster.catalog.state.CommandResult;
+import dev.skipline.cluster.catalog.state.NodeHealth;
+import dev.skipline.cluster.catalog.state.StorageNodeInfo;
+import dev.skipline.cluster.catalog.state.Tombstone;
+import dev.skipline.cluster.rpc.Empty;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The work and the in-memory state of the catalog leader during one term. */
+public final class CatalogLeader implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogLeader.class);
+  private static final long TICK_MILLIS = 250;
+  private static final Duration MEMBER_REPORT_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Bounds the deletions between two heartbeats; a single tombstone is never split. */
+  private static final int DELETIONS_PER_HEARTBEAT = 500;
+
+  private final LeaderTerm term;
+  private final RpcClient rpc;
+  private final CatalogCommand.Initialize initialization;
+  private final LeaseTable leases = new LeaseTable();
+  private final FailureDetector detector = new FailureDetector();
+  private final MarkerWriter markerWriter;
+  private final MarkerReader markerReader;
+  private final ScheduledExecutorService executor =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("catalog-leader-", 0).daemon().factory());
+
+  private volatile boolean verified;
+
+  /** Why the state must not be served, or null. */
+  private volatile @Nullable String refusal;
+
+  /** Tombstones up to this position are beyond every lease and stored in the commit markers. */
+  private volatile long deletablePosition;
+
+  public CatalogLeader(LeaderTerm term, RpcClient rpc, CatalogCommand.Initialize initialization) {
+    this.term = term;
+    this.rpc = rpc;
+    this.initialization = initialization;
+    markerWriter = new MarkerWriter(term, rpc);
+    markerReader = new MarkerReader(rpc);
+    verified = term.isHistoryVerified();
+    refusal = verified ? null : "the catalog is checking the commit markers on the storage nodes";
+    LOGGER.info("This member leads catalog term {}", term.term());
+    scheduleTask(this::maintainCatalog);
+  }
+
+  public LeaderTerm getTerm() {
+    return term;
+  }
+
+  /** Returns the state, unless it may lack acknowledged commits. */
+  public AppliedLog getServedLog() {
+    String reason = refusal;
+    if (reason != null) {
+      throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, reason);
+    }
+    return term.getAppliedLog();
+  }
+
+  public void renewLease(ClientLease lease) {
+    leases.renewLease(lease);
+  }
+
+  /** Returns once the request is committed and stored in the commit markers. */
+  public CommandResult submitRequest(SubmitRequest request) throws InterruptedException {
+    getServedLog();
+    CommandResult result = term.commitRequest(request.requestId(), request.command());
+    markerWriter.awaitMarked(result.position());
+    return result;
+  }
+
+  public HeartbeatResponse handleHeartbeat(Heartbeat heartbeat) {
+    CatalogState state = getServedLog().state();
+    if (!heartbeat.clusterId().equals(state.clusterId())) {
+      String mismatch =
+          "storage node %s belongs to cluster %s, but the catalog to cluster %s"
+              .formatted(heartbeat.address(), heartbeat.clusterId(), state.clusterId());
+      executor.execute(() -> refuseIfEmpty(state.clusterId(), mismatch));
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, mismatch);
+    }
+    NodeAddress address = state.getNode(heartbeat.nodeId()).address();
+    if (!address.equals(heartbeat.address())) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "storage node %d has since registered at %s",
+          heartbeat.nodeId(),
+          address);
+    }
+    detector.recordHeartbeat(heartbeat);
+    List<Tombstone> tombstones = new ArrayList<>();
+    int fileCount = 0;
+    for (Tombstone tombstone : state.getNodeFiles(heartbeat.nodeId()).tombstones()) {
+      if (tombstone.position() > deletablePosition || fileCount >= DELETIONS_PER_HEARTBEAT) {
+        break;
+      }
+      if (tombstone.position() > heartbeat.deletedPosition()) {
+        tombstones.add(tombstone);
+        fileCount += tombstone.files().size();
+      }
+    }
+    return new HeartbeatResponse(state.position(), tombstones);
+  }
+
+  /**
+   * A catalog without storage nodes that meets another cluster's node has probably lost its disks.
+   */
+  private synchronized void refuseIfEmpty(String clusterId, String mismatch) {
+    CatalogState state = term.getState();
+    if (state.nodes().isEmpty() && state.clusterId().equals(clusterId)) {
+      refusal = mismatch + "; restore the catalog with `skipline admin restore`";
+    }
+  }
+
+  public ClusterHealth getClusterHealth() {
+    CatalogState state = getServedLog().state();
+    List<CompletableFuture<NodeReport>> memberCalls =
+        term.getVoterSets().stream()
+            .flatMap(List::stream)
+            .distinct()
+            .map(this::fetchMemberReport)
+            .toList();
+    List<NodeReport> nodes =
+        new ArrayList<>(memberCalls.stream().map(CompletableFuture::join).toList());
+    nodes.addAll(leases.listBrokerReports(FailureDetector.DOWN_AFTER));
+    for (StorageNodeInfo node : state.nodes().values()) {
+      String nodeState =
+          node.draining() && node.isLive()
+              ? "draining"
+              : node.health().name().toLowerCase(Locale.ROOT);
+      nodes.add(
+          new NodeReport(
+              "storage",
+              node.id(),
+              node.address(),
+              node.zone(),
+              nodeState,
+              detector.findMetrics(node.id())));
+    }
+    return new ClusterHealth(
+        nodes, new ReplicationStatus(0, 0, 0, term.getState().nodes().size(), 0, 0));
+  }
+
+  private CompletableFuture<NodeReport> fetchMemberReport(NodeAddress member) {
+    return rpc.call(
+            member, CatalogProtocol.GET_MEMBER_REPORT, Empty.INSTANCE, MEMBER_REPORT_TIMEOUT)
+        .exceptionally(_ -> new NodeReport("catalog", null, member, "", "down", null));
+  }
+
+  /** Replaces an empty or unverifiable catalog with a backup, rolled forward from the markers. */
+  public synchronized RestoreResponse restoreCatalog(RestoreRequest request) {
+    CatalogState current = term.getState();
+    byte[] backup = request.backup();
+    CatalogState base =
+        backup == null
+            ? current
+            : CatalogCodec.decodeRecord(CatalogSnapshot.class, backup).toState();
+    boolean sameCluster = base.clusterId().equals(current.clusterId());
+    if (!sameCluster && !current.tables().isEmpty()) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the backup is of cluster %s, but the catalog holds tables of cluster %s",
+          base.clusterId(),
+          current.clusterId());
+    }
+    if (sameCluster && verified) {
+      return new RestoreResponse(base.loadVersion(), current.loadVersion());
+    }
+    MarkerReader.RollForward result =
+        markerReader.rollForward(
+            sameCluster && current.position() > base.position() ? current : base);
+    String problem = result.problem();
+    if (problem != null && !request.acceptDataLoss()) {
+      throw new SqlException(SqlState.IO_ERROR, problem);
+    }
+    CatalogState restored = problem == null ? result.state() : result.state().beginNewGeneration();
+    term.replaceState(CatalogSnapshot.of(restored));
+    verified = true;
+    refusal = null;
+    return new RestoreResponse(base.loadVersion(), restored.loadVersion());
+  }
+
+  private void scheduleTask(Runnable task) {
+    var _ =
+        executor.scheduleWithFixedDelay(
+            () -> {
+              try {
+                task.run();
+              } catch (RuntimeException failure) {
+                if (term.isCurrent() && !executor.isShutdown()) {
+                  LOGGER.warn("Catalog maintenance failed", failure);
+                }
+              }
+            },
+            0,
+            TICK_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  private void maintainCatalog() {
+    if (!verified) {
+      verifyHistory();
+    }
+    if (refusal != null) {
+      return;
+    }
+    CatalogState state = term.getState();
+    term.markHistoryVerified();
+    Map<Integer, NodeHealth> healthChanges = detector.findHealthChanges(state);
+    if (!healthChanges.isEmpty()) {
+      LOGGER.info("Storage node health changes: {}", healthChanges);
+      term.commitCommand(new CatalogCommand.SetNodeHealth(healthChanges));
+    }
+    for (long writeId : leases.listExpiredWrites(state)) {
+      LOGGER.info("Aborting abandoned write {}", writeId);
+      term.commitCommand(new CatalogCommand.AbortWrite(writeId));
+    }
+    deletablePosition = Math.min(leases.findOldestPosition(state), markerWriter.advanceMarkers());
+    clearExecutedTombstones(state);
+  }
+
+  /** Raft cannot notice that a majority of disks was rolled back; the commit markers can. */
+  private synchronized void verifyHistory() {
+    if (verified) {
+      return;
+    }
+    if (term.getState().clusterId().isEmpty()) {
+      term.commitCommand(initialization);
+    }
+    MarkerReader.RollForward result = markerReader.rollForward(term.getState());
+    if (result.problem() == null) {
+      if (result.state().position() > term.getState().position()) {
+        LOGGER.warn(
+            "Rolling the catalog forward from position {} to {}",
+            term.getState().position(),
+            result.state().position());
+        term.replaceState(CatalogSnapshot.of(result.state()));
+      }
+      verified = true;
+    }
+    refusal = result.problem();
+  }
+
+  private void clearExecutedTombstones(CatalogState state) {
+    Map<Integer, Long> positions = new TreeMap<>();
+    state
+        .nodeFiles()
+        .forEach((nodeId, files) -> {
+          long deletedPosition = detector.getDeletedPosition(nodeId);
+          if (!files.tombstones().isEmpty()
+              && files.tombstones().getFirst().position() <= deletedPosition) {
+            positions.put(nodeId, deletedPosition);
+          }
+        });
+    if (!positions.isEmpty()) {
+      term.commitCommand(new CatalogCommand.ClearTombstones(positions));
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
+    markerWriter.close();
+  }
+}
