@@ -1,5 +1,7 @@
 package dev.skipline.storage.encoding;
 
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.type.Representation;
 import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ChecksummedFile;
@@ -34,7 +36,10 @@ public final class ChunkDecoder {
           case DOUBLE_TAG -> Representation.DOUBLE;
           default -> Representation.TEXT;
         };
-    Corruption.check(stored == representation, "column chunk does not have its column's type");
+    if (stored != representation) {
+      throw SqlException.of(
+          SqlState.INTERNAL_ERROR, "cannot read a %s column chunk as %s", stored, representation);
+    }
     RowCodes codes = RowCodes.open(file, descriptor, rowCount, byteCount);
     return switch (tag) {
       case LONG_TAG, DOUBLE_TAG -> openNumbers(file, descriptor, codes, tag == DOUBLE_TAG);

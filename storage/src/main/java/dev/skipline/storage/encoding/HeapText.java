@@ -108,6 +108,11 @@ final class HeapText implements TextSequence {
     if (ends.length > 0) {
       System.arraycopy(ends, 0, starts, 1, ends.length - 1);
     }
+    int signs = 0;
+    for (int i = 0; i < ends.length; i++) {
+      signs |= ends[i] | (ends[i] - starts[i]);
+    }
+    Corruption.check(signs >= 0, "string offsets descend");
     return new TextVector(ends.length, bytes, starts, ends, null);
   }
 

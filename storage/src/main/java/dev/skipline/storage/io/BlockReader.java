@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,27 +13,27 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockReader implements AutoCloseable {
   private ByteBuffer buffer = ByteBuffer.allocate(0);
-  private @Nullable Path openPath;
+  private @Nullable ChecksummedFile openFile;
   private @Nullable FileChannel channel;
 
-  FileChannel getChannel(Path path) throws IOException {
-    if (channel == null || !path.equals(openPath)) {
+  FileChannel getChannel(ChecksummedFile file) throws IOException {
+    if (channel == null || !file.equals(openFile)) {
       close();
-      channel = FileChannel.open(path);
-      openPath = path;
+      channel = FileChannel.open(file.getPath());
+      openFile = file;
     }
     return channel;
   }
 
   /** Returns {@code length} bytes at {@code offset}, in a buffer that the next call reuses. */
-  ByteBuffer readRange(Path path, int offset, int length) throws IOException {
+  ByteBuffer readRange(ChecksummedFile file, int offset, int length) throws IOException {
     if (buffer.capacity() < length) {
       buffer = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
     }
     buffer.clear().limit(length);
     while (buffer.hasRemaining()) {
-      if (getChannel(path).read(buffer, (long) offset + buffer.position()) < 0) {
-        throw Corruption.createError("file " + path + " is truncated");
+      if (getChannel(file).read(buffer, (long) offset + buffer.position()) < 0) {
+        throw Corruption.createError("file " + file.getPath() + " is truncated");
       }
     }
     return buffer;

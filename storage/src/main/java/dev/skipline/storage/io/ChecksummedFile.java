@@ -49,7 +49,7 @@ public final class ChecksummedFile implements AutoCloseable {
     long size = attributes.size();
     checkFile(size >= TRAILER_BYTES && size <= Integer.MAX_VALUE, "invalid length");
     try (BlockReader reader = READERS.get()) {
-      ByteBuffer trailer = reader.readRange(path, (int) size - TRAILER_BYTES, TRAILER_BYTES);
+      ByteBuffer trailer = reader.readRange(this, (int) size - TRAILER_BYTES, TRAILER_BYTES);
       contentLength = trailer.getInt(0);
       rootOffset = trailer.getInt(Integer.BYTES);
       checkFile(
@@ -63,11 +63,15 @@ public final class ChecksummedFile implements AutoCloseable {
       arena = Arena.ofShared();
       mapping =
           reader
-              .getChannel(path)
+              .getChannel(this)
               .map(FileChannel.MapMode.READ_ONLY, 0, size, arena)
               .asByteBuffer()
               .order(ByteOrder.LITTLE_ENDIAN);
     }
+  }
+
+  Path getPath() {
+    return path;
   }
 
   public long getByteCount() {
@@ -180,7 +184,7 @@ public final class ChecksummedFile implements AutoCloseable {
     int length = Math.min(blockCount << BLOCK_SHIFT, contentLength - offset);
     ByteBuffer blocks;
     try {
-      blocks = READERS.get().readRange(path, offset, length);
+      blocks = READERS.get().readRange(this, offset, length);
     } catch (IOException e) {
       throw translateFailure(e);
     }

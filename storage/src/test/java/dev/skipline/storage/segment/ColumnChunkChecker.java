@@ -1,0 +1,171 @@
+package dev.skipline.storage.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.core.filter.Domain;
+import dev.skipline.core.vector.DoubleVector;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.RandomColumns;
+import dev.skipline.storage.encoding.ColumnChunk;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Compares every operation of a {@link ColumnChunk} with the vector that it was written from. */
+record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomColumns generator) {
+  private static final int TRIAL_COUNT = 6;
+
+  void checkAllOperations() {
+    SplittableRandom random = generator.getRandom();
+    int rowCount = expected.size();
+    ColumnChunk reused = opener.get();
+    checkRangeRead(reused, 0, rowCount);
+    checkCodes(reused);
+    RandomColumns.checkStatistics(reused.getChunkSynopsis(), 0, expected, 0, rowCount);
+    int page = random.nextInt(ColumnChunk.countPages(rowCount));
+    RandomColumns.checkStatistics(
+        reused.getPageSynopses(), page, expected, getPageStart(page), getPageStart(page + 1));
+    for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+      // A fresh reader takes the random access paths, and a used one has decoded its dictionary.
+      Supplier<ColumnChunk> chunk = trial % 2 == 0 ? opener : () -> reused;
+      int from = random.nextInt(rowCount + 1);
+      checkRangeRead(
+          chunk.get(), from, Math.min(rowCount, from + random.nextInt(2 << (2 * trial + 1))));
+      checkGather(chunk.get(), drawRows());
+      checkFilter(chunk.get(), generator.createDomain(expected));
+    }
+  }
+
+  private void checkRangeRead(ColumnChunk chunk, int from, int to) {
+    int[] rows = IntStream.range(from, to).toArray();
+    checkRows(chunk.readVector(from, to), rows);
+    checkArrayRead(
+        rows,
+        nulls -> chunk.readNulls(from, to, nulls),
+        longs -> chunk.readLongs(from, to, longs),
+        doubles -> chunk.readDoubles(from, to, doubles));
+  }
+
+  private void checkGather(ColumnChunk chunk, int[] rows) {
+    int count = rows.length;
+    checkRows(chunk.readVector(rows, count), rows);
+    checkArrayRead(
+        rows,
+        nulls -> chunk.readNulls(rows, count, nulls),
+        longs -> chunk.readLongs(rows, count, longs),
+        doubles -> chunk.readDoubles(rows, count, doubles));
+    if (chunk.getCodeCount() > 0) {
+      int[] codes = new int[count];
+      chunk.readCodes(rows, count, codes);
+      checkRows(chunk.decodeCodes(codes, count), rows);
+    }
+  }
+
+  private void checkArrayRead(
+      int[] rows,
+      Consumer<boolean[]> nullReader,
+      Consumer<long[]> longReader,
+      Consumer<double[]> doubleReader) {
+    boolean[] nulls = new boolean[rows.length];
+    long[] longs = new long[rows.length];
+    double[] doubles = new double[rows.length];
+    nullReader.accept(nulls);
+    if (expected instanceof LongVector) {
+      longReader.accept(longs);
+      checkRows(new LongVector(rows.length, longs, nulls), rows);
+    } else if (expected instanceof DoubleVector) {
+      doubleReader.accept(doubles);
+      checkRows(new DoubleVector(rows.length, doubles, nulls), rows);
+    }
+    checkEach(rows.length, "NULL flag", i -> nulls[i] == expected.isNull(rows[i]));
+    checkEach(
+        rows.length, "zero in a NULL row", i -> !nulls[i] || (longs[i] == 0 && doubles[i] == 0));
+  }
+
+  private void checkCodes(ColumnChunk chunk) {
+    if (chunk.getCodeCount() == 0) {
+      return;
+    }
+    int rowCount = expected.size();
+    int[] codes = new int[rowCount];
+    chunk.readCodes(0, rowCount, codes);
+    Vector dictionary = chunk.readDictionary();
+    checkRows(dictionary.selectRows(codes, rowCount), IntStream.range(0, rowCount).toArray());
+    checkEach(
+        dictionary.size() - 1,
+        "dictionary order",
+        code ->
+            dictionary.isNull(code + 1)
+                || RandomColumns.compareRows(dictionary, code, dictionary, code + 1) <= 0);
+    boolean[] matchingCodes = new boolean[chunk.getCodeCount()];
+    for (int code = 0; code < matchingCodes.length; code++) {
+      matchingCodes[code] = generator.getRandom().nextBoolean();
+    }
+    checkRetention(
+        row -> matchingCodes[codes[row]],
+        (pages, bitmap) -> chunk.retainCodes(matchingCodes, pages, bitmap));
+  }
+
+  private void checkFilter(ColumnChunk chunk, Domain domain) {
+    RandomColumns.checkSynopsis(chunk.getChunkSynopsis(), 0, domain, expected, 0, expected.size());
+    for (int page = 0; page < ColumnChunk.countPages(expected.size()); page++) {
+      RandomColumns.checkSynopsis(
+          chunk.getPageSynopses(),
+          page,
+          domain,
+          expected,
+          getPageStart(page),
+          getPageStart(page + 1));
+    }
+    checkRetention(
+        row -> RandomColumns.matchesRow(domain, expected, row),
+        (pages, bitmap) -> chunk.retainMatches(domain, pages, bitmap));
+  }
+
+  private void checkRetention(IntPredicate matches, BiFunction<Long, long[], Long> filter) {
+    SplittableRandom random = generator.getRandom();
+    long pages =
+        ColumnChunk.getAllPages(expected.size())
+            & (random.nextInt(4) == 0 ? random.nextLong() : -1L);
+    long[] bitmap = new long[ColumnChunk.countPages(expected.size()) * ColumnChunk.PAGE_WORDS];
+    long[] expectedBitmap = new long[bitmap.length];
+    long expectedPages = 0;
+    for (int row : drawRows()) {
+      long page = pages & (1L << (row / ColumnChunk.PAGE_ROWS));
+      bitmap[row / Long.SIZE] |= 1L << row;
+      if (page == 0 || matches.test(row)) {
+        expectedBitmap[row / Long.SIZE] |= 1L << row;
+        expectedPages |= page;
+      }
+    }
+    long actualPages = filter.apply(pages, bitmap);
+    assertThat(Arrays.mismatch(bitmap, expectedBitmap)).as("first wrong bitmap word").isEqualTo(-1);
+    assertThat(actualPages).isEqualTo(expectedPages);
+  }
+
+  private int[] drawRows() {
+    SplittableRandom random = generator.getRandom();
+    int period = new int[] {1, 1, 2, 20, 400}[random.nextInt(5)];
+    return IntStream.range(0, expected.size()).filter(_ -> random.nextInt(period) == 0).toArray();
+  }
+
+  private int getPageStart(int page) {
+    return Math.min(expected.size(), page * ColumnChunk.PAGE_ROWS);
+  }
+
+  private void checkRows(Vector actual, int[] rows) {
+    assertThat(actual.size()).isEqualTo(rows.length);
+    checkEach(rows.length, "value", i -> RandomColumns.areIdentical(actual, i, expected, rows[i]));
+  }
+
+  private static void checkEach(int count, String property, IntPredicate isCorrect) {
+    assertThat(IntStream.range(0, count).filter(isCorrect.negate()).findFirst())
+        .as("first index with a wrong %s", property)
+        .isEmpty();
+  }
+}
