@@ -8,7 +8,9 @@ import dev.skipline.cluster.catalog.state.Tombstone;
 import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcMethod;
+import dev.skipline.storage.part.FileId;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that catalog members serve to brokers, storage nodes and operators. */
@@ -54,13 +56,15 @@ public final class CatalogProtocol {
    * A storage node's periodic report.
    *
    * @param deletedPosition the node has executed its tombstones up to this position
+   * @param scanShares the busiest segments' shares of the node's scan work
    */
   public record Heartbeat(
       String clusterId,
       int nodeId,
       NodeAddress address,
       long deletedPosition,
-      NodeMetrics metrics) {}
+      NodeMetrics metrics,
+      Map<FileId, Double> scanShares) {}
 
   /** The tombstones that no lease delays, by ascending position. */
   public record HeartbeatResponse(long position, List<Tombstone> tombstones) {}

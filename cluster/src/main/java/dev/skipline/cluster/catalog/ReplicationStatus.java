@@ -7,6 +7,7 @@ package dev.skipline.cluster.catalog;
  *     included
  * @param unavailableFileCount files with none
  * @param unverifiedNodeCount live nodes whose inventory the leader has yet to check
+ * @param runningCopyCount the copies that are running or queued
  * @param copiedBytes the bytes that this leader has had copied for repair and rebalancing
  */
 public record ReplicationStatus(

@@ -9,7 +9,6 @@ import dev.skipline.cluster.catalog.CatalogProtocol.RestoreRequest;
 import dev.skipline.cluster.catalog.CatalogProtocol.RestoreResponse;
 import dev.skipline.cluster.catalog.CatalogProtocol.SubmitRequest;
 import dev.skipline.cluster.catalog.NodeReport;
-import dev.skipline.cluster.catalog.ReplicationStatus;
 import dev.skipline.cluster.catalog.marker.MarkerReader;
 import dev.skipline.cluster.catalog.marker.MarkerWriter;
 import dev.skipline.cluster.catalog.raft.AppliedLog;
@@ -57,6 +56,7 @@ public final class CatalogLeader implements AutoCloseable {
   private final FailureDetector detector = new FailureDetector();
   private final MarkerWriter markerWriter;
   private final MarkerReader markerReader;
+  private final ReplicaMaintainer replicas;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().name("catalog-leader-", 0).daemon().factory());
@@ -75,10 +75,12 @@ public final class CatalogLeader implements AutoCloseable {
     this.initialization = initialization;
     markerWriter = new MarkerWriter(term, rpc);
     markerReader = new MarkerReader(rpc);
+    replicas = new ReplicaMaintainer(term, rpc, detector);
     verified = term.isHistoryVerified();
     refusal = verified ? null : "the catalog is checking the commit markers on the storage nodes";
     LOGGER.info("This member leads catalog term {}", term.term());
     scheduleTask(this::maintainCatalog);
+    scheduleTask(this::maintainReplicas);
   }
 
   public LeaderTerm getTerm() {
@@ -173,8 +175,7 @@ public final class CatalogLeader implements AutoCloseable {
               nodeState,
               detector.findMetrics(node.id())));
     }
-    return new ClusterHealth(
-        nodes, new ReplicationStatus(0, 0, 0, term.getState().nodes().size(), 0, 0));
+    return new ClusterHealth(nodes, replicas.getStatus());
   }
 
   private CompletableFuture<NodeReport> fetchMemberReport(NodeAddress member) {
@@ -253,6 +254,16 @@ public final class CatalogLeader implements AutoCloseable {
     }
     deletablePosition = Math.min(leases.findOldestPosition(state), markerWriter.advanceMarkers());
     clearExecutedTombstones(state);
+  }
+
+  private void maintainReplicas() {
+    try {
+      if (refusal == null) {
+        replicas.maintainReplicas();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Raft cannot notice that a majority of disks was rolled back; the commit markers can. */

@@ -6,6 +6,7 @@ import dev.skipline.cluster.catalog.state.CatalogState;
 import dev.skipline.cluster.catalog.state.NodeHealth;
 import dev.skipline.cluster.catalog.state.StorageNodeInfo;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -86,5 +87,13 @@ final class FailureDetector {
   @Nullable NodeMetrics findMetrics(int nodeId) {
     Report report = reports.get(nodeId);
     return report == null ? null : report.heartbeat().metrics();
+  }
+
+  List<Heartbeat> listRecentHeartbeats() {
+    long now = System.nanoTime();
+    return reports.values().stream()
+        .filter(report -> now - report.receivedNanos() < DOWN_AFTER.toNanos())
+        .map(Report::heartbeat)
+        .toList();
   }
 }

@@ -13,7 +13,6 @@ import dev.skipline.cluster.catalog.NodeMetrics;
 import dev.skipline.cluster.catalog.marker.MarkerStore;
 import dev.skipline.cluster.catalog.state.CatalogCommand;
 import dev.skipline.cluster.catalog.state.Tombstone;
-import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.cluster.rpc.RpcMethod;
 import dev.skipline.cluster.rpc.RpcServer;
@@ -40,14 +39,15 @@ public final class StorageMembership implements AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
   /** The files on a node; {@code damagedFiles} is a subset of {@code files}. */
-  public record Inventory(List<FileId> files, List<FileId> damagedFiles) {}
+  public record Inventory(int nodeId, List<FileId> files, List<FileId> damagedFiles) {}
 
-  static final RpcMethod<Empty, Inventory> GET_INVENTORY =
-      new RpcMethod<>("storage.getInventory", Empty.class, Inventory.class);
+  static final RpcMethod<Integer, Inventory> GET_INVENTORY =
+      new RpcMethod<>("storage.getInventory", Integer.class, Inventory.class);
 
   private final NodeConfig config;
   private final FileStore store;
   private final CatalogConnection catalog;
+  private final ScanActivity scanActivity = new ScanActivity();
   private final MetricsSampler sampler = new MetricsSampler();
   private final ScheduledExecutorService heartbeats =
       Executors.newSingleThreadScheduledExecutor(
@@ -66,12 +66,24 @@ public final class StorageMembership implements AutoCloseable {
     catalog = new CatalogConnection(client, config.catalogMembers(), RETRY_INTERVAL);
     identity = NodeIdentity.readFrom(config.dataDirectory());
     MarkerStore.registerHandlers(server, config.dataDirectory());
-    server.registerBlocking(
-        GET_INVENTORY,
-        _ ->
-            new Inventory(
-                store.listFiles().stream().map(LocalFile::id).toList(),
-                List.copyOf(store.listDamagedFiles())));
+    server.registerBlocking(GET_INVENTORY, this::listInventory);
+  }
+
+  private Inventory listInventory(int nodeId) {
+    NodeIdentity node = identity;
+    if (node == null || node.nodeId() != nodeId) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE, "%s is not storage node %d", config.address(), nodeId);
+    }
+    return new Inventory(
+        nodeId,
+        store.listFiles().stream().map(LocalFile::id).toList(),
+        List.copyOf(store.listDamagedFiles()));
+  }
+
+  /** Counts a query's scan of a segment, with {@code cost} in any unit proportional to CPU time. */
+  public void recordScan(FileId segmentId, long cost) {
+    scanActivity.recordScan(segmentId, cost);
   }
 
   /**
@@ -137,7 +149,12 @@ public final class StorageMembership implements AutoCloseable {
           sampler.sampleMetrics(store.getUsableBytes(), store.listDamagedFiles().size());
       Heartbeat heartbeat =
           new Heartbeat(
-              node.clusterId(), node.nodeId(), config.address(), deletedPosition, metrics);
+              node.clusterId(),
+              node.nodeId(),
+              config.address(),
+              deletedPosition,
+              metrics,
+              scanActivity.drainShares());
       HeartbeatResponse response =
           catalog.callLeader(CatalogProtocol.HEARTBEAT, heartbeat, CALL_TIMEOUT);
       // A deposed leader may still hold a tombstone of a file that has since been copied back.

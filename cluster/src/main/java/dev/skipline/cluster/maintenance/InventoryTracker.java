@@ -1,0 +1,185 @@
+package dev.skipline.cluster.maintenance;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.cluster.catalog.NodeMetrics;
+import dev.skipline.cluster.catalog.raft.LeaderTerm;
+import dev.skipline.cluster.catalog.state.CatalogCommand;
+import dev.skipline.cluster.catalog.state.CatalogState;
+import dev.skipline.cluster.catalog.state.StorageNodeInfo;
+import dev.skipline.cluster.maintenance.StorageMembership.Inventory;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.storage.part.FileId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Compares the files on each storage node with those that the catalog assigns to it: after the node
+ * has restarted, returned or found damage, and periodically. Confined to the maintenance task.
+ */
+final class InventoryTracker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(InventoryTracker.class);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_NODES_PER_ROUND = 64;
+  private static final int MIN_PERIOD_SECONDS = 10;
+
+  /** The rates at which periodic checks may proceed, which bound their cost on the leader. */
+  private static final int FILES_PER_SECOND = 2000;
+
+  private static final int NODES_PER_SECOND = 5;
+
+  private record Check(long lossPosition, int damagedFileCount, long timeNanos) {}
+
+  private final LeaderTerm term;
+  private final RpcClient rpc;
+  private final FailureDetector detector;
+  private final Map<Integer, Check> checks = new ConcurrentHashMap<>();
+  private final Map<Integer, Set<FileId>> lostFilesByNode = new HashMap<>();
+
+  InventoryTracker(LeaderTerm term, RpcClient rpc, FailureDetector detector) {
+    this.term = term;
+    this.rpc = rpc;
+    this.detector = detector;
+  }
+
+  Map<Integer, Set<FileId>> getLostFilesByNode() {
+    return lostFilesByNode;
+  }
+
+  void markIntact(FileId fileId, int nodeId) {
+    lostFilesByNode.computeIfPresent(
+        nodeId, (_, files) -> files.remove(fileId) && files.isEmpty() ? null : files);
+  }
+
+  /** May be called from any thread. */
+  int countUnverifiedNodes(CatalogState state) {
+    return (int)
+        state.nodes().values().stream()
+            .filter(node -> node.isLive() && findValidCheck(state, node.id()) == null)
+            .count();
+  }
+
+  /**
+   * Checks the nodes that are due, and returns whether the set of lost files changed.
+   *
+   * @param isReceiving whether a node is the target of a copy, which would look like an orphan
+   */
+  boolean checkDueNodes(ClusterView view, long fileCount, IntPredicate isReceiving) {
+    CatalogState state = view.getState();
+    checks
+        .keySet()
+        .removeIf(nodeId -> !state.nodes().containsKey(nodeId) || !state.getNode(nodeId).isLive());
+    Map<Integer, Inventory> inventories = fetchInventories(listDueNodes(state, fileCount));
+    if (inventories.isEmpty()) {
+      return false;
+    }
+    // The state was read before the inventories, so every file that it assigns had been stored.
+    Map<Integer, List<LiveFile>> assignedFiles =
+        LiveFile.groupByNode(state, inventories.keySet(), _ -> true);
+    boolean changed = false;
+    for (Inventory inventory : inventories.values()) {
+      int nodeId = inventory.nodeId();
+      Set<FileId> assigned =
+          requireNonNull(assignedFiles.get(nodeId)).stream()
+              .map(file -> file.file().id())
+              .collect(Collectors.toSet());
+      changed |= recordLostFiles(inventory, assigned);
+      checks.put(
+          nodeId,
+          new Check(
+              state.getNodeFiles(nodeId).lastLossPosition(),
+              inventory.damagedFiles().size(),
+              System.nanoTime()));
+      List<FileId> orphans =
+          inventory.files().stream()
+              .filter(id ->
+                  !assigned.contains(id)
+                      && state.isWriteClosed(id.writeId())
+                      && !view.isTombstoned(id, nodeId))
+              .toList();
+      if (!orphans.isEmpty() && !isReceiving.test(nodeId)) {
+        term.commitCommand(new CatalogCommand.TombstoneOrphans(state.position(), nodeId, orphans));
+      }
+    }
+    return changed;
+  }
+
+  private @Nullable Check findValidCheck(CatalogState state, int nodeId) {
+    Check check = checks.get(nodeId);
+    NodeMetrics metrics = detector.findMetrics(nodeId);
+    boolean valid =
+        check != null
+            && check.lossPosition() == state.getNodeFiles(nodeId).lastLossPosition()
+            && (metrics == null || metrics.damagedFileCount() == check.damagedFileCount());
+    return valid ? check : null;
+  }
+
+  private List<StorageNodeInfo> listDueNodes(CatalogState state, long fileCount) {
+    long periodNanos =
+        TimeUnit.SECONDS.toNanos(
+            Math.max(
+                MIN_PERIOD_SECONDS,
+                fileCount / FILES_PER_SECOND + state.nodes().size() / NODES_PER_SECOND));
+    List<StorageNodeInfo> due = new ArrayList<>();
+    for (StorageNodeInfo node : state.nodes().values()) {
+      Check check = findValidCheck(state, node.id());
+      if (node.isLive() && (check == null || System.nanoTime() - check.timeNanos() > periodNanos)) {
+        due.add(node);
+      }
+    }
+    Collections.shuffle(due);
+    return due.subList(0, Math.min(due.size(), MAX_NODES_PER_ROUND));
+  }
+
+  private Map<Integer, Inventory> fetchInventories(List<StorageNodeInfo> nodes) {
+    Map<Integer, Inventory> inventories = new HashMap<>();
+    List<CompletableFuture<Inventory>> calls =
+        nodes.stream()
+            .map(node ->
+                rpc.call(node.address(), StorageMembership.GET_INVENTORY, node.id(), CALL_TIMEOUT))
+            .toList();
+    for (CompletableFuture<Inventory> call : calls) {
+      try {
+        Inventory inventory = call.join();
+        inventories.put(inventory.nodeId(), inventory);
+      } catch (CompletionException failure) {
+        LOGGER.debug("Cannot fetch an inventory", failure);
+      }
+    }
+    return inventories;
+  }
+
+  private boolean recordLostFiles(Inventory inventory, Set<FileId> assigned) {
+    Set<FileId> lost = new HashSet<>(assigned);
+    inventory.files().forEach(lost::remove);
+    inventory.damagedFiles().stream().filter(assigned::contains).forEach(lost::add);
+    Set<FileId> previous =
+        lost.isEmpty()
+            ? lostFilesByNode.remove(inventory.nodeId())
+            : lostFilesByNode.put(inventory.nodeId(), lost);
+    if (previous == null && !lost.isEmpty()) {
+      LOGGER.warn(
+          "Storage node {} has lost {} of its {} files",
+          inventory.nodeId(),
+          lost.size(),
+          assigned.size());
+    }
+    return !lost.equals(Objects.requireNonNullElse(previous, Set.of()));
+  }
+}

@@ -1,0 +1,52 @@
+package dev.skipline.cluster.maintenance;
+
+import dev.skipline.cluster.catalog.state.CatalogState;
+import dev.skipline.cluster.placement.PlacementInput;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** A segment or manifest of a live part. */
+record LiveFile(long tableId, Part part, StoredFile file, boolean recent) {
+  static void forEachFile(CatalogState state, Consumer<LiveFile> action) {
+    for (Table table : state.tables().values()) {
+      long tableId = table.schema().id();
+      int firstRecentDay = PlacementInput.findFirstRecentDay(table);
+      table.partsByProjection().values().stream()
+          .flatMap(PartSet::streamParts)
+          .forEach(part -> {
+            for (StoredFile file : CatalogState.listFiles(part)) {
+              action.accept(new LiveFile(tableId, part, file, part.day() >= firstRecentDay));
+            }
+          });
+    }
+  }
+
+  /** Returns, for each of {@code nodeIds}, its files that satisfy {@code filter}. */
+  static Map<Integer, List<LiveFile>> groupByNode(
+      CatalogState state, Collection<Integer> nodeIds, Predicate<LiveFile> filter) {
+    Map<Integer, List<LiveFile>> filesByNode = new HashMap<>();
+    nodeIds.forEach(nodeId -> filesByNode.put(nodeId, new ArrayList<>()));
+    forEachFile(
+        state,
+        file -> {
+          if (filter.test(file)) {
+            for (Integer nodeId : file.file().replicas()) {
+              List<LiveFile> files = filesByNode.get(nodeId);
+              if (files != null) {
+                files.add(file);
+              }
+            }
+          }
+        });
+    return filesByNode;
+  }
+}

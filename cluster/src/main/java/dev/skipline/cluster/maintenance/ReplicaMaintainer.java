@@ -1,0 +1,155 @@
+package dev.skipline.cluster.maintenance;
+
+import dev.skipline.cluster.catalog.ReplicationStatus;
+import dev.skipline.cluster.catalog.raft.LeaderTerm;
+import dev.skipline.cluster.catalog.state.CatalogCommand;
+import dev.skipline.cluster.catalog.state.CatalogState;
+import dev.skipline.cluster.catalog.state.NodeFiles;
+import dev.skipline.cluster.catalog.state.StorageNodeInfo;
+import dev.skipline.cluster.rpc.RpcClient;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps every file at its replica count and the nodes evenly filled. One task checks inventories,
+ * plans and commits, so a copy is never mistaken for an orphan.
+ */
+final class ReplicaMaintainer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaMaintainer.class);
+  private static final long IDLE_PLAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A plan reads the whole catalog; the next waits this multiple of the time that it took. */
+  private static final int BUSY_BACKOFF = 8;
+
+  private static final int IDLE_BACKOFF = 100;
+
+  private final LeaderTerm term;
+  private final FailureDetector detector;
+  private final InventoryTracker inventories;
+  private final CopyScheduler copies;
+  private final HotFiles hotFiles = new HotFiles(System.nanoTime());
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+
+  /** For each draining node, a write ID from which on no write places files on it. */
+  private final Map<Integer, Long> drainWriteIds = new HashMap<>();
+
+  private @Nullable ClusterView plannedView;
+  private @Nullable RepairPlan plan;
+  private boolean planOutdated;
+  private boolean planHadTasks;
+  private long planEndNanos = System.nanoTime();
+  private long planCpuNanos;
+  private volatile ReplicationStatus status;
+
+  ReplicaMaintainer(LeaderTerm term, RpcClient rpc, FailureDetector detector) {
+    this.term = term;
+    this.detector = detector;
+    inventories = new InventoryTracker(term, rpc, detector);
+    copies = new CopyScheduler(term, rpc, inventories);
+    status = new ReplicationStatus(0, 0, 0, 1, 0, 0);
+  }
+
+  /** Counts a node that has just restarted as unverified even before the next step. */
+  ReplicationStatus getStatus() {
+    int unverifiedCount = inventories.countUnverifiedNodes(term.getState());
+    ReplicationStatus last = status;
+    return new ReplicationStatus(
+        last.fileCount(),
+        last.underReplicatedFileCount(),
+        last.unavailableFileCount(),
+        Math.max(unverifiedCount, last.unverifiedNodeCount()),
+        last.runningCopyCount(),
+        last.copiedBytes());
+  }
+
+  /** Returns when no copy is queued or running. */
+  void maintainReplicas() throws InterruptedException {
+    do {
+      runStep();
+    } while (copies.getPendingCount() > 0);
+  }
+
+  private void runStep() throws InterruptedException {
+    CatalogState state = term.getState();
+    status = getStatus();
+    ClusterView view =
+        new ClusterView(
+            state, nodeId -> detector.getSilence(state, nodeId), inventories.getLostFilesByNode());
+    planOutdated |= inventories.checkDueNodes(view, status.fileCount(), copies::isReceiving);
+    planOutdated |=
+        hotFiles.updateCounts(
+            detector.listRecentHeartbeats(), state.replicaCount(), System.nanoTime());
+    planOutdated |= plannedView == null || !view.hasSameNodes(plannedView);
+    if (plan == null || isPlanDue()) {
+      plan = createPlan(view);
+    }
+    if (!planOutdated) {
+      status =
+          new ReplicationStatus(
+              plan.fileCount,
+              plan.underReplicatedFileCount,
+              plan.unavailableFileCount,
+              inventories.countUnverifiedNodes(state),
+              copies.getPendingCount(),
+              copies.getCopiedBytes());
+    }
+    copies.runBatch(view);
+    removeDrainedNodes(state);
+  }
+
+  private boolean isPlanDue() {
+    long elapsedNanos = System.nanoTime() - planEndNanos;
+    if (planOutdated || (planHadTasks && copies.isQueueEmpty())) {
+      return elapsedNanos > BUSY_BACKOFF * planCpuNanos;
+    }
+    return elapsedNanos > Math.max(IDLE_PLAN_INTERVAL_NANOS, IDLE_BACKOFF * planCpuNanos);
+  }
+
+  private RepairPlan createPlan(ClusterView view) {
+    long startCpuNanos = threads.getCurrentThreadCpuTime();
+    int replicaCount = view.getState().replicaCount();
+    RepairPlan repair =
+        new RepairPlan(view, file -> hotFiles.getExtraReplicaCount(file, replicaCount));
+    List<ReplicaTask> tasks = repair.getTasks();
+    // Rebalancing during an outage would be undone when the nodes return.
+    if (tasks.isEmpty() && repair.underReplicatedFileCount == repair.unavailableFileCount) {
+      tasks = new RebalancePlan(view).getTasks();
+    }
+    copies.replaceQueue(tasks);
+    plannedView = view;
+    planOutdated = false;
+    planHadTasks = !tasks.isEmpty();
+    planCpuNanos = threads.getCurrentThreadCpuTime() - startCpuNanos;
+    planEndNanos = System.nanoTime();
+    return repair;
+  }
+
+  /**
+   * A live node stays until it has executed its tombstones, since leased queries may still read it.
+   */
+  private void removeDrainedNodes(CatalogState state) {
+    drainWriteIds
+        .keySet()
+        .removeIf(
+            nodeId -> !state.nodes().containsKey(nodeId) || !state.getNode(nodeId).draining());
+    for (StorageNodeInfo node : state.nodes().values()) {
+      if (node.draining()) {
+        NodeFiles files = state.getNodeFiles(node.id());
+        long drainWriteId = drainWriteIds.computeIfAbsent(node.id(), _ -> state.nextId());
+        if (files.storedBytes() == 0
+            && (files.tombstones().isEmpty() || !node.isLive())
+            && state.openWrites().lowerKey(drainWriteId) == null) {
+          LOGGER.info("Removing drained storage node {}", node.id());
+          term.commitCommand(new CatalogCommand.RemoveNode(node.id()));
+        }
+      }
+    }
+  }
+}
