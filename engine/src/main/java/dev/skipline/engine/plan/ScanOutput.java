@@ -30,8 +30,8 @@ public sealed interface ScanOutput {
   /**
    * The stored states of {@code aggregate}, whose own arguments and filter are not evaluated.
    *
+   * @param columns the stored state columns, or the result of {@code AggregateStates.deriveStates}
    * @param filter selects the stored rows to merge
    */
-  record StoredState(
-      AggregateCall aggregate, List<Expression.ColumnReference> columns, Expression filter) {}
+  record StoredState(AggregateCall aggregate, List<Expression> columns, Expression filter) {}
 }

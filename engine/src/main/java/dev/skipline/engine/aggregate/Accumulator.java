@@ -1,0 +1,55 @@
+package dev.skipline.engine.aggregate;
+
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.DoubleVector;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.engine.vector.Vectors;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One kind of aggregate state for all groups. Input batches hold the aggregated value as their only
+ * column, or no column for {@code count(*)}.
+ */
+interface Accumulator {
+  void ensureCapacity(int groupCount);
+
+  void addValues(int[] groupIds, Batch values);
+
+  /** Adds all rows to one group. */
+  default void addValues(int groupId, Batch values) {
+    addValues(Vectors.repeatValue(groupId, values.rowCount()), values);
+  }
+
+  /** Merges rows that {@link #buildStates} returned, without modifying them. */
+  void mergeStates(int[] groupIds, Batch states);
+
+  /** Returns the state columns of the groups {@code [from, from + count)}. */
+  List<Vector> buildStates(int from, int count);
+
+  /** Returns the results of {@code call} for the groups {@code [from, from + count)}. */
+  Vector buildResults(AggregateCall call, int from, int count);
+
+  static long[] getLongs(Batch batch, int column) {
+    return ((LongVector) batch.getColumn(column)).values();
+  }
+
+  static double[] getDoubles(Batch batch, int column) {
+    return ((DoubleVector) batch.getColumn(column)).values();
+  }
+
+  /** Returns a vector of one boxed value for each group in {@code [from, from + count)}. */
+  static Vector buildBoxed(
+      DataType type, int from, int count, IntFunction<@Nullable Object> valueByGroup) {
+    VectorBuilder builder = new VectorBuilder(type, count);
+    for (int group = from; group < from + count; group++) {
+      builder.appendValue(valueByGroup.apply(group));
+    }
+    return builder.build();
+  }
+}

@@ -1,0 +1,227 @@
+package dev.skipline.engine.aggregate;
+
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.group.GroupTable;
+import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.vector.Vectors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * Hash aggregation on one thread. Aggregates with the same input and state type, such as {@code
+ * sum(x)} and {@code avg(x)}, share one accumulator.
+ */
+public final class Aggregator implements AutoCloseable {
+  /** Which figure of a synopsis can stand in for all the values of an input. */
+  public enum Summary {
+    NONE,
+    VALUE_COUNT,
+    EXTREMES
+  }
+
+  /** {@code firstColumn} is the index of the first state column in a partial batch. */
+  private record State(
+      StateType type, AggregateInput input, Accumulator accumulator, int firstColumn) {}
+
+  private final List<Expression> keys;
+  private final boolean mergesInput;
+  private final MemoryReservation memory;
+  private final GroupTable groups;
+  private final List<State> states = new ArrayList<>();
+  private final List<AggregateCall> calls = new ArrayList<>();
+  private final List<Accumulator> accumulatorsByCall = new ArrayList<>();
+  private int partialColumnCount;
+
+  public Aggregator(ScanOutput.Groups output, MemoryBudget budget) {
+    this(output.keys(), false, budget);
+    for (AggregateCall call : output.aggregates()) {
+      addAggregate(call, AggregateInput.of(call));
+    }
+  }
+
+  /** Creates an aggregator whose input rows are those of a rollup. */
+  public Aggregator(ScanOutput.MergedGroups output, MemoryBudget budget) {
+    this(output.keys(), true, budget);
+    for (ScanOutput.StoredState state : output.states()) {
+      addAggregate(state.aggregate(), new AggregateInput(state.columns(), state.filter()));
+    }
+  }
+
+  private Aggregator(List<Expression> keys, boolean mergesInput, MemoryBudget budget) {
+    this.keys = keys;
+    this.mergesInput = mergesInput;
+    memory = new MemoryReservation(budget);
+    groups = new GroupTable(Vectors.getTypes(keys), memory);
+    partialColumnCount = keys.size();
+  }
+
+  private void addAggregate(AggregateCall call, AggregateInput input) {
+    StateType type = StateType.of(call);
+    int index = 0;
+    while (index < states.size()
+        && !(states.get(index).type.equals(type) && states.get(index).input.equals(input))) {
+      index++;
+    }
+    if (index == states.size()) {
+      states.add(new State(type, input, type.createAccumulator(memory), partialColumnCount));
+    }
+    calls.add(call);
+    accumulatorsByCall.add(states.get(index).accumulator);
+    partialColumnCount += type.getColumnTypes().size();
+  }
+
+  /** Evaluates the keys, filters and arguments over {@code columns}, and aggregates the rows. */
+  public void addInput(IntFunction<Vector> columns, int rowCount) {
+    int[] groupIds = new int[rowCount];
+    assignGroups(evaluateAll(keys, columns, rowCount), groupIds);
+    for (int index = 0; index < states.size(); index++) {
+      AggregateInput input = states.get(index).input;
+      if (input.filter().equals(Expression.TRUE)) {
+        addRows(index, groupIds, evaluateAll(input.values(), columns, rowCount));
+        continue;
+      }
+      LongVector matches =
+          (LongVector) ExpressionEvaluator.evaluate(input.filter(), columns, rowCount);
+      int[] rows = new int[rowCount];
+      int[] matchingGroupIds = new int[rowCount];
+      int count = 0;
+      for (int row = 0; row < rowCount; row++) {
+        rows[count] = row;
+        matchingGroupIds[count] = groupIds[row];
+        count += matches.isNull(row) ? 0 : (int) matches.values()[row];
+      }
+      int matchCount = count;
+      addRows(
+          index,
+          matchingGroupIds,
+          evaluateAll(input.values(), id -> columns.apply(id).selectRows(rows, matchCount), count));
+    }
+  }
+
+  private static Batch evaluateAll(
+      List<Expression> expressions, IntFunction<Vector> columns, int rowCount) {
+    List<Vector> vectors = new ArrayList<>(expressions.size());
+    for (Expression expression : expressions) {
+      vectors.add(ExpressionEvaluator.evaluate(expression, columns, rowCount));
+    }
+    return new Batch(rowCount, vectors);
+  }
+
+  /** Merges a partial batch, which is neither modified nor retained. */
+  public void mergePartial(Batch partial) {
+    int rowCount = partial.rowCount();
+    int[] groupIds = new int[rowCount];
+    assignGroups(partial, groupIds);
+    for (State state : states) {
+      state.accumulator.mergeStates(
+          groupIds,
+          new Batch(rowCount, partial.columns().subList(state.firstColumn, partialColumnCount)));
+    }
+  }
+
+  public List<Expression> getKeys() {
+    return keys;
+  }
+
+  public int getGroupCount() {
+    return groups.getGroupCount();
+  }
+
+  /** Returns the keys and states of all groups; no rows if there was no input. */
+  public List<Batch> buildPartialBatches() {
+    return buildBatches(false);
+  }
+
+  /** Returns the keys and results of all groups; exactly one row if there are no keys. */
+  public List<Batch> buildFinalBatches() {
+    if (keys.isEmpty()) {
+      assignGroups(new Batch(1, List.of()), new int[1]);
+    }
+    return buildBatches(true);
+  }
+
+  private List<Batch> buildBatches(boolean isFinal) {
+    List<Batch> batches = new ArrayList<>();
+    for (int from = 0; from < getGroupCount(); from += Vectors.MAX_OUTPUT_ROWS) {
+      int count = Math.min(Vectors.MAX_OUTPUT_ROWS, getGroupCount() - from);
+      List<Vector> columns = new ArrayList<>(groups.getKeys(from, count).columns());
+      for (int call = 0; call < calls.size(); call++) {
+        Accumulator accumulator = accumulatorsByCall.get(call);
+        if (isFinal) {
+          columns.add(accumulator.buildResults(calls.get(call), from, count));
+        } else {
+          columns.addAll(accumulator.buildStates(from, count));
+        }
+      }
+      batches.add(new Batch(count, columns));
+      memory.addBytes(batches.getLast().estimateBytes());
+    }
+    return batches;
+  }
+
+  /**
+   * Returns the distinct inputs. A caller that evaluates them itself calls {@link #assignGroups},
+   * then {@code addRows} with each input's index.
+   */
+  public List<AggregateInput> getInputs() {
+    List<AggregateInput> inputs = new ArrayList<>(states.size());
+    states.forEach(state -> inputs.add(state.input));
+    return inputs;
+  }
+
+  public Summary getSummary(int input) {
+    return switch (states.get(input).type.kind()) {
+      case COUNT -> mergesInput ? Summary.NONE : Summary.VALUE_COUNT;
+      case MIN, MAX -> Summary.EXTREMES;
+      default -> Summary.NONE;
+    };
+  }
+
+  /** See {@link GroupTable#internValues}. */
+  public Vector internKeyValues(int key, Vector values) {
+    return groups.internValues(key, values);
+  }
+
+  /** Writes the group ID of each row of {@code keyValues}, creating groups as needed. */
+  public void assignGroups(Batch keyValues, int[] groupIds) {
+    int oldCount = getGroupCount();
+    groups.addKeys(keyValues, groupIds);
+    if (getGroupCount() > oldCount) {
+      for (State state : states) {
+        state.accumulator.ensureCapacity(getGroupCount());
+      }
+    }
+  }
+
+  /** Adds each row of {@code values}, which is not retained, to its group. */
+  public void addRows(int input, int[] groupIds, Batch values) {
+    // No rollup stores a set of values; it supplies the values themselves from its keys.
+    if (mergesInput && states.get(input).type.kind() != StateType.Kind.DISTINCT_VALUES) {
+      states.get(input).accumulator.mergeStates(groupIds, values);
+    } else {
+      states.get(input).accumulator.addValues(groupIds, values);
+    }
+  }
+
+  /** Adds all rows of {@code values} to one group. */
+  public void addRows(int input, int groupId, Batch values) {
+    if (mergesInput) {
+      addRows(input, Vectors.repeatValue(groupId, values.rowCount()), values);
+    } else {
+      states.get(input).accumulator.addValues(groupId, values);
+    }
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+  }
+}

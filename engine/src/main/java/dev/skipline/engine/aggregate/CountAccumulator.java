@@ -1,0 +1,58 @@
+package dev.skipline.engine.aggregate;
+
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.vector.Vectors;
+import java.util.Arrays;
+import java.util.List;
+
+/** State: the count. */
+final class CountAccumulator implements Accumulator {
+  private final MemoryReservation memory;
+  private long[] counts = {};
+
+  CountAccumulator(MemoryReservation memory) {
+    this.memory = memory;
+  }
+
+  @Override
+  public void ensureCapacity(int groupCount) {
+    counts = memory.growArray(counts, groupCount);
+  }
+
+  @Override
+  public void addValues(int[] groupIds, Batch values) {
+    long[] states = counts;
+    boolean[] nulls = values.columns().isEmpty() ? null : values.getColumn(0).nulls();
+    for (int row = 0; row < values.rowCount(); row++) {
+      states[groupIds[row]] += nulls != null && nulls[row] ? 0 : 1;
+    }
+  }
+
+  @Override
+  public void addValues(int groupId, Batch values) {
+    int nullCount = values.columns().isEmpty() ? 0 : Vectors.countNulls(values.getColumn(0));
+    counts[groupId] += values.rowCount() - nullCount;
+  }
+
+  @Override
+  public void mergeStates(int[] groupIds, Batch states) {
+    long[] partialCounts = Accumulator.getLongs(states, 0);
+    for (int row = 0; row < states.rowCount(); row++) {
+      counts[groupIds[row]] += partialCounts[row];
+    }
+  }
+
+  @Override
+  public List<Vector> buildStates(int from, int count) {
+    return List.of(LongVector.of(Arrays.copyOfRange(counts, from, from + count)));
+  }
+
+  @Override
+  public Vector buildResults(AggregateCall call, int from, int count) {
+    return buildStates(from, count).getFirst();
+  }
+}

@@ -1,0 +1,115 @@
+package dev.skipline.engine.aggregate;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.AggregateFunction;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.DoubleVector;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.engine.memory.MemoryReservation;
+import java.util.List;
+
+/**
+ * A compensated sum. States: count, sum, and the accumulated rounding error, which is meaningless
+ * once the sum is infinite or NaN.
+ */
+final class DoubleSumAccumulator implements Accumulator {
+  private final MemoryReservation memory;
+
+  /** The three states, interleaved. The count is exact up to 2^53. */
+  private double[] states = {};
+
+  DoubleSumAccumulator(MemoryReservation memory) {
+    this.memory = memory;
+  }
+
+  @Override
+  public void ensureCapacity(int groupCount) {
+    states = memory.growArray(states, 3L * groupCount);
+  }
+
+  @Override
+  public void addValues(int[] groupIds, Batch batch) {
+    double[] values = Accumulator.getDoubles(batch, 0);
+    boolean[] nulls = batch.getColumn(0).nulls();
+    for (int row = 0; row < batch.rowCount(); row++) {
+      if (nulls == null || !nulls[row]) {
+        addSum(3 * groupIds[row], 1, values[row]);
+      }
+    }
+  }
+
+  @Override
+  public void mergeStates(int[] groupIds, Batch partials) {
+    long[] counts = Accumulator.getLongs(partials, 0);
+    double[] sums = Accumulator.getDoubles(partials, 1);
+    double[] errors = Accumulator.getDoubles(partials, 2);
+    for (int row = 0; row < partials.rowCount(); row++) {
+      addSum(3 * groupIds[row], (double) counts[row], sums[row]);
+      states[3 * groupIds[row] + 2] += errors[row];
+    }
+  }
+
+  /** Adds with Knuth's branch-free two-sum, which yields the exact error of the addition. */
+  private void addSum(int index, double count, double value) {
+    double oldSum = states[index + 1];
+    double sum = oldSum + value;
+    double addend = sum - oldSum;
+    states[index] += count;
+    states[index + 1] = sum;
+    states[index + 2] += (oldSum - (sum - addend)) + (value - addend);
+    if (Double.isInfinite(sum) && Double.isFinite(oldSum) && Double.isFinite(value)) {
+      throw createOverflowError();
+    }
+  }
+
+  static SqlException createOverflowError() {
+    return new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: overflow");
+  }
+
+  /** Splits interleaved triples into a BIGINT column and two DOUBLE columns. */
+  static List<Vector> splitStates(double[] states, int from, int count) {
+    long[] counts = new long[count];
+    double[] first = new double[count];
+    double[] second = new double[count];
+    for (int i = 0; i < count; i++) {
+      counts[i] = (long) states[3 * (from + i)];
+      first[i] = states[3 * (from + i) + 1];
+      second[i] = states[3 * (from + i) + 2];
+    }
+    return List.of(
+        LongVector.of(counts),
+        new DoubleVector(count, first, null),
+        new DoubleVector(count, second, null));
+  }
+
+  @Override
+  public List<Vector> buildStates(int from, int count) {
+    return splitStates(states, from, count);
+  }
+
+  @Override
+  public Vector buildResults(AggregateCall call, int from, int count) {
+    VectorBuilder results = new VectorBuilder(call.type(), count);
+    for (int index = 3 * from; index < 3 * (from + count); index += 3) {
+      double sum = states[index + 1];
+      sum += Double.isFinite(sum) ? states[index + 2] : 0;
+      if (states[index] == 0) {
+        results.appendNull();
+      } else if (call.function() == AggregateFunction.AVG) {
+        results.appendDouble(sum / states[index]);
+      } else if (call.type().kind() == TypeKind.DOUBLE) {
+        results.appendDouble(sum);
+      } else if (Float.isFinite((float) sum) == Double.isFinite(sum)) {
+        results.appendDouble((float) sum);
+      } else {
+        throw createOverflowError();
+      }
+    }
+    return results.build();
+  }
+}

@@ -1,0 +1,181 @@
+package dev.skipline.engine.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.vector.Vectors;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the group IDs of a chunk's rows. When every key has dense codes and their combinations are
+ * few, an array maps each combination to its group, and a key is hashed once per chunk, not per
+ * row.
+ */
+final class GroupAssigner {
+  private static final int MAX_COMBINATIONS = 1 << 18;
+  private static final int MAX_COMBINATIONS_PER_ROW = 32;
+  private static final int UNASSIGNED = -1;
+  private static final int PENDING = -2;
+
+  private final Aggregator aggregator;
+  private final List<ChunkExpression> keys;
+  private final @Nullable CodedValues[] codedKeys;
+  private boolean isDense;
+  private int soleGroup;
+  private int[] groupsByCombination = {};
+
+  /** Identifies the dictionaries for which {@link #groupsByCombination} was filled. */
+  private List<Object> dictionaryKeys = List.of();
+
+  private int[] groupIds = {};
+  private int[] combinations = {};
+  private int[] codes = {};
+
+  GroupAssigner(Aggregator aggregator, ChunkReader reader) {
+    this.aggregator = aggregator;
+    keys = ChunkExpression.compileAll(aggregator.getKeys(), reader);
+    codedKeys = new CodedValues[keys.size()];
+  }
+
+  /** Prepares for {@code rowCount} rows, at least one, of the reader's current chunk. */
+  void prepareChunk(int rowCount) {
+    double combinationCount = 1;
+    for (int key = 0; key < codedKeys.length; key++) {
+      CodedValues coded = keys.get(key).prepareChunk(rowCount);
+      codedKeys[key] = coded;
+      combinationCount *= coded == null ? Double.POSITIVE_INFINITY : coded.getCodeCount();
+    }
+    isDense = combinationCount <= Math.min(MAX_COMBINATIONS, MAX_COMBINATIONS_PER_ROW * rowCount);
+    soleGroup = combinationCount == 1 ? addCombinations(new int[1], 1)[0] : UNASSIGNED;
+    if (isDense) {
+      List<Object> newKeys = new ArrayList<>(codedKeys.length);
+      for (CodedValues coded : codedKeys) {
+        newKeys.add(requireNonNull(coded).getDictionaryKey());
+      }
+      if (!newKeys.equals(dictionaryKeys)) {
+        dictionaryKeys = newKeys;
+        groupsByCombination = IntArrays.grow(groupsByCombination, (int) combinationCount, 0);
+        Arrays.fill(groupsByCombination, 0, (int) combinationCount, UNASSIGNED);
+      }
+      return;
+    }
+    for (int key = 0; key < codedKeys.length; key++) {
+      CodedValues coded = codedKeys[key];
+      codedKeys[key] =
+          coded == null
+                  || 2 * coded.getCodeCount() > rowCount
+                  || Vectors.hasSortKeys(aggregator.getKeys().get(key).type())
+              ? null
+              : new CodedValues.Mapped(
+                  coded, aggregator.internKeyValues(key, coded.readDictionary()));
+    }
+  }
+
+  /**
+   * Returns the group of all of the chunk's rows, or a negative number if their keys may differ.
+   */
+  int getSoleGroup() {
+    return soleGroup;
+  }
+
+  /** Returns the group ID of each row, in an array that the next call overwrites. */
+  int[] assignGroups(RowBlock block) {
+    groupIds = IntArrays.grow(groupIds, block.count(), 0);
+    codes = IntArrays.grow(codes, block.count(), 0);
+    if (isDense) {
+      readCombinations(block);
+      mapCombinations(block.count());
+      return groupIds;
+    }
+    List<Vector> vectors = new ArrayList<>(keys.size());
+    for (int key = 0; key < codedKeys.length; key++) {
+      CodedValues coded = codedKeys[key];
+      if (coded == null) {
+        vectors.add(keys.get(key).readTransient(block));
+      } else {
+        coded.readCodes(block, codes);
+        vectors.add(coded.decodeCodes(codes, block.count()));
+      }
+    }
+    aggregator.assignGroups(new Batch(block.count(), vectors), groupIds);
+    return groupIds;
+  }
+
+  /** Combines the codes of each row as the digits of a mixed-radix number. */
+  private void readCombinations(RowBlock block) {
+    combinations = IntArrays.grow(combinations, block.count(), 0);
+    boolean isFirst = true;
+    for (CodedValues coded : codedKeys) {
+      int radix = requireNonNull(coded).getCodeCount();
+      if (radix > 1) {
+        coded.readCodes(block, isFirst ? combinations : codes);
+        if (!isFirst) {
+          appendDigits(combinations, radix, codes, block.count());
+        }
+        isFirst = false;
+      }
+    }
+  }
+
+  private static void appendDigits(int[] numbers, int radix, int[] digits, int count) {
+    for (int i = 0; i < count; i++) {
+      numbers[i] = numbers[i] * radix + digits[i];
+    }
+  }
+
+  private void mapCombinations(int count) {
+    int[] missingRows = codes;
+    int missingCount = 0;
+    for (int row = 0; row < count; row++) {
+      int group = groupsByCombination[combinations[row]];
+      groupIds[row] = group;
+      if (group < 0) {
+        missingRows[missingCount++] = row;
+      }
+    }
+    if (missingCount > 0) {
+      assignMissingGroups(missingRows, missingCount);
+    }
+  }
+
+  private void assignMissingGroups(int[] rows, int count) {
+    int[] added = new int[count];
+    int addedCount = 0;
+    for (int i = 0; i < count; i++) {
+      int combination = combinations[rows[i]];
+      added[addedCount] = combination;
+      addedCount += groupsByCombination[combination] - PENDING;
+      groupsByCombination[combination] = PENDING;
+    }
+    int[] addedGroups = addCombinations(added, addedCount);
+    for (int i = 0; i < addedCount; i++) {
+      groupsByCombination[added[i]] = addedGroups[i];
+    }
+    for (int i = 0; i < count; i++) {
+      groupIds[rows[i]] = groupsByCombination[combinations[rows[i]]];
+    }
+  }
+
+  private int[] addCombinations(int[] added, int count) {
+    Vector[] vectors = new Vector[codedKeys.length];
+    int[] remaining = Arrays.copyOf(added, count);
+    int[] digits = new int[count];
+    for (int key = vectors.length - 1; key >= 0; key--) {
+      CodedValues coded = requireNonNull(codedKeys[key]);
+      for (int i = 0, radix = coded.getCodeCount(); key > 0 && i < count; i++) {
+        digits[i] = remaining[i] % radix;
+        remaining[i] /= radix;
+      }
+      vectors[key] = coded.decodeCodes(key > 0 ? digits : remaining, count);
+    }
+    int[] addedGroups = new int[count];
+    aggregator.assignGroups(new Batch(count, Arrays.asList(vectors)), addedGroups);
+    return addedGroups;
+  }
+}

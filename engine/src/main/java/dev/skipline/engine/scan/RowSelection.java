@@ -1,0 +1,178 @@
+package dev.skipline.engine.scan;
+
+import static dev.skipline.storage.encoding.ColumnChunk.PAGE_ROWS;
+import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
+
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.encoding.ColumnChunk;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A reusable set of one chunk's rows: a page mask and a row bitmap, as in {@link ColumnChunk}. */
+final class RowSelection {
+  private final long[] bitmap = new long[ColumnChunk.MAX_ROWS / Long.SIZE];
+  private int[] blockRows = {};
+  private long pages;
+  private @Nullable RowSelection scratch;
+
+  /** Returns a selection that the code now working on this one may overwrite. */
+  RowSelection getScratch() {
+    if (scratch == null) {
+      scratch = new RowSelection();
+    }
+    return scratch;
+  }
+
+  long[] getBitmap() {
+    return bitmap;
+  }
+
+  long getPages() {
+    return pages;
+  }
+
+  boolean isEmpty() {
+    return pages == 0;
+  }
+
+  /** Selects every row of {@code selectedPages} in a chunk of {@code rowCount} rows. */
+  void selectPages(long selectedPages, int rowCount) {
+    pages = selectedPages;
+    int end = getEndWord();
+    Arrays.fill(bitmap, getFirstWord(), end, -1L);
+    if (end * Long.SIZE > rowCount) {
+      Arrays.fill(bitmap, rowCount / Long.SIZE, end, 0);
+      bitmap[rowCount / Long.SIZE] = (1L << rowCount) - 1;
+    }
+  }
+
+  void copyFrom(RowSelection source) {
+    pages = source.pages;
+    System.arraycopy(
+        source.bitmap, getFirstWord(), bitmap, getFirstWord(), getEndWord() - getFirstWord());
+  }
+
+  void retainPages(long retainedPages) {
+    pages &= retainedPages;
+  }
+
+  /** Keeps the rows whose bit, by row number modulo 64, is set in {@code pattern}. */
+  void retainPattern(long pattern) {
+    for (int word = getFirstWord(), end = getEndWord(); word < end; word++) {
+      bitmap[word] &= pattern;
+    }
+    dropEmptyPages();
+  }
+
+  void removeAll(RowSelection removed) {
+    for (long rest = pages & removed.pages; rest != 0; rest &= rest - 1) {
+      int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
+      for (int word = firstWord; word < firstWord + PAGE_WORDS; word++) {
+        bitmap[word] &= ~removed.bitmap[word];
+      }
+    }
+    dropEmptyPages();
+  }
+
+  /** Keeps the rows for which {@code predicate} returns TRUE. */
+  void retainRows(Function<RowBlock, Vector> predicate) {
+    forEachBlock(block -> removeMismatches(block, (LongVector) predicate.apply(block)));
+    dropEmptyPages();
+  }
+
+  private void removeMismatches(RowBlock block, LongVector matches) {
+    long[] values = matches.values();
+    for (int i = 0; i < block.count(); i++) {
+      int row = block.getRow(i);
+      bitmap[row >>> 6] &= ~((matches.isNull(i) ? 1 : values[i] ^ 1) << row);
+    }
+  }
+
+  int countRows() {
+    int count = 0;
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      count += countPageRows(Long.numberOfTrailingZeros(rest));
+    }
+    return count;
+  }
+
+  /** Visits the rows in ascending order. A block is valid only until {@code visitor} returns. */
+  void forEachBlock(Consumer<RowBlock> visitor) {
+    long rest = pages;
+    while (rest != 0) {
+      RowBlock block = createBlock(rest);
+      rest &= ~block.pages();
+      visitor.accept(block);
+    }
+  }
+
+  private RowBlock createBlock(long remainingPages) {
+    int firstPage = Long.numberOfTrailingZeros(remainingPages);
+    if (countPageRows(firstPage) == PAGE_ROWS) {
+      boolean isNextFull =
+          (remainingPages & (2L << firstPage)) != 0 && countPageRows(firstPage + 1) == PAGE_ROWS;
+      return new RowBlock(
+          null,
+          firstPage * PAGE_ROWS,
+          isNextFull ? 2 * PAGE_ROWS : PAGE_ROWS,
+          (isNextFull ? 3L : 1L) << firstPage);
+    }
+    return listRows(remainingPages, RowBlock.MAX_ROWS);
+  }
+
+  /** Returns all rows, at least one, as one block of any size. */
+  RowBlock toSingleBlock() {
+    return listRows(pages, ColumnChunk.MAX_ROWS);
+  }
+
+  private RowBlock listRows(long remainingPages, int maxRows) {
+    int count = 0;
+    long rest = remainingPages;
+    for (; rest != 0 && count <= maxRows - PAGE_ROWS; rest &= rest - 1) {
+      count = appendPageRows(Long.numberOfTrailingZeros(rest), count);
+    }
+    boolean isConsecutive = blockRows[count - 1] - blockRows[0] == count - 1;
+    return new RowBlock(
+        isConsecutive ? null : blockRows, blockRows[0], count, remainingPages & ~rest);
+  }
+
+  private int appendPageRows(int page, int oldCount) {
+    blockRows = IntArrays.grow(blockRows, oldCount + countPageRows(page));
+    int[] rows = blockRows;
+    int count = oldCount;
+    for (int word = page * PAGE_WORDS; word < (page + 1) * PAGE_WORDS; word++) {
+      for (long bits = bitmap[word]; bits != 0; bits &= bits - 1) {
+        rows[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      }
+    }
+    return count;
+  }
+
+  private int countPageRows(int page) {
+    int count = 0;
+    for (int word = 0; word < PAGE_WORDS; word++) {
+      count += Long.bitCount(bitmap[page * PAGE_WORDS + word]);
+    }
+    return count;
+  }
+
+  private void dropEmptyPages() {
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      if (countPageRows(Long.numberOfTrailingZeros(rest)) == 0) {
+        pages &= ~Long.lowestOneBit(rest);
+      }
+    }
+  }
+
+  private int getFirstWord() {
+    return Long.numberOfTrailingZeros(pages) % Long.SIZE * PAGE_WORDS;
+  }
+
+  private int getEndWord() {
+    return (Long.SIZE - Long.numberOfLeadingZeros(pages)) * PAGE_WORDS;
+  }
+}

@@ -1,0 +1,135 @@
+package dev.skipline.engine.scan;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.filter.TimeBucket;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Interval;
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.encoding.ColumnChunk;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a timestamp column dense codes for an expression, such as {@code date_trunc}, that is
+ * constant within evenly spaced buckets. The value of a code is the start of its bucket.
+ */
+final class TimeCoder {
+  private static final long[] WIDTH_SECONDS = {86_400, 3600, 900, 300, 60, 5, 1};
+
+  /** Below this span a product of doubles gives the exact bucket number. */
+  private static final long MAX_SPAN_MICROS = 1L << 48;
+
+  /** How far around a chunk a width is verified, so that one verification serves many chunks. */
+  private static final long VERIFIED_MARGIN_MICROS = 400 * Timestamps.MICROS_PER_DAY;
+
+  private final Expression expression;
+  private final Expression.ColumnReference reference;
+  private final ColumnReader column;
+  private long verifiedMin = Long.MAX_VALUE;
+  private long verifiedMax = Long.MIN_VALUE;
+
+  /** The bucket width in microseconds over the verified range, or 0 if there is none. */
+  private long verifiedWidth;
+
+  TimeCoder(Expression expression, Expression.ColumnReference reference, ColumnReader column) {
+    this.expression = expression;
+    this.reference = reference;
+    this.column = column;
+  }
+
+  /** Returns the current chunk's buckets if there are at most {@code maxCodeCount}. */
+  @Nullable CodedValues findBuckets(int maxCodeCount) {
+    ColumnChunk chunk = column.accessPages(0);
+    if (chunk.getNullCount() > 0
+        || !(chunk.getChunkSynopsis().getExtremes(0) instanceof LongVector extremes)) {
+      return null;
+    }
+    long min = extremes.values()[0];
+    long max = extremes.values()[1];
+    if (min < verifiedMin || max > verifiedMax) {
+      verifiedMin = min - VERIFIED_MARGIN_MICROS;
+      verifiedMax = max + VERIFIED_MARGIN_MICROS;
+      verifiedWidth = findWidth();
+    }
+    if (verifiedWidth == 0 || max - min > MAX_SPAN_MICROS) {
+      return null;
+    }
+    long start = min - Math.floorMod(min, verifiedWidth);
+    long count = (max - start) / verifiedWidth + 1;
+    return count <= maxCodeCount ? new Buckets(column, start, verifiedWidth, (int) count) : null;
+  }
+
+  private long findWidth() {
+    for (long seconds : WIDTH_SECONDS) {
+      Interval width = new Interval(0, 0, seconds * 1_000_000);
+      List<Expression> arguments =
+          List.of(
+              new Expression.Constant(width, DataType.INTERVAL),
+              reference,
+              new Expression.Constant(0L, reference.type()));
+      TimeBucket bucket =
+          TimeBucket.of(new Expression.Call("date_bin", arguments, reference.type()));
+      if (bucket != null
+          && bucket.rewrite(expression, reference, verifiedMin, verifiedMax) != null) {
+        return width.microseconds();
+      }
+    }
+    return 0;
+  }
+
+  private record Buckets(ColumnReader column, long start, long width, int count)
+      implements CodedValues {
+    @Override
+    public Object getDictionaryKey() {
+      return this;
+    }
+
+    @Override
+    public int getCodeCount() {
+      return count;
+    }
+
+    @Override
+    public void readCodes(RowBlock block, int[] codes) {
+      int commonCode = findCommonCode(block.pages());
+      if (commonCode >= 0) {
+        Arrays.fill(codes, 0, block.count(), commonCode);
+        return;
+      }
+      long[] times = ((LongVector) column.readTransient(block)).values();
+      double reciprocal = 1.0 / width;
+      for (int i = 0; i < block.count(); i++) {
+        codes[i] = (int) ((times[i] - start + 0.5) * reciprocal);
+      }
+    }
+
+    /** Returns the bucket that holds all rows of {@code pages}, or -1. */
+    private int findCommonCode(long pages) {
+      long code = count == 1 ? 0 : -1;
+      for (long rest = pages; count > 1 && rest != 0; rest &= rest - 1) {
+        if (!(column.accessPages(0).getPageSynopses().getExtremes(Long.numberOfTrailingZeros(rest))
+            instanceof LongVector extremes)) {
+          return -1;
+        }
+        long first = (extremes.values()[0] - start) / width;
+        if (first != (extremes.values()[1] - start) / width || (code >= 0 && code != first)) {
+          return -1;
+        }
+        code = first;
+      }
+      return (int) code;
+    }
+
+    @Override
+    public Vector decodeCodes(int[] codes, int codeCount) {
+      long[] starts = new long[codeCount];
+      for (int i = 0; i < codeCount; i++) {
+        starts[i] = start + width * codes[i];
+      }
+      return LongVector.of(starts);
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package dev.skipline.engine.scan;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.filter.Domain;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.SortKey;
+import dev.skipline.engine.sort.RowSorter;
+import dev.skipline.engine.sort.SortBounds;
+import dev.skipline.engine.sort.Sorter;
+import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.part.FileId;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the first N rows of an order. Lanes share one sorter that holds only sort keys and row
+ * locations; its N-th row is a filter on later chunks, and the other columns are read at the end
+ * for the N rows alone.
+ */
+final class TopRowsBuilder implements ResultBuilder {
+  private record VisitedChunk(FileId segmentId, int chunk, long readPages) {}
+
+  private final ScanOutput.Rows output;
+  private final MemoryBudget memory;
+  private final List<Expression> keys = new ArrayList<>();
+  private final List<VisitedChunk> visitedChunks = new ArrayList<>();
+
+  /** Holds the keys, then the index into {@link #visitedChunks} times 2^32 plus the row. */
+  private final Sorter sorter;
+
+  TopRowsBuilder(ScanOutput.Rows output, MemoryBudget memory) {
+    this.output = output;
+    this.memory = memory;
+    List<SortKey> order = new ArrayList<>();
+    for (SortKey key : output.order()) {
+      order.add(new SortKey(keys.size(), key.descending(), key.nullsFirst()));
+      keys.add(output.columns().get(key.column()));
+    }
+    List<DataType> types = Vectors.getTypes(keys);
+    types.add(DataType.BIGINT);
+    sorter = new Sorter(types, order, output.limit(), memory);
+  }
+
+  @Override
+  public Collector createCollector(ChunkReader reader) {
+    return new KeyCollector(reader);
+  }
+
+  @Override
+  public synchronized List<Batch> buildResult(ChunkReader reader, SegmentSource segments) {
+    try (sorter) {
+      List<Batch> batches = new ArrayList<>();
+      for (Batch sorted : sorter.buildBatches()) {
+        batches.add(materializeRows(sorted, reader, segments));
+      }
+      return batches;
+    }
+  }
+
+  private Batch materializeRows(Batch sorted, ChunkReader reader, SegmentSource segments) {
+    long[] unsortedLocations = Vectors.toSortKeys(sorted.getColumn(keys.size()));
+    int[] storageOrder =
+        RowSorter.sortRows(sorted, List.of(new SortKey(keys.size(), false, false)));
+    int[] resultOrder = new int[storageOrder.length];
+    Map<Integer, IntArrayList> rowsByChunk = new LinkedHashMap<>();
+    for (int i = 0; i < storageOrder.length; i++) {
+      long location = unsortedLocations[storageOrder[i]];
+      rowsByChunk
+          .computeIfAbsent((int) (location >>> 32), _ -> new IntArrayList())
+          .add((int) location);
+      resultOrder[storageOrder[i]] = i;
+    }
+    List<ChunkExpression> columns = ChunkExpression.compileAll(output.columns(), reader);
+    List<Batch> pieces = new ArrayList<>();
+    rowsByChunk.forEach((index, rows) -> {
+      VisitedChunk visited = visitedChunks.get(index);
+      RowBlock block = RowBlock.ofRows(rows.toIntArray());
+      Batch piece =
+          segments.readSegment(
+              visited.segmentId,
+              segment -> {
+                reader.beginChunk(segment, visited.chunk);
+                List<Vector> vectors = new ArrayList<>(columns.size());
+                columns.forEach(column -> vectors.add(column.readVector(block)));
+                reader.endChunk(visited.readPages);
+                return new Batch(block.count(), vectors);
+              });
+      memory.reserveBytes(piece.estimateBytes());
+      pieces.add(piece);
+    });
+    return Vectors.concatenateBatches(Vectors.getTypes(output.columns()), pieces)
+        .selectRows(resultOrder, resultOrder.length);
+  }
+
+  private synchronized @Nullable Batch findLastRow() {
+    return sorter.findLastRow();
+  }
+
+  private synchronized void addCandidates(Batch candidates) {
+    sorter.addBatch(candidates);
+  }
+
+  private synchronized int addVisitedChunk(VisitedChunk chunk) {
+    visitedChunks.add(chunk);
+    return visitedChunks.size() - 1;
+  }
+
+  private synchronized void setVisitedChunk(int index, VisitedChunk chunk) {
+    visitedChunks.set(index, chunk);
+  }
+
+  private final class KeyCollector implements Collector {
+    private final ChunkReader reader;
+    private final List<ChunkExpression> keyExpressions;
+
+    KeyCollector(ChunkReader reader) {
+      this.reader = reader;
+      keyExpressions = ChunkExpression.compileAll(keys, reader);
+    }
+
+    @Override
+    public @Nullable ChunkFilter findBoundFilter() {
+      Batch lastRow = findLastRow();
+      if (reader.isPruningEnabled()
+          && keys.getFirst() instanceof Expression.ColumnReference column
+          && lastRow != null) {
+        Domain domain =
+            SortBounds.createDomain(
+                output.order().getFirst(), lastRow.getColumn(0), keys.size() > 1);
+        return new ChunkFilter(new Filter.InDomain(column, domain), reader);
+      }
+      return null;
+    }
+
+    @Override
+    public void collectRows(FileId segmentId, RowSelection selection) {
+      int index = addVisitedChunk(new VisitedChunk(segmentId, reader.getChunk(), 0));
+      int rowCount = selection.countRows();
+      keyExpressions.forEach(key -> key.prepareChunk(rowCount));
+      // Sorting every n-th row first gives a bound that few others pass, whatever the stored order.
+      int stride =
+          Math.min(64, Integer.highestOneBit((int) Math.sqrt((double) rowCount / output.limit())));
+      if (stride >= 4) {
+        long pattern = Long.divideUnsigned(-1L, -1L >>> -stride);
+        RowSelection sample = selection.getScratch();
+        sample.copyFrom(selection);
+        sample.retainPattern(pattern);
+        sample.forEachBlock(block -> collectBlock(index, block));
+        selection.retainPattern(~pattern);
+        ChunkFilter bound = findBoundFilter();
+        if (bound != null) {
+          selection.retainPages(bound.prunePages(selection.getPages()));
+          bound.retainMatches(selection);
+        }
+      }
+      selection.forEachBlock(block -> collectBlock(index, block));
+      setVisitedChunk(index, new VisitedChunk(segmentId, reader.getChunk(), reader.getReadPages()));
+    }
+
+    private void collectBlock(int chunkIndex, RowBlock block) {
+      List<Vector> columns = new ArrayList<>();
+      keyExpressions.forEach(key -> columns.add(key.readVector(block)));
+      long[] locations = new long[block.count()];
+      for (int i = 0; i < locations.length; i++) {
+        locations[i] = ((long) chunkIndex << 32) + block.getRow(i);
+      }
+      columns.add(LongVector.of(locations));
+      addCandidates(new Batch(block.count(), columns));
+    }
+  }
+}
