@@ -7,6 +7,9 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>skipline-benchmark</artifactId>
+  <properties>
+    <jmh.version>1.37</jmh.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.skipline</groupId>
@@ -29,6 +32,12 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>org.openjdk.jmh</groupId>
+      <artifactId>jmh-core</artifactId>
+      <version>${jmh.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>
@@ -37,4 +46,39 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- Used by bin/microbenchmark: generates the JMH harness and collects its class path. -->
+    <profile>
+      <id>jmh</id>
+      <properties>
+        <output.directory>target/jmh</output.directory>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <annotationProcessorPaths>
+                <path>
+                  <groupId>org.openjdk.jmh</groupId>
+                  <artifactId>jmh-generator-annprocess</artifactId>
+                  <version>${jmh.version}</version>
+                </path>
+              </annotationProcessorPaths>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <configuration>
+                  <includeScope>test</includeScope>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -99,6 +99,7 @@ public final class ChunkDecoder {
   private static int getDictionarySize(RowCodes codes) {
     Corruption.check(
         codes.minCode() >= 0
+            && codes.minCode() <= codes.maxCode()
             && codes.maxCode() < codes.nullCode()
             && codes.nullCode() <= ColumnChunk.MAX_ROWS,
         "dictionary codes are out of range");

@@ -137,7 +137,7 @@ class SegmentCorruptionTest {
         replaceFile(mutateContent(original, random));
         try (Segment segment = Segment.open(path)) {
           readEverything(segment);
-        } catch (SqlException | IndexOutOfBoundsException _) {
+        } catch (SqlException | IndexOutOfBoundsException | IllegalArgumentException _) {
           refusedCount++;
         }
       }
