@@ -2,8 +2,11 @@ package dev.skipline.planner.database;
 
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
@@ -55,5 +58,22 @@ public final class QueryStatistics {
   /** Returns the names of the indexes and rollups used. */
   public synchronized List<String> getProjections() {
     return List.copyOf(projections);
+  }
+
+  /** Returns the figures under their names in EXPLAIN output, with times in milliseconds. */
+  public synchronized Map<String, Object> listFigures() {
+    Map<String, Object> figures = new LinkedHashMap<>();
+    for (Counter counter : EnumSet.complementOf(EnumSet.of(Counter.PLANNING_NANOS))) {
+      figures.put(counter.name().toLowerCase(Locale.ROOT), getCount(counter));
+    }
+    figures.put("nodes_contacted", getContactedNodeCount());
+    figures.put("projections", getProjections());
+    figures.put("planning_ms", toMillis(getCount(Counter.PLANNING_NANOS)));
+    return figures;
+  }
+
+  /** Converts to milliseconds with three decimal places. */
+  public static double toMillis(long nanos) {
+    return Math.round(nanos / 1e3) / 1e3;
   }
 }

@@ -2,6 +2,7 @@ package dev.skipline.planner.session;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.type.DataType;
+import dev.skipline.planner.database.QueryStatistics;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,11 @@ public interface Session extends AutoCloseable {
   Map<String, String> getReportedSettings();
 
   ZoneId getTimeZone();
+
+  /** Returns the load version that the last query read or the last load created; 0 before both. */
+  long getLastLoadVersion();
+
+  QueryStatistics getLastStatistics();
 
   /** Cancels the running statement, if any. */
   void cancelStatement();

@@ -1,0 +1,246 @@
+package dev.skipline.planner.binder;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.planner.plan.BrokerFunction;
+import dev.skipline.planner.plan.PlanContext;
+import dev.skipline.planner.plan.WindowCall;
+import dev.skipline.planner.sql.Node;
+import dev.skipline.planner.sql.SqlErrors;
+import dev.skipline.planner.sql.TypeName;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the names and types of the expressions in one clause. */
+final class ExpressionBinder {
+  /** When a clause is evaluated, which decides the calls that it may contain. */
+  enum Stage {
+    INPUT,
+    /** Aggregates are allowed. */
+    GROUPED,
+    /** Window and set-returning functions are allowed too. */
+    PROJECTION
+  }
+
+  final BindContext context;
+  final EnclosingScope enclosing;
+
+  private final Relation input;
+  private final String clause;
+  private final Stage stage;
+  private final @Nullable DeferredCalls calls;
+  private boolean readsInputColumn;
+  private boolean readsOuterColumn;
+
+  /** {@code clause} names the position in error messages. */
+  ExpressionBinder(BindContext context, Relation input, EnclosingScope enclosing, String clause) {
+    this(context, input, enclosing, clause, Stage.INPUT, null);
+  }
+
+  private ExpressionBinder(
+      BindContext context,
+      Relation input,
+      EnclosingScope enclosing,
+      String clause,
+      Stage stage,
+      @Nullable DeferredCalls calls) {
+    this.context = context;
+    this.input = input;
+    this.enclosing = enclosing;
+    this.clause = clause;
+    this.stage = stage;
+    this.calls = calls;
+  }
+
+  /**
+   * Returns a binder over the same columns that adds the calls of {@code newStage} to {@code
+   * target}.
+   */
+  ExpressionBinder allowCalls(DeferredCalls target, Stage newStage, String newClause) {
+    return new ExpressionBinder(context, input, enclosing, newClause, newStage, target);
+  }
+
+  /** Binds {@code node}; a string literal, NULL or parameter may keep the type UNKNOWN. */
+  Expression bindExpression(Node node) {
+    context.enterNode();
+    Expression expression =
+        switch (node) {
+          case Node.ColumnName name -> bindColumn(name);
+          case Node.Literal(Constant value) -> value;
+          case Node.NumberLiteral(String text) -> context.factory.createNumericLiteral(text);
+          case Node.Operation(String name, List<Node> operands) ->
+              context.createCall(name, bindAll(operands));
+          case Node.FunctionCall call -> bindFunction(call);
+          case Node.Cast cast -> bindCast(bindExpression(cast.operand()), cast.target());
+          case Node.Placeholder(int number) -> context.parameters.bindParameter(number);
+          case Node.Quantified quantified -> bindQuantified(quantified);
+          case Node.Subquery subquery -> new SubqueryBinder(this, subquery).bindSubquery();
+          case Node.FieldAccess access ->
+              SetFunctions.bindField(bindExpression(access.operand()), access.field(), context);
+          case Node.RowConstructor _, Node.Star _ ->
+              throw SqlErrors.createUnsupportedError("a row value in this position");
+        };
+    context.exitNode();
+    return expression;
+  }
+
+  List<Expression> bindAll(List<Node> nodes) {
+    List<Expression> expressions = new ArrayList<>(nodes.size());
+    for (Node node : nodes) {
+      expressions.add(bindExpression(node));
+    }
+    return expressions;
+  }
+
+  /** Binds {@code node} where no context decides its type. */
+  Expression bindValue(Node node) {
+    return context.resolveUnknownType(bindExpression(node));
+  }
+
+  Expression bindPredicate(Node node) {
+    return context.parameters.inferTypes(context.factory.coerceToBoolean(bindExpression(node)));
+  }
+
+  /** Evaluates a bigint that reads no column. A checking pass returns 0. */
+  @Nullable Long bindInteger(Node node) {
+    Expression value = context.coerceToType(bindExpression(node), DataType.BIGINT);
+    if (PlanContext.requiresBroker(value) || !Expressions.collectColumns(value).isEmpty()) {
+      throw SqlException.of(
+          SqlState.INVALID_COLUMN_REFERENCE, "a row count in %s must be constant", clause);
+    }
+    return context.executing ? (Long) ExpressionEvaluator.evaluateConstant(value) : Long.valueOf(0);
+  }
+
+  @Nullable Expression findColumn(Node.ColumnName name) {
+    Expression column = input.findColumn(name);
+    readsInputColumn |= column != null;
+    readsOuterColumn |= column == null;
+    return column != null ? column : enclosing.outerColumns().findColumn(name);
+  }
+
+  /** Whether the expressions bound so far read columns, all of which belong to outer queries. */
+  boolean readsOnlyOuterColumns() {
+    return readsOuterColumn && !readsInputColumn;
+  }
+
+  private Expression bindColumn(Node.ColumnName name) {
+    Expression column = findColumn(name);
+    if (column != null) {
+      return column;
+    }
+    throw name.qualifier() != null
+        ? Relation.createMissingTableError(name.qualifier())
+        : SqlException.of(SqlState.UNDEFINED_COLUMN, "column \"%s\" does not exist", name.name());
+  }
+
+  private Expression bindFunction(Node.FunctionCall call) {
+    if (call.window() != null) {
+      DeferredCalls target = requireStage(Stage.PROJECTION, SqlState.WINDOWING_ERROR, "window");
+      WindowCall window =
+          new WindowBinder(
+                  allowCalls(target, Stage.GROUPED, "window functions"), target.namedWindows)
+              .bindCall(call, call.window());
+      return target.windows.computeIfAbsent(
+          window, _ -> context.plans.allocateColumn(WindowBinder.getResultType(window)));
+    }
+    if (context.factory.isAggregate(call.name())) {
+      DeferredCalls target = requireStage(Stage.GROUPED, SqlState.GROUPING_ERROR, "aggregate");
+      AggregateCall aggregate =
+          AggregateBinder.bindAggregate(
+              call, allowCalls(target, Stage.INPUT, "the arguments of an aggregate"), target);
+      return target.aggregates.computeIfAbsent(
+          aggregate, _ -> context.plans.allocateColumn(aggregate.type()));
+    }
+    if (WindowBinder.findKind(call.name()) != null) {
+      throw SqlException.of(
+          SqlState.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", call.name());
+    }
+    if (call.hasAggregateClauses()) {
+      throw AggregateBinder.createNotAggregateError(call);
+    }
+    List<Expression> arguments = bindAll(call.arguments());
+    if (SetFunctions.isSetFunction(call)) {
+      DeferredCalls target =
+          requireStage(Stage.PROJECTION, SqlState.FEATURE_NOT_SUPPORTED, "set-returning");
+      Expression array = SetFunctions.bindArray(call.name(), arguments, context);
+      if (!Collections.disjoint(Expressions.collectColumns(array), target.sets.values())) {
+        throw SqlErrors.createUnsupportedError("nesting of set-returning functions");
+      }
+      return target.sets.computeIfAbsent(array, _ -> SetFunctions.allocateElement(array, context));
+    }
+    return bindScalarFunction(call.name(), arguments);
+  }
+
+  private Expression bindScalarFunction(String name, List<Expression> arguments) {
+    BrokerFunction function = context.environment.findFunction(name);
+    return function == null
+        ? context.createCall(name, arguments)
+        : BrokerCalls.bindCall(name, function, arguments, context);
+  }
+
+  private DeferredCalls requireStage(Stage required, SqlState state, String functionKind) {
+    if (calls == null || stage.compareTo(required) < 0) {
+      throw SqlException.of(state, "%s functions are not allowed in %s", functionKind, clause);
+    }
+    return calls;
+  }
+
+  private Expression bindCast(Expression operand, TypeName target) {
+    DataType type = target.type();
+    if (target.name().startsWith("reg") && type.kind() != TypeKind.ARRAY) {
+      // There are no OID alias types: such a cast converts an OID to its name or a name to its OID.
+      return bindScalarFunction(
+          target.name() + (operand.type().kind().isInteger() ? "out" : "in"), List.of(operand));
+    }
+    return context.createCast(operand, type);
+  }
+
+  private Expression bindQuantified(Node.Quantified node) {
+    Expression left = bindExpression(node.left());
+    Expression array = bindExpression(node.array());
+    if (node.operator().equals(node.all() ? "<>" : "=")) {
+      Expression membership = context.createCall("any", List.of(left, array));
+      return node.all() ? context.createCall("not", List.of(membership)) : membership;
+    }
+    if (array.type().equals(DataType.UNKNOWN)) {
+      left = context.resolveUnknownType(left);
+      array = context.createCast(array, DataType.ofArray(Parameters.removeModifiers(left.type())));
+    }
+    DataType elementType = array.type().elementType();
+    if (elementType == null) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE, "ANY and ALL require an array or a subquery");
+    }
+    if (context.executing && !(array instanceof Constant)) {
+      throw SqlErrors.createUnsupportedError(
+          "operator " + node.operator() + " with ANY or ALL of a value that varies by row");
+    }
+    List<Expression> comparisons =
+        new ArrayList<>(List.of(node.all() ? Expression.TRUE : Expression.FALSE));
+    if (array instanceof Constant constant && constant.value() instanceof List<?> elements) {
+      for (Object element : elements) {
+        // Binding the operand anew counts each copy against the statement's size limit.
+        comparisons.add(
+            context.createCall(
+                node.operator(),
+                List.of(bindExpression(node.left()), new Constant(element, elementType))));
+      }
+    } else {
+      Expression element =
+          context.executing
+              ? new Constant(null, elementType)
+              : context.createPlaceholder(elementType);
+      comparisons.add(context.createCall(node.operator(), List.of(left, element)));
+    }
+    return context.createCall(node.all() ? "and" : "or", comparisons);
+  }
+}

@@ -1,0 +1,81 @@
+package dev.skipline.planner.binder;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.Call;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.Expression.Parameter;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement's parameters: their values when it runs, or their types when it is described. */
+public final class Parameters {
+  private final @Nullable List<Constant> values;
+  private final List<DataType> types;
+
+  private Parameters(@Nullable List<Constant> values, List<DataType> types) {
+    this.values = values;
+    this.types = types;
+  }
+
+  public static Parameters ofValues(List<Constant> values) {
+    return new Parameters(values, List.of());
+  }
+
+  /** The types that are UNKNOWN or missing in {@code declaredTypes} are inferred by binding. */
+  public static Parameters ofTypes(List<DataType> declaredTypes) {
+    return new Parameters(null, new ArrayList<>(declaredTypes));
+  }
+
+  /** Returns the declared and inferred types, with text where nothing decided one. */
+  public List<DataType> listTypes() {
+    return types.stream()
+        .map(type -> type.equals(DataType.UNKNOWN) ? DataType.TEXT : type)
+        .toList();
+  }
+
+  boolean hasValues() {
+    return values != null;
+  }
+
+  Expression bindParameter(int number) {
+    if (values == null) {
+      while (types.size() < number) {
+        types.add(DataType.UNKNOWN);
+      }
+      return new Parameter(number, types.get(number - 1));
+    }
+    if (number > values.size()) {
+      throw SqlException.of(SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", number);
+    }
+    return values.get(number - 1);
+  }
+
+  /** Records the types that coercion gave to parameters in {@code expression}, and returns it. */
+  Expression inferTypes(Expression expression) {
+    if (types.isEmpty()) {
+      return expression;
+    }
+    if (expression instanceof Call call) {
+      call.arguments().forEach(this::inferTypes);
+    } else if (expression instanceof Parameter(int number, DataType type)
+        && number > 0
+        && types.get(number - 1).equals(DataType.UNKNOWN)) {
+      types.set(number - 1, removeModifiers(type));
+    }
+    return expression;
+  }
+
+  /** A value compared with a numeric(p,s) or varchar(n) column must not be rounded or refused. */
+  static DataType removeModifiers(DataType type) {
+    DataType elementType = type.elementType();
+    if (elementType != null) {
+      return DataType.ofArray(removeModifiers(elementType));
+    }
+    return type.kind() == TypeKind.DECIMAL ? DataType.NUMERIC : DataType.of(type.kind());
+  }
+}

@@ -1,0 +1,202 @@
+package dev.skipline.planner.binder;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.type.DataType;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.plan.Plan;
+import dev.skipline.planner.plan.PlanExpressions;
+import dev.skipline.planner.sql.Node;
+import dev.skipline.planner.sql.OrderItem;
+import dev.skipline.planner.sql.Query;
+import dev.skipline.planner.sql.QueryBody;
+import dev.skipline.planner.sql.SqlLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds WITH, set operations, VALUES, LIMIT and OFFSET. */
+final class QueryBinder {
+  private final BindContext context;
+
+  QueryBinder(BindContext context) {
+    this.context = context;
+  }
+
+  BoundQuery bindQuery(Query query, EnclosingScope outer) {
+    context.enterNode();
+    EnclosingScope enclosing = outer;
+    for (Query.CommonTable commonTable : query.commonTables()) {
+      enclosing =
+          new EnclosingScope(
+              outer.outerColumns(), new CommonTableBinding(commonTable, enclosing, context));
+    }
+    BoundQuery bound =
+        switch (query.body()) {
+          case QueryBody.Select select -> {
+            Relation input =
+                select.from() == null
+                    ? Relation.SINGLE_ROW
+                    : new FromBinder(context, enclosing).bindItem(select.from());
+            yield new SelectBinder(context, select, input, enclosing).bindSelect(query.order());
+          }
+          case QueryBody.Values values ->
+              sortOutputs(bindValues(values, enclosing), query.order(), enclosing);
+          case QueryBody.SetOperation operation ->
+              sortOutputs(bindSetOperation(operation, enclosing), query.order(), enclosing);
+        };
+    if (query.limit() != null || query.offset() != null) {
+      context.markUnrepeatable();
+      long offset = bindRowCount(query.offset(), "OFFSET", 0, enclosing);
+      long count = bindRowCount(query.limit(), "LIMIT", ScanOutput.NO_LIMIT, enclosing);
+      bound =
+          new BoundQuery(
+              new Plan.Limit(bound.plan(), offset, count), bound.names(), bound.untypedValues());
+    }
+    context.exitNode();
+    return bound;
+  }
+
+  /** Returns a plan that converts the outputs of {@code query} to {@code types}. */
+  Plan castOutputs(BoundQuery query, List<DataType> types) {
+    return context.plans.createProject(query.plan(), castAll(listOutputValues(query), types));
+  }
+
+  private long bindRowCount(
+      @Nullable Node node, String clause, long defaultCount, EnclosingScope enclosing) {
+    Long count =
+        node == null
+            ? null
+            : new ExpressionBinder(context, Relation.SINGLE_ROW, enclosing, clause)
+                .bindInteger(node);
+    if (count != null && count < 0) {
+      throw SqlException.of(
+          clause.equals("LIMIT")
+              ? SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE
+              : SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE,
+          "%s must not be negative",
+          clause);
+    }
+    return count == null ? defaultCount : count;
+  }
+
+  private BoundQuery sortOutputs(
+      BoundQuery query, List<OrderItem> order, EnclosingScope enclosing) {
+    return order.isEmpty()
+        ? query
+        : new SelectBinder(
+                context,
+                QueryBody.Select.ofColumns(null, List.of()),
+                Relation.of(query.plan(), null, query.names()),
+                enclosing)
+            .bindSelect(order);
+  }
+
+  private BoundQuery bindValues(QueryBody.Values values, EnclosingScope enclosing) {
+    ExpressionBinder binder =
+        new ExpressionBinder(context, Relation.SINGLE_ROW, enclosing, "VALUES");
+    List<List<Expression>> rows = values.rows().stream().map(binder::bindAll).toList();
+    List<DataType> types = findColumnTypes(rows, "VALUES lists must all be the same length");
+    List<List<Expression>> typedRows = rows.stream().map(row -> castAll(row, types)).toList();
+    List<String> names =
+        IntStream.rangeClosed(1, types.size()).mapToObj(number -> "column" + number).toList();
+    return new BoundQuery(
+        new Plan.Values(typedRows, context.plans.allocateColumns(typedRows.getFirst())),
+        names,
+        Map.of());
+  }
+
+  private BoundQuery bindSetOperation(QueryBody.SetOperation operation, EnclosingScope enclosing) {
+    QueryBody.SetOperator operator = operation.operator();
+    List<BoundQuery> operands = new ArrayList<>();
+    for (Query operand : operation.operands()) {
+      operands.add(bindQuery(operand, enclosing));
+    }
+    List<DataType> types =
+        findColumnTypes(
+            operands.stream().map(QueryBinder::listOutputValues).toList(),
+            "each query of a set operation must have the same number of columns");
+    boolean comparesOperands =
+        operator == QueryBody.SetOperator.INTERSECT || operator == QueryBody.SetOperator.EXCEPT;
+    List<Plan> branches = new ArrayList<>();
+    for (BoundQuery operand : operands) {
+      List<Expression> values = castAll(listOutputValues(operand), types);
+      if (comparesOperands) {
+        values.add(new Constant((long) branches.size(), DataType.BIGINT));
+      }
+      branches.add(
+          context.plans.createProject(
+              operator == QueryBody.SetOperator.UNION_ALL
+                  ? operand.plan()
+                  : Plan.Aggregate.removeDuplicates(operand.plan()),
+              values));
+    }
+    Plan plan =
+        new Plan.Union(branches, context.plans.allocateColumns(branches.getFirst().outputs()));
+    if (comparesOperands) {
+      plan = compareOperands(plan, operator == QueryBody.SetOperator.INTERSECT, operands.size());
+    } else if (operator == QueryBody.SetOperator.UNION) {
+      plan = Plan.Aggregate.removeDuplicates(plan);
+    }
+    return new BoundQuery(plan, operands.getFirst().names(), Map.of());
+  }
+
+  /**
+   * Returns the rows that are in all operands, or only in the first.
+   *
+   * @param union the distinct rows of each operand, with the operand's index as the last column
+   */
+  private Plan compareOperands(Plan union, boolean intersects, int operandCount) {
+    List<ColumnReference> columns = union.outputs().subList(0, union.outputs().size() - 1);
+    AggregateCall aggregate =
+        context.factory.createAggregate(
+            intersects ? "count" : "max",
+            List.of(union.outputs().getLast()),
+            false,
+            Expression.TRUE);
+    ColumnReference result = context.plans.allocateColumn(aggregate.type());
+    Plan groups =
+        new Plan.Aggregate(
+            union,
+            new ScanOutput.Groups(List.copyOf(columns), List.of(aggregate)),
+            PlanExpressions.concatenate(columns, List.of(result)));
+    Expression condition =
+        context.createCall(
+            "=",
+            List.of(result, new Constant(intersects ? (long) operandCount : 0L, DataType.BIGINT)));
+    return Plan.Project.selectColumns(new Plan.Selection(groups, List.of(condition)), columns);
+  }
+
+  private static List<Expression> listOutputValues(BoundQuery query) {
+    List<Expression> values = new ArrayList<>(query.plan().outputs());
+    query.untypedValues().forEach(values::set);
+    return values;
+  }
+
+  private List<DataType> findColumnTypes(List<List<Expression>> rows, String widthError) {
+    int width = rows.getFirst().size();
+    if (width == 0 || rows.stream().anyMatch(row -> row.size() != width)) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, widthError);
+    }
+    SqlLimits.checkCount(width, SqlLimits.MAX_COLUMNS, "result columns");
+    return IntStream.range(0, width)
+        .mapToObj(column ->
+            context.factory.findCommonType(
+                rows.stream().map(row -> row.get(column).type()).toList()))
+        .toList();
+  }
+
+  private List<Expression> castAll(List<Expression> values, List<DataType> types) {
+    List<Expression> converted = new ArrayList<>(values.size());
+    for (Expression value : values) {
+      converted.add(context.createCast(value, types.get(converted.size())));
+    }
+    return converted;
+  }
+}

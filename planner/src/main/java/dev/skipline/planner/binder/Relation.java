@@ -1,0 +1,90 @@
+package dev.skipline.planner.binder;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.planner.plan.Plan;
+import dev.skipline.planner.sql.Node;
+import dev.skipline.planner.sql.RelationName;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A bound FROM item: its plan and the names under which its columns are visible. */
+record Relation(Plan plan, List<NamedColumn> columns) {
+  static final Relation SINGLE_ROW = new Relation(Plan.Values.SINGLE_ROW, List.of());
+
+  /**
+   * A visible column.
+   *
+   * @param qualifiedOnly whether USING merged it into another column, which owns the plain name
+   */
+  record NamedColumn(
+      @Nullable RelationName relation, String name, Expression value, boolean qualifiedOnly) {
+    boolean matchesQualifier(@Nullable String qualifier) {
+      if (qualifier == null) {
+        return !qualifiedOnly;
+      }
+      return relation != null
+          && (qualifier.equals(relation.name()) || qualifier.equals(relation.toString()));
+    }
+  }
+
+  static Relation of(Plan plan, @Nullable RelationName name, List<String> columnNames) {
+    List<NamedColumn> columns = new ArrayList<>(columnNames.size());
+    for (ColumnReference output : plan.outputs()) {
+      columns.add(new NamedColumn(name, columnNames.get(columns.size()), output, false));
+    }
+    return new Relation(plan, columns);
+  }
+
+  /** Renames the relation and its leading columns. */
+  Relation withAlias(String alias, List<String> columnNames) {
+    List<NamedColumn> visible = expandStar(null);
+    if (columnNames.size() > visible.size()) {
+      throw SqlException.of(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "table \"%s\" has %d columns available but %d columns specified",
+          alias,
+          visible.size(),
+          columnNames.size());
+    }
+    RelationName relation = new RelationName(null, alias);
+    List<NamedColumn> renamed = new ArrayList<>(visible.size());
+    for (NamedColumn column : visible) {
+      String name =
+          renamed.size() < columnNames.size() ? columnNames.get(renamed.size()) : column.name;
+      renamed.add(new NamedColumn(relation, name, column.value, false));
+    }
+    return new Relation(plan, renamed);
+  }
+
+  List<NamedColumn> expandStar(@Nullable String qualifier) {
+    return columns.stream().filter(column -> column.matchesQualifier(qualifier)).toList();
+  }
+
+  /** Returns null if {@code name} may belong to an outer query. */
+  @Nullable Expression findColumn(Node.ColumnName name) {
+    Expression match = null;
+    for (NamedColumn column : columns) {
+      if (column.name.equals(name.name()) && column.matchesQualifier(name.qualifier())) {
+        if (match != null) {
+          throw SqlException.of(
+              SqlState.AMBIGUOUS_COLUMN, "column reference \"%s\" is ambiguous", name.name());
+        }
+        match = column.value;
+      }
+    }
+    if (match == null && name.qualifier() != null && !expandStar(name.qualifier()).isEmpty()) {
+      throw SqlException.of(
+          SqlState.UNDEFINED_COLUMN, "column %s.%s does not exist", name.qualifier(), name.name());
+    }
+    return match;
+  }
+
+  static SqlException createMissingTableError(String qualifier) {
+    return SqlException.of(
+        SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"%s\"", qualifier);
+  }
+}

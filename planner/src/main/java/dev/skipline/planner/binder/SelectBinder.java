@@ -1,0 +1,275 @@
+package dev.skipline.planner.binder;
+
+import com.google.common.primitives.Ints;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.type.DataType;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.SortKey;
+import dev.skipline.planner.plan.Plan;
+import dev.skipline.planner.plan.PlanExpressions;
+import dev.skipline.planner.plan.WindowCall;
+import dev.skipline.planner.sql.Node;
+import dev.skipline.planner.sql.OrderItem;
+import dev.skipline.planner.sql.QueryBody;
+import dev.skipline.planner.sql.SqlLimits;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds one SELECT. Its expressions are first bound against the FROM columns, with a new column in
+ * place of each aggregate, window or set-returning call. If the query groups rows, subexpressions
+ * equal to a GROUP BY key are then replaced, and any FROM column that remains is an error.
+ */
+final class SelectBinder {
+  private final BindContext context;
+  private final QueryBody.Select select;
+  private final Relation input;
+  private final EnclosingScope enclosing;
+  private final DeferredCalls calls;
+  private final ExpressionBinder targetBinder;
+
+  /** The select list, then the further expressions that ORDER BY and DISTINCT ON need. */
+  private final List<Expression> targets = new ArrayList<>();
+
+  private final List<String> names = new ArrayList<>();
+  private final Map<Integer, Expression> untypedValues = new HashMap<>();
+  private final Map<Expression, ColumnReference> groupKeys = new LinkedHashMap<>();
+
+  /** Columns with smaller IDs come from FROM. */
+  private final int firstComputedId;
+
+  SelectBinder(
+      BindContext context, QueryBody.Select select, Relation input, EnclosingScope enclosing) {
+    this.context = context;
+    this.select = select;
+    this.input = input;
+    this.enclosing = enclosing;
+    calls = new DeferredCalls(select.windows());
+    targetBinder =
+        createBinder("the select list")
+            .allowCalls(calls, ExpressionBinder.Stage.PROJECTION, "the select list");
+    firstComputedId = context.plans.allocateColumnIds(0);
+  }
+
+  BoundQuery bindSelect(List<OrderItem> orderItems) {
+    select.items().forEach(this::bindItem);
+    Plan plan = input.plan();
+    if (select.where() != null) {
+      plan =
+          new Plan.Selection(
+              plan,
+              Expressions.splitConjuncts(createBinder("WHERE").bindPredicate(select.where())));
+    }
+    List<SortKey> order = new ArrayList<>();
+    for (OrderItem item : orderItems) {
+      order.add(item.toSortKey(resolveTarget(item.expression(), "ORDER BY")));
+    }
+    List<Integer> distinctTargets =
+        select.distinctOn().stream().map(node -> resolveTarget(node, "DISTINCT ON")).toList();
+    checkDistinctOrder(distinctTargets, order);
+
+    plan = context.plans.createProject(addDeferredCalls(plan), targets);
+    List<ColumnReference> outputs = plan.outputs();
+    if (select.distinct()) {
+      plan = Plan.Aggregate.removeDuplicates(plan);
+    }
+    if (!order.isEmpty()) {
+      order.replaceAll(key ->
+          new SortKey(outputs.get(key.column()).column(), key.descending(), key.nullsFirst()));
+      plan = new Plan.Sort(plan, order, ScanOutput.NO_LIMIT);
+    }
+    if (!distinctTargets.isEmpty()) {
+      context.markUnrepeatable();
+      plan = new Plan.DistinctOn(plan, distinctTargets.stream().map(outputs::get).toList());
+    }
+    return new BoundQuery(
+        Plan.Project.selectColumns(plan, outputs.subList(0, names.size())), names, untypedValues);
+  }
+
+  private void bindItem(QueryBody.SelectItem item) {
+    if (!(item.expression() instanceof Node.Star star)) {
+      addOutput(
+          targetBinder.bindExpression(item.expression()),
+          item.alias() != null ? item.alias() : OutputNames.deriveName(item.expression()));
+      return;
+    }
+    List<Relation.NamedColumn> columns = input.expandStar(star.qualifier());
+    if (columns.isEmpty()) {
+      throw star.qualifier() != null
+          ? Relation.createMissingTableError(star.qualifier())
+          : new SqlException(
+              SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+    }
+    context.countNodes(columns.size());
+    columns.forEach(column -> addOutput(column.value(), column.name()));
+  }
+
+  private void addOutput(Expression value, String name) {
+    SqlLimits.checkCount(names.size() + 1L, SqlLimits.MAX_COLUMNS, "result columns");
+    if (value.type().equals(DataType.UNKNOWN)) {
+      untypedValues.put(names.size(), value);
+    }
+    targets.add(context.resolveUnknownType(value));
+    names.add(name);
+  }
+
+  /** Returns the index of the target that {@code node} denotes, adding one if there is none. */
+  private int resolveTarget(Node node, String clause) {
+    int index = findOutput(node, clause);
+    if (index >= 0) {
+      return index;
+    }
+    Expression value = targetBinder.bindValue(node);
+    if (!targets.contains(value)) {
+      targets.add(value);
+    }
+    return targets.indexOf(value);
+  }
+
+  /** Returns the index of the output that {@code node} denotes by position or name, or -1. */
+  private int findOutput(Node node, String clause) {
+    if (node instanceof Node.NumberLiteral || node instanceof Node.Literal) {
+      Integer position =
+          node instanceof Node.NumberLiteral(String text) ? Ints.tryParse(text) : null;
+      if (position == null) {
+        throw SqlException.of(SqlState.SYNTAX_ERROR, "non-integer constant in %s", clause);
+      }
+      if (position < 1 || position > names.size()) {
+        throw SqlException.of(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "%s position %d is not in select list",
+            clause,
+            position);
+      }
+      return position - 1;
+    }
+    if (!(node instanceof Node.ColumnName column) || column.qualifier() != null) {
+      return -1;
+    }
+    int first = names.indexOf(column.name());
+    for (int index = first + 1; index < names.size(); index++) {
+      if (names.get(index).equals(column.name())
+          && !targets.get(index).equals(targets.get(first))) {
+        throw SqlException.of(
+            SqlState.AMBIGUOUS_COLUMN, "%s \"%s\" is ambiguous", clause, column.name());
+      }
+    }
+    return first;
+  }
+
+  private void checkDistinctOrder(List<Integer> distinctTargets, List<SortKey> order) {
+    if (select.distinct() && targets.size() > names.size()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+    }
+    Set<Integer> unsorted = new HashSet<>(distinctTargets);
+    for (SortKey key : order) {
+      if (!unsorted.remove(key.column())
+          && !unsorted.isEmpty()
+          && !distinctTargets.contains(key.column())) {
+        throw new SqlException(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+      }
+    }
+  }
+
+  /** Adds grouping, HAVING, windows and set-returning functions, and adapts the targets to them. */
+  private Plan addDeferredCalls(Plan filtered) {
+    Expression having =
+        select.having() == null
+            ? null
+            : targetBinder
+                .allowCalls(calls, ExpressionBinder.Stage.GROUPED, "HAVING")
+                .bindPredicate(select.having());
+    boolean grouped = select.groupBy() != null || having != null || !calls.aggregates.isEmpty();
+    Plan plan = grouped ? addAggregate(filtered) : filtered;
+    UnaryOperator<Expression> adapter =
+        grouped
+            ? expression -> Expressions.rewrite(expression, this::findGroupKey)
+            : UnaryOperator.identity();
+    if (having != null) {
+      plan = new Plan.Selection(plan, Expressions.splitConjuncts(adapter.apply(having)));
+    }
+    for (Map.Entry<WindowCall, ColumnReference> window : calls.listWindowsByOrder()) {
+      plan =
+          new Plan.Window(
+              plan, PlanExpressions.mapInputs(window.getKey(), adapter), window.getValue());
+    }
+    if (!calls.sets.isEmpty()) {
+      plan =
+          new Plan.Unnest(
+              plan,
+              PlanExpressions.mapExpressions(List.copyOf(calls.sets.keySet()), adapter),
+              List.copyOf(calls.sets.values()));
+    }
+    targets.replaceAll(adapter);
+    return plan;
+  }
+
+  private Plan addAggregate(Plan filtered) {
+    if (select.groupBy() != null) {
+      for (Node node : select.groupBy()) {
+        groupKeys.computeIfAbsent(
+            bindGroupKey(node), key -> context.plans.allocateColumn(key.type()));
+      }
+    }
+    return new Plan.Aggregate(
+        calls.sortAggregateInput(filtered, context.plans),
+        new ScanOutput.Groups(
+            List.copyOf(groupKeys.keySet()), List.copyOf(calls.aggregates.keySet())),
+        PlanExpressions.concatenate(
+            List.copyOf(groupKeys.values()), List.copyOf(calls.aggregates.values())));
+  }
+
+  /** Unlike in ORDER BY, an input column takes precedence over an output of the same name. */
+  private Expression bindGroupKey(Node node) {
+    int index =
+        node instanceof Node.ColumnName name && input.findColumn(name) != null
+            ? -1
+            : findOutput(node, "GROUP BY");
+    Expression key = index < 0 ? createBinder("GROUP BY").bindValue(node) : targets.get(index);
+    if (PlanExpressions.collectColumnIds(List.of(key)).length() > firstComputedId) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR,
+          "aggregate, window and set-returning functions are not allowed in GROUP BY");
+    }
+    return key;
+  }
+
+  private @Nullable Expression findGroupKey(Expression node) {
+    Expression key = node instanceof Constant ? node : groupKeys.get(node);
+    if (key == null
+        && node instanceof ColumnReference column
+        && column.column() < firstComputedId) {
+      String name =
+          input.columns().stream()
+              .filter(each -> each.value().equals(node))
+              .map(Relation.NamedColumn::name)
+              .findFirst()
+              .orElse("?");
+      throw SqlException.of(
+          SqlState.GROUPING_ERROR,
+          "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function",
+          name);
+    }
+    return key;
+  }
+
+  private ExpressionBinder createBinder(String clause) {
+    return new ExpressionBinder(context, input, enclosing, clause);
+  }
+}

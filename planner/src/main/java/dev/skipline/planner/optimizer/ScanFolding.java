@@ -1,0 +1,152 @@
+package dev.skipline.planner.optimizer;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.SortKey;
+import dev.skipline.planner.database.TableQuery;
+import dev.skipline.planner.execution.RowLayout;
+import dev.skipline.planner.plan.Plan;
+import dev.skipline.planner.plan.PlanContext;
+import dev.skipline.planner.plan.PlanExpressions;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Creates operators, folding each into the {@link TableQuery} below it where that is possible. */
+final class ScanFolding {
+  private ScanFolding() {}
+
+  /** A remote scan that returns unordered rows. */
+  private record RowScan(TableQuery query, ScanOutput.Rows rows, List<ColumnReference> outputs) {
+    static @Nullable RowScan match(Plan plan) {
+      return plan instanceof Plan.RemoteScan scan
+              && scan.query().output() instanceof ScanOutput.Rows rows
+              && rows.order().isEmpty()
+          ? new RowScan(scan.query(), rows, scan.outputs())
+          : null;
+    }
+
+    static @Nullable RowScan matchUnlimited(Plan plan) {
+      RowScan scan = match(plan);
+      return scan != null && scan.rows.limit() == ScanOutput.NO_LIMIT ? scan : null;
+    }
+
+    Substitution createSubstitution() {
+      return new Substitution(outputs, rows.columns());
+    }
+
+    Plan withOutput(ScanOutput output, List<ColumnReference> columns) {
+      return new Plan.RemoteScan(new TableQuery(query.table(), query.predicate(), output), columns);
+    }
+  }
+
+  static Plan createScan(Plan.Scan scan, BitSet required) {
+    List<ColumnReference> outputs = new ArrayList<>();
+    List<Expression> columns = new ArrayList<>();
+    for (ColumnReference column : scan.outputs()) {
+      if (required.get(column.column())) {
+        outputs.add(column);
+        columns.add(new ColumnReference(column.column() - scan.idOffset(), column.type()));
+      }
+    }
+    ScanOutput rows = new ScanOutput.Rows(columns, List.of(), ScanOutput.NO_LIMIT);
+    return new Plan.RemoteScan(new TableQuery(scan.table(), Expression.TRUE, rows), outputs);
+  }
+
+  /** Filters {@code input}; a scan stops returning the columns that only its predicate reads. */
+  static Plan createSelection(Plan input, List<Expression> conjuncts, BitSet required) {
+    RowScan scan = RowScan.matchUnlimited(input);
+    if (scan == null) {
+      return new Plan.Selection(input, conjuncts);
+    }
+    Substitution substitution = scan.createSubstitution();
+    List<Expression> pushed = new ArrayList<>(Expressions.splitConjuncts(scan.query.predicate()));
+    List<Expression> remaining = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      if (canFold(List.of(conjunct), substitution)) {
+        pushed.add(substitution.rewriteExpression(conjunct));
+      } else {
+        remaining.add(conjunct);
+      }
+    }
+    BitSet retained = PlanExpressions.collectColumnIds(remaining, required);
+    ScanOutput rows =
+        new ScanOutput.Rows(
+            retainRequired(scan.rows.columns(), scan.outputs, retained),
+            List.of(),
+            ScanOutput.NO_LIMIT);
+    Plan filtered =
+        new Plan.RemoteScan(
+            new TableQuery(scan.query.table(), Expressions.combineConjuncts(pushed), rows),
+            retainRequired(scan.outputs, scan.outputs, retained));
+    return remaining.isEmpty() ? filtered : new Plan.Selection(filtered, remaining);
+  }
+
+  static Plan createProject(
+      Plan input, List<Expression> expressions, List<ColumnReference> outputs) {
+    RowScan scan = RowScan.match(input);
+    if (scan != null) {
+      Substitution substitution = scan.createSubstitution();
+      if (canFold(expressions, substitution)) {
+        List<Expression> columns =
+            PlanExpressions.mapExpressions(expressions, substitution::rewriteExpression);
+        return scan.withOutput(new ScanOutput.Rows(columns, List.of(), scan.rows.limit()), outputs);
+      }
+    }
+    return new Plan.Project(input, expressions, outputs);
+  }
+
+  static Plan createAggregate(Plan input, ScanOutput.Groups groups, List<ColumnReference> outputs) {
+    RowScan scan = RowScan.matchUnlimited(input);
+    if (scan != null) {
+      Substitution substitution = scan.createSubstitution();
+      if (canFold(PlanExpressions.listInputs(groups), substitution)) {
+        return scan.withOutput(
+            PlanExpressions.mapInputs(groups, substitution::rewriteExpression), outputs);
+      }
+    }
+    return new Plan.Aggregate(input, groups, outputs);
+  }
+
+  static Plan createSort(Plan input, List<SortKey> order, long limit) {
+    RowScan scan = RowScan.matchUnlimited(input);
+    return scan == null || limit == ScanOutput.NO_LIMIT
+        ? new Plan.Sort(input, order, limit)
+        : scan.withOutput(
+            new ScanOutput.Rows(
+                scan.rows.columns(), new RowLayout(scan.outputs).resolveOrder(order), limit),
+            scan.outputs);
+  }
+
+  /** Lets a scan stop after {@code limit} rows; other plans are returned as they are. */
+  static Plan limitScan(Plan plan, long limit) {
+    RowScan scan = limit == ScanOutput.NO_LIMIT ? null : RowScan.matchUnlimited(plan);
+    return scan == null
+        ? plan
+        : scan.withOutput(new ScanOutput.Rows(scan.rows.columns(), List.of(), limit), scan.outputs);
+  }
+
+  /** Returns the elements at the indexes of the required {@code outputs}. */
+  static <T> List<T> retainRequired(
+      List<T> elements, List<ColumnReference> outputs, BitSet required) {
+    List<T> retained = new ArrayList<>(elements.size());
+    for (int index = 0; index < outputs.size(); index++) {
+      if (required.get(outputs.get(index).column())) {
+        retained.add(elements.get(index));
+      }
+    }
+    return retained;
+  }
+
+  private static boolean canFold(List<Expression> expressions, Substitution substitution) {
+    for (Expression expression : expressions) {
+      if (PlanContext.requiresBroker(expression)) {
+        return false;
+      }
+    }
+    return substitution.canRewrite(expressions);
+  }
+}

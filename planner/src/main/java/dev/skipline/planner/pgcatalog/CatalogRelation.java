@@ -1,0 +1,100 @@
+package dev.skipline.planner.pgcatalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.planner.sql.Identifiers;
+import dev.skipline.planner.sql.RelationKind;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table, index or view as {@code pg_class} lists it.
+ *
+ * @param table the stored table that it is or belongs to; null for a virtual table
+ * @param projection set for an index or a materialized view
+ */
+public record CatalogRelation(
+    long oid,
+    String schema,
+    String name,
+    RelationKind kind,
+    Supplier<List<Column>> columns,
+    @Nullable Table table,
+    @Nullable Projection projection) {
+  long getRowCount() {
+    return getParts().getRowCount();
+  }
+
+  /** Returns the size of one replica. */
+  long getByteCount() {
+    return getParts()
+        .streamParts()
+        .flatMap(part -> part.segments().stream())
+        .mapToLong(StoredFile::byteCount)
+        .sum();
+  }
+
+  public TableSchema getTableSchema() {
+    return requireNonNull(table).schema();
+  }
+
+  /** Returns the CREATE INDEX statement of an index, or the query of a materialized view. */
+  @Nullable String formatDefinition() {
+    return switch (projection) {
+      case null -> null;
+      case Projection.Rollup rollup -> rollup.definition();
+      case Projection.Index index ->
+          "CREATE INDEX %s ON public.%s USING btree %s%s"
+              .formatted(
+                  Identifiers.quoteIdentifier(name),
+                  Identifiers.quoteIdentifier(getTableSchema().name()),
+                  formatColumns(index.keyColumnIds()),
+                  index.includedColumnIds().isEmpty()
+                      ? ""
+                      : " INCLUDE " + formatColumns(index.includedColumnIds()));
+    };
+  }
+
+  /** Returns {@code reloptions}. */
+  @Nullable List<String> listOptions() {
+    if (kind != RelationKind.TABLE) {
+      return null;
+    }
+    TableSchema definition = getTableSchema();
+    List<String> options = new ArrayList<>();
+    if (definition.timeColumnId() != null) {
+      options.add("time_column=" + definition.getColumn(definition.timeColumnId()).name());
+    }
+    if (!definition.clusterColumnIds().isEmpty()) {
+      options.add("cluster_by=" + String.join(",", listQuotedNames(definition.clusterColumnIds())));
+    }
+    if (definition.retentionDays() > 0) {
+      options.add("retention_days=" + definition.retentionDays());
+    }
+    return options.isEmpty() ? null : options;
+  }
+
+  private String formatColumns(List<Integer> columnIds) {
+    return "(" + String.join(", ", listQuotedNames(columnIds)) + ")";
+  }
+
+  private List<String> listQuotedNames(List<Integer> columnIds) {
+    return columnIds.stream()
+        .map(id -> Identifiers.quoteIdentifier(getTableSchema().getColumn(id).name()))
+        .toList();
+  }
+
+  private PartSet getParts() {
+    return table == null
+        ? PartSet.EMPTY
+        : table.getParts(projection == null ? Projection.BASE_ID : projection.id());
+  }
+}

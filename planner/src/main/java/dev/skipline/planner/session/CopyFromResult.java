@@ -1,0 +1,63 @@
+package dev.skipline.planner.session;
+
+import com.google.common.base.Ascii;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
+import dev.skipline.planner.database.TableLoad;
+import dev.skipline.planner.sql.SqlStatement;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A COPY FROM STDIN that awaits its data. */
+final class CopyFromResult implements StatementResult.CopyIn {
+  private final RunningStatement statement;
+  private final TableSchema table;
+  private final List<Column> columns;
+  private final Map<String, String> options;
+  private final TableLoad load;
+
+  CopyFromResult(SqlStatement.CopyFrom copy, RunningStatement statement, Transaction transaction) {
+    this.statement = statement;
+    transaction.checkWritable();
+    // Replacing a load removes rows, as DROP LOAD does.
+    statement.checkPrivilege(
+        statement.settings.getValue(Setting.REPLACE_LOAD_ID).isEmpty()
+            ? User.Privilege.LOAD
+            : User.Privilege.ADMIN);
+    table = TableDefinitions.getTable(statement.getSnapshot(), copy.table());
+    statement.releaseSnapshot();
+    columns = TableDefinitions.resolveColumns(table.columns(), copy.columnNames());
+    options = new HashMap<>(copy.options());
+    options.putIfAbsent("timezone", statement.settings.getTimeZone().getId());
+    load = transaction.joinLoad(statement.session.manager.database, table);
+  }
+
+  @Override
+  public int getColumnCount() {
+    return (columns.isEmpty() ? table.columns() : columns).size();
+  }
+
+  @Override
+  public boolean isBinary() {
+    return Set.of("binary", "parquet")
+        .contains(Ascii.toLowerCase(options.getOrDefault("format", "text")));
+  }
+
+  @Override
+  public long loadInput(InputStream input) {
+    long rowCount =
+        statement.runStep(() -> load.appendInput(input, columns, options, statement.context));
+    statement.addRows(rowCount);
+    close();
+    return rowCount;
+  }
+
+  @Override
+  public void close() {
+    statement.close();
+  }
+}

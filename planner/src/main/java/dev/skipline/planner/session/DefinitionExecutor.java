@@ -1,0 +1,215 @@
+package dev.skipline.planner.session;
+
+import com.google.common.base.Ascii;
+import dev.skipline.core.auth.ScramVerifier;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
+import dev.skipline.planner.binder.RollupBinder;
+import dev.skipline.planner.database.Database;
+import dev.skipline.planner.pgcatalog.CatalogRelation;
+import dev.skipline.planner.sql.RelationKind;
+import dev.skipline.planner.sql.RelationName;
+import dev.skipline.planner.sql.SqlErrors;
+import dev.skipline.planner.sql.SqlLimits;
+import dev.skipline.planner.sql.SqlStatement;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Executes statements that define tables, projections and users. */
+final class DefinitionExecutor {
+  private final RunningStatement statement;
+  private final QueryProcessor processor;
+  private final Database database;
+
+  DefinitionExecutor(RunningStatement statement, QueryProcessor processor) {
+    this.statement = statement;
+    this.processor = processor;
+    this.database = statement.session.manager.database;
+  }
+
+  /** Returns the command tag. */
+  String executeDefinition(SqlStatement.Definition definition) {
+    String userName = statement.session.userName;
+    if (!(definition instanceof SqlStatement.AlterPassword alter
+        && (alter.name() == null || userName.equals(alter.name())))) {
+      statement.checkPrivilege(User.Privilege.ADMIN);
+    }
+    return switch (definition) {
+      case SqlStatement.CreateTable create -> {
+        createRelation(
+            create.name(), create.ifNotExists(), () -> TableDefinitions.bindCreateTable(create));
+        yield "CREATE TABLE";
+      }
+      case SqlStatement.CreateIndex create -> {
+        TableSchema table = TableDefinitions.getTable(processor.getSnapshot(), create.table());
+        String name =
+            create.name() != null
+                ? create.name()
+                : chooseIndexName(table.name() + "_" + String.join("_", create.keyColumns()));
+        createRelation(
+            new RelationName(null, name),
+            create.ifNotExists(),
+            () -> TableDefinitions.bindCreateIndex(table, name, create));
+        yield "CREATE INDEX";
+      }
+      case SqlStatement.CreateView create -> {
+        createRelation(
+            create.name(),
+            create.ifNotExists(),
+            () -> RollupBinder.bindDefinition(create, processor));
+        yield "CREATE MATERIALIZED VIEW";
+      }
+      case SqlStatement.DropRelations drop -> {
+        dropRelations(drop);
+        yield "DROP " + Ascii.toUpperCase(drop.kind().getSqlName());
+      }
+      case SqlStatement.AlterTable alter -> {
+        if (!alter.ifExists() || processor.findTable(alter.table()) != null) {
+          alterTable(
+              TableDefinitions.getTable(processor.getSnapshot(), alter.table()), alter.action());
+        }
+        yield "ALTER TABLE";
+      }
+      case SqlStatement.CreateUser(String name, String password) -> {
+        commitChange(
+            new SchemaChange.CreateUser(new User(name, createVerifier(password), Set.of())));
+        yield "CREATE ROLE";
+      }
+      case SqlStatement.AlterPassword alter -> {
+        commitChange(
+            new SchemaChange.AlterUser(
+                Objects.requireNonNullElse(alter.name(), userName),
+                createVerifier(alter.password()),
+                Set.of(),
+                Set.of()));
+        yield "ALTER ROLE";
+      }
+      case SqlStatement.AlterPrivileges(var names, var granted, var revoked) -> {
+        resolveUsers(names, false)
+            .forEach(
+                name -> commitChange(new SchemaChange.AlterUser(name, null, granted, revoked)));
+        yield granted.isEmpty() ? "REVOKE" : "GRANT";
+      }
+      case SqlStatement.DropUsers(boolean ifExists, var names) -> {
+        resolveUsers(names, ifExists)
+            .forEach(name -> commitChange(new SchemaChange.DropUser(name)));
+        yield "DROP ROLE";
+      }
+    };
+  }
+
+  private void createRelation(
+      RelationName name, boolean ifNotExists, Supplier<SchemaChange> binder) {
+    if (!name.isPublic()) {
+      throw SqlErrors.createUnsupportedError("a relation outside the schema public");
+    }
+    if (name.name().startsWith("pg_")) {
+      throw SqlException.of(
+          SqlState.RESERVED_NAME, "relation name \"%s\" has the reserved prefix pg_", name.name());
+    }
+    if (!ifNotExists || processor.getCatalog().findRelation(name) == null) {
+      commitCreation(binder.get(), ifNotExists);
+    }
+  }
+
+  private String chooseIndexName(String stem) {
+    String prefix = Ascii.truncate(stem, SqlLimits.MAX_IDENTIFIER_LENGTH / 2, "") + "_idx";
+    String name = prefix;
+    for (int suffix = 1;
+        processor.getCatalog().findRelation(new RelationName(null, name)) != null;
+        suffix++) {
+      name = prefix + suffix;
+    }
+    return name;
+  }
+
+  /** Resolves all names before it drops anything. */
+  private void dropRelations(SqlStatement.DropRelations drop) {
+    Set<SchemaChange> changes = new LinkedHashSet<>();
+    for (RelationName name : drop.names()) {
+      CatalogRelation relation = processor.getCatalog().findRelation(name);
+      if (relation == null) {
+        if (!drop.ifExists()) {
+          throw SqlException.of(
+              drop.kind() == RelationKind.INDEX
+                  ? SqlState.UNDEFINED_OBJECT
+                  : SqlState.UNDEFINED_TABLE,
+              "%s \"%s\" does not exist",
+              drop.kind().getSqlName(),
+              name);
+        }
+      } else if (relation.kind() != drop.kind()) {
+        throw SqlException.of(
+            SqlState.WRONG_OBJECT_TYPE,
+            "\"%s\" is of kind %s, not %s",
+            name,
+            relation.kind().getSqlName(),
+            drop.kind().getSqlName());
+      } else {
+        long tableId = relation.getTableSchema().id();
+        changes.add(
+            relation.projection() == null
+                ? new SchemaChange.DropTable(tableId)
+                : new SchemaChange.DropProjection(tableId, relation.projection().id()));
+      }
+    }
+    changes.forEach(this::commitChange);
+  }
+
+  private void alterTable(TableSchema table, SqlStatement.TableAction action) {
+    switch (action) {
+      case SqlStatement.AddColumn add ->
+          commitCreation(TableDefinitions.bindAddColumn(table, add.column()), add.ifNotExists());
+      case SqlStatement.SetOptions(var options) ->
+          commitChange(TableDefinitions.bindSetOptions(table, options));
+      case SqlStatement.DropLoad(String loadId) -> {
+        statement.releaseSnapshot();
+        database.removeLoad(table, loadId, statement.context);
+      }
+    }
+  }
+
+  private Set<String> resolveUsers(List<String> names, boolean skipsMissing) {
+    Set<String> existing = new LinkedHashSet<>();
+    for (String name : names) {
+      if (processor.getSnapshot().getUsers().containsKey(name)) {
+        existing.add(name);
+      } else if (!skipsMissing) {
+        throw SqlException.of(SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist", name);
+      }
+    }
+    return existing;
+  }
+
+  /** As in PostgreSQL, a client may send the verifier instead of the password; psql does. */
+  private static String createVerifier(String password) {
+    return (password.startsWith("SCRAM-SHA-256$")
+            ? ScramVerifier.parse(password)
+            : ScramVerifier.create(password))
+        .format();
+  }
+
+  /** The catalog decides IF NOT EXISTS, because another session may create the object first. */
+  private void commitCreation(SchemaChange change, boolean ifNotExists) {
+    try {
+      commitChange(change);
+    } catch (SqlException failure) {
+      if (!ifNotExists
+          || (failure.getState() != SqlState.DUPLICATE_TABLE
+              && failure.getState() != SqlState.DUPLICATE_COLUMN)) {
+        throw failure;
+      }
+    }
+  }
+
+  private void commitChange(SchemaChange change) {
+    statement.releaseSnapshot();
+    database.changeSchema(change, statement.context);
+  }
+}

@@ -1,0 +1,151 @@
+package dev.skipline.planner.session;
+
+import dev.skipline.planner.database.QueryStatistics;
+import java.io.BufferedOutputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The record on disk of who ran what: a JSON object per line in {@code queries.jsonl}, rotated to
+ * {@code queries.1.jsonl} and so on. Statements keep running while the log cannot be written.
+ */
+final class QueryLog implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryLog.class);
+  private static final int FILE_COUNT = 16;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final Path directory;
+  private final long maxFileBytes;
+  private @Nullable OutputStream output;
+  private long fileBytes;
+  private boolean hasUnsyncedLines;
+  private @Nullable IOException unreportedFailure;
+
+  QueryLog(Path directory, long maxBytes) {
+    this.directory = directory;
+    this.maxFileBytes = maxBytes / FILE_COUNT;
+  }
+
+  void appendRecord(QueryRecord record) {
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    fields.put("start_time", record.startTime().toString());
+    fields.put("user_name", record.userName());
+    fields.put("application_name", record.applicationName());
+    fields.put("pid", record.processId());
+    fields.put("query", record.text());
+    fields.put("parameters", record.parameters());
+    fields.put("sqlstate", record.sqlState());
+    fields.put("duration_ms", record.getElapsedMillis());
+    fields.put("load_version", record.loadVersion());
+    fields.put("row_count", record.rowCount());
+    fields.put("rows_read", record.statistics().getCount(QueryStatistics.Counter.ROWS_READ));
+    appendLine(JsonMapper.shared().writeValueAsBytes(fields));
+  }
+
+  private synchronized void appendLine(byte[] line) {
+    try {
+      if (output != null && fileBytes + line.length >= maxFileBytes) {
+        closeFile();
+        rotateFiles();
+      }
+      if (output == null) {
+        output = openFile();
+      }
+      output.write(line);
+      output.write('\n');
+      fileBytes += line.length + 1;
+      hasUnsyncedLines = true;
+    } catch (IOException failure) {
+      unreportedFailure = failure;
+    }
+  }
+
+  private OutputStream openFile() throws IOException {
+    Files.createDirectories(
+        directory,
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    // Unlike a channel, this stream survives the interruption of a thread that writes to it.
+    OutputStream file =
+        new BufferedOutputStream(new FileOutputStream(getPath(0).toFile(), true), BUFFER_BYTES);
+    fileBytes = Files.size(getPath(0));
+    if (fileBytes > 0) {
+      // A crash may have left the last line incomplete.
+      file.write('\n');
+    }
+    return file;
+  }
+
+  private void closeFile() throws IOException {
+    OutputStream closing = output;
+    output = null;
+    if (closing != null) {
+      closing.close();
+      forceFile();
+    }
+  }
+
+  private void rotateFiles() throws IOException {
+    for (int age = FILE_COUNT - 2; age >= 0; age--) {
+      if (Files.exists(getPath(age))) {
+        Files.move(getPath(age), getPath(age + 1), StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+  }
+
+  /** Makes the appended lines durable, without blocking appends while the disk works. */
+  void syncLines() {
+    try {
+      if (flushLines()) {
+        forceFile();
+      }
+    } catch (IOException failure) {
+      LOGGER.warn("cannot write the query log in {}: {}", directory, failure.toString());
+    }
+  }
+
+  /** Returns whether there were lines to flush. */
+  private synchronized boolean flushLines() throws IOException {
+    IOException failure = unreportedFailure;
+    unreportedFailure = null;
+    if (failure != null) {
+      throw failure;
+    }
+    if (output == null || !hasUnsyncedLines) {
+      return false;
+    }
+    output.flush();
+    hasUnsyncedLines = false;
+    return true;
+  }
+
+  private void forceFile() throws IOException {
+    try (FileOutputStream file = new FileOutputStream(getPath(0).toFile(), true)) {
+      file.getFD().sync();
+    }
+  }
+
+  private Path getPath(int age) {
+    return directory.resolve(age == 0 ? "queries.jsonl" : "queries." + age + ".jsonl");
+  }
+
+  @Override
+  public synchronized void close() {
+    try {
+      closeFile();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

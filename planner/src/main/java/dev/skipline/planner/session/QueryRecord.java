@@ -1,0 +1,48 @@
+package dev.skipline.planner.session;
+
+import com.google.common.base.Ascii;
+import dev.skipline.planner.database.QueryStatistics;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the query log and {@code system.queries} say of one statement.
+ *
+ * @param parameters the parameter values as text
+ * @param sqlState "00000" after success, the error's code after failure, and null while it runs
+ */
+record QueryRecord(
+    Instant startTime,
+    long elapsedNanos,
+    int processId,
+    String userName,
+    String applicationName,
+    String text,
+    List<@Nullable String> parameters,
+    @Nullable String sqlState,
+    long loadVersion,
+    long rowCount,
+    QueryStatistics statistics) {
+  static final String SUCCESS = "00000";
+
+  double getElapsedMillis() {
+    return QueryStatistics.toMillis(elapsedNanos);
+  }
+
+  /** Returns a record of bounded size, without parameter values. */
+  QueryRecord abbreviate(int maxTextLength) {
+    return new QueryRecord(
+        startTime,
+        elapsedNanos,
+        processId,
+        userName,
+        applicationName,
+        Ascii.truncate(text, maxTextLength, "..."),
+        List.of(),
+        sqlState,
+        loadVersion,
+        rowCount,
+        statistics);
+  }
+}

@@ -1,0 +1,170 @@
+package dev.skipline.planner.session;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Representation;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.planner.database.Snapshot;
+import dev.skipline.planner.plan.PlanExpressions;
+import dev.skipline.planner.sql.RelationName;
+import dev.skipline.planner.sql.SqlLimits;
+import dev.skipline.planner.sql.SqlParser;
+import dev.skipline.planner.sql.SqlStatement;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves and validates the tables, columns and options that DDL and COPY name. */
+final class TableDefinitions {
+  private static final String TIME_COLUMN = "time_column";
+  private static final String CLUSTER_BY = "cluster_by";
+  private static final String RETENTION_DAYS = "retention_days";
+
+  private TableDefinitions() {}
+
+  static TableSchema getTable(Snapshot snapshot, RelationName name) {
+    Table table = name.isPublic() ? snapshot.getTables().get(name.name()) : null;
+    if (table == null) {
+      throw SqlException.of(SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist", name);
+    }
+    return table.schema();
+  }
+
+  static List<Column> resolveColumns(List<Column> columns, List<String> names) {
+    checkDistinctNames(names);
+    Map<String, Column> columnsByName = Maps.uniqueIndex(columns, Column::name);
+    List<Column> resolved = new ArrayList<>();
+    for (String name : names) {
+      Column column = columnsByName.get(name);
+      if (column == null) {
+        throw SqlException.of(SqlState.UNDEFINED_COLUMN, "column \"%s\" does not exist", name);
+      }
+      resolved.add(column);
+    }
+    return resolved;
+  }
+
+  static SchemaChange bindCreateTable(SqlStatement.CreateTable create) {
+    SqlLimits.checkCount(create.columns().size(), SqlLimits.MAX_COLUMNS, "columns in a table");
+    List<Column> columns = new ArrayList<>();
+    for (SqlStatement.ColumnDefinition column : create.columns()) {
+      columns.add(new Column(columns.size() + 1, column.name(), getStoredType(column)));
+    }
+    checkDistinctNames(Lists.transform(columns, Column::name));
+    Map<String, String> options = create.options();
+    checkOptions(options, List.of(TIME_COLUMN, CLUSTER_BY, RETENTION_DAYS));
+    List<Column> timeColumns = resolveOptionColumns(columns, options.get(TIME_COLUMN));
+    if (timeColumns.size() > 1
+        || timeColumns.stream().anyMatch(column -> !column.type().kind().isDateTime())) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "time_column must name one date, timestamp or timestamptz column");
+    }
+    Integer timeColumnId = timeColumns.isEmpty() ? null : timeColumns.getFirst().id();
+    List<Integer> clusterColumnIds =
+        listKeyIds(resolveOptionColumns(columns, options.get(CLUSTER_BY)));
+    return new SchemaChange.CreateTable(
+        new TableSchema(
+            0,
+            create.name().name(),
+            0,
+            columns,
+            timeColumnId,
+            clusterColumnIds,
+            List.of(),
+            parseRetention(options, timeColumnId)));
+  }
+
+  static SchemaChange bindAddColumn(TableSchema table, SqlStatement.ColumnDefinition column) {
+    SqlLimits.checkCount(table.columns().size() + 1L, SqlLimits.MAX_COLUMNS, "columns in a table");
+    return new SchemaChange.AddColumn(table.id(), column.name(), getStoredType(column));
+  }
+
+  static SchemaChange bindSetOptions(TableSchema table, Map<String, String> options) {
+    checkOptions(options, List.of(RETENTION_DAYS));
+    return new SchemaChange.SetRetention(table.id(), parseRetention(options, table.timeColumnId()));
+  }
+
+  static SchemaChange bindCreateIndex(
+      TableSchema table, String name, SqlStatement.CreateIndex create) {
+    checkDistinctNames(PlanExpressions.concatenate(create.keyColumns(), create.includedColumns()));
+    List<Integer> keyIds = listKeyIds(resolveColumns(table.columns(), create.keyColumns()));
+    List<Integer> includedIds =
+        resolveColumns(table.columns(), create.includedColumns()).stream().map(Column::id).toList();
+    return new SchemaChange.CreateProjection(
+        table.id(), new Projection.Index(0, name, false, keyIds, includedIds));
+  }
+
+  private static List<Integer> listKeyIds(List<Column> columns) {
+    SqlLimits.checkCount(columns.size(), SqlLimits.MAX_KEY_COLUMNS, "key columns");
+    return columns.stream().map(Column::id).toList();
+  }
+
+  private static List<Column> resolveOptionColumns(List<Column> columns, @Nullable String names) {
+    return names == null ? List.of() : resolveColumns(columns, SqlParser.parseNames(names));
+  }
+
+  private static int parseRetention(Map<String, String> options, @Nullable Integer timeColumnId) {
+    Integer days = Ints.tryParse(options.getOrDefault(RETENTION_DAYS, "0"));
+    if (days == null || days < 0) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "retention_days must be a non-negative integer, not \"%s\"",
+          options.get(RETENTION_DAYS));
+    }
+    if (days > 0 && timeColumnId == null) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "retention_days requires a time_column");
+    }
+    return days;
+  }
+
+  private static DataType getStoredType(SqlStatement.ColumnDefinition column) {
+    DataType type = column.typeName().type();
+    if (type.getRepresentation() == Representation.OBJECT
+        || column.typeName().name().startsWith("reg")) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the type of column \"%s\" cannot be stored%s",
+          column.name(),
+          type.kind() == TypeKind.NUMERIC
+              ? "; use numeric(precision, scale) with a precision of at most 18"
+              : "");
+    }
+    return type;
+  }
+
+  private static void checkOptions(Map<String, String> options, List<String> validNames) {
+    for (String name : options.keySet()) {
+      if (!validNames.contains(name)) {
+        throw SqlException.of(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "table option \"%s\" is not one of %s",
+            name,
+            validNames);
+      }
+    }
+  }
+
+  private static void checkDistinctNames(List<String> names) {
+    Set<String> seen = new HashSet<>();
+    for (String name : names) {
+      if (!seen.add(name)) {
+        throw SqlException.of(
+            SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once", name);
+      }
+    }
+  }
+}

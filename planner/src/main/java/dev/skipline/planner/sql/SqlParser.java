@@ -1,0 +1,293 @@
+package dev.skipline.planner.sql;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Parses SQL text in one pass. journal/sql-parser.md explains why it is not a library. */
+public final class SqlParser {
+  private final TokenStream tokens;
+  private final QueryParser queries;
+  private final DefinitionParser definitions;
+
+  private SqlParser(String sql) {
+    tokens = new TokenStream(sql);
+    queries = new QueryParser(tokens);
+    definitions = new DefinitionParser(tokens, queries);
+  }
+
+  /** Receives a statement's text with any password redacted, and its greatest parameter number. */
+  public interface StatementFactory<T> {
+    T createStatement(String text, SqlStatement tree, int parameterCount);
+  }
+
+  /** Parses statements separated by semicolons. */
+  public static <T> List<T> parseStatements(String sql, StatementFactory<T> factory) {
+    SqlParser parser = new SqlParser(sql);
+    TokenStream tokens = parser.tokens;
+    List<T> statements = new ArrayList<>(1);
+    while (!tokens.isAt(Token.Kind.END)) {
+      if (tokens.accept(";")) {
+        continue;
+      }
+      Token first = tokens.peekToken(0);
+      SqlStatement statement = parser.parseStatement();
+      if (!tokens.isAt(";") && !tokens.isAt(Token.Kind.END)) {
+        throw tokens.createSyntaxError();
+      }
+      // The password is the last token of both statements.
+      String text =
+          statement instanceof SqlStatement.CreateUser
+                  || statement instanceof SqlStatement.AlterPassword
+              ? sql.substring(first.start(), tokens.peekToken(-1).start()) + "'<redacted>'"
+              : tokens.getTextFrom(first);
+      statements.add(factory.createStatement(text, statement, tokens.takeParameterCount()));
+    }
+    return statements;
+  }
+
+  public static Query parseQuery(String sql) {
+    return parseFully(sql, parser -> parser.queries.parseQuery());
+  }
+
+  public static TypeName parseType(String sql) {
+    return parseFully(sql, parser -> TypeParser.parseType(parser.tokens));
+  }
+
+  public static RelationName parseRelationName(String sql) {
+    return parseFully(sql, parser -> parser.tokens.readRelationName());
+  }
+
+  /** Parses names separated by commas. */
+  public static List<String> parseNames(String sql) {
+    return parseFully(sql, parser -> parser.tokens.readList(parser.tokens::readLabel));
+  }
+
+  private static <T> T parseFully(String sql, Function<SqlParser, T> rule) {
+    SqlParser parser = new SqlParser(sql);
+    T result = rule.apply(parser);
+    if (!parser.tokens.isAt(Token.Kind.END)) {
+      throw parser.tokens.createSyntaxError();
+    }
+    return result;
+  }
+
+  private SqlStatement parseStatement() {
+    if (queries.isAtQuery() || tokens.isAt("(")) {
+      return queries.parseQuery();
+    }
+    Supplier<SqlStatement> rule =
+        switch (tokens.peekSymbol(0)) {
+          case "explain" -> this::parseExplain;
+          case "copy" -> this::parseCopy;
+          case "create" -> definitions::parseCreate;
+          case "alter" -> definitions::parseAlter;
+          case "drop" -> definitions::parseDrop;
+          case "grant" -> definitions::parseGrant;
+          case "revoke" -> definitions::parseRevoke;
+          case "set" -> this::parseSet;
+          case "reset" ->
+              () ->
+                  tokens.accept("all")
+                      ? new SqlStatement.ResetAll()
+                      : new SqlStatement.SetSetting(parseSettingName(), null, false, "RESET");
+          case "show" ->
+              () -> new SqlStatement.Show(tokens.accept("all") ? null : parseSettingName());
+          case "begin" -> () -> parseBegin("BEGIN");
+          case "start" -> () -> parseBegin("START TRANSACTION");
+          case "commit", "end" -> () -> parseTransactionEnd(new SqlStatement.Commit());
+          case "rollback", "abort" -> this::parseRollback;
+          case "savepoint" -> () -> new SqlStatement.CreateSavepoint(tokens.readIdentifier());
+          case "release" -> () -> new SqlStatement.ReleaseSavepoint(parseSavepointName());
+          case "discard" -> this::parseDiscard;
+          case "deallocate" -> this::parseDeallocate;
+          case "insert", "update", "delete", "merge", "truncate" ->
+              throw SqlException.of(
+                  SqlState.FEATURE_NOT_SUPPORTED,
+                  "%s is not supported; add rows with COPY and remove them with ALTER TABLE ... DROP LOAD",
+                  tokens.peekSymbol(0).toUpperCase(Locale.ROOT));
+          case "analyze",
+              "call",
+              "checkpoint",
+              "close",
+              "cluster",
+              "comment",
+              "declare",
+              "do",
+              "execute",
+              "fetch",
+              "import",
+              "listen",
+              "load",
+              "lock",
+              "move",
+              "notify",
+              "prepare",
+              "reassign",
+              "refresh",
+              "reindex",
+              "security",
+              "unlisten",
+              "vacuum" ->
+              throw tokens.createUnsupportedError("");
+          default -> throw tokens.createSyntaxError();
+        };
+    tokens.readToken();
+    return rule.get();
+  }
+
+  private SqlStatement parseExplain() {
+    Map<String, String> options = new HashMap<>();
+    if (tokens.isAt("(")
+        && !Set.of("select", "with", "values", "(").contains(tokens.peekSymbol(1))) {
+      options = OptionParser.parseOptions(tokens);
+    } else if (tokens.acceptAny("analyze", "analyse")) {
+      options.put("analyze", "true");
+    }
+    if (tokens.accept("verbose")) {
+      options.put("verbose", "true");
+    }
+    return new SqlStatement.Explain(queries.parseQuery(), options);
+  }
+
+  private SqlStatement parseCopy() {
+    if (tokens.isAt("(")) {
+      return parseCopyTo(queries.parseParenthesizedQuery());
+    }
+    RelationName table = tokens.readRelationName();
+    List<String> columnNames = tokens.readOptionalColumnList();
+    if (!tokens.accept("from")) {
+      return parseCopyTo(Query.ofTable(table, columnNames));
+    }
+    expectClientStream("stdin");
+    Map<String, String> options = OptionParser.parseCopyOptions(tokens);
+    if (tokens.isAt("where")) {
+      throw tokens.createUnsupportedError("COPY ... ");
+    }
+    return new SqlStatement.CopyFrom(table, columnNames, options);
+  }
+
+  private SqlStatement parseCopyTo(Query query) {
+    tokens.expect("to");
+    expectClientStream("stdout");
+    return new SqlStatement.CopyTo(query, OptionParser.parseCopyOptions(tokens));
+  }
+
+  private void expectClientStream(String stream) {
+    if (tokens.isAt(Token.Kind.STRING) || tokens.isAt("program")) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "COPY with a server file or program is not supported; use STDIN, STDOUT or psql's \\copy");
+    }
+    tokens.expect(stream);
+  }
+
+  private SqlStatement parseSet() {
+    if (tokens.accept("session", "characteristics", "as", "transaction")) {
+      return new SqlStatement.SetTransaction(parseTransactionModes("default_"), false);
+    }
+    boolean local = !tokens.accept("session") && tokens.accept("local");
+    if (tokens.accept("transaction")) {
+      return new SqlStatement.SetTransaction(parseTransactionModes(""), true);
+    }
+    if (tokens.isAt("role") || tokens.isAt("authorization") || tokens.isAt("constraints")) {
+      throw tokens.createUnsupportedError("SET ");
+    }
+    boolean hasKeywordSyntax = tokens.isAt("time") || tokens.isAt("names") || tokens.isAt("schema");
+    String name = parseSettingName();
+    if (!hasKeywordSyntax && !tokens.accept("to")) {
+      tokens.expect("=");
+    }
+    boolean isDefault = tokens.accept("default") || (hasKeywordSyntax && tokens.accept("local"));
+    String value =
+        isDefault
+            ? null
+            : String.join(", ", tokens.readList(() -> OptionParser.parseValue(tokens)));
+    return new SqlStatement.SetSetting(name, value, local, "SET");
+  }
+
+  private String parseSettingName() {
+    if (tokens.accept("time", "zone")) {
+      return "timezone";
+    }
+    if (tokens.accept("names")) {
+      return "client_encoding";
+    }
+    if (tokens.accept("schema")) {
+      return "search_path";
+    }
+    if (tokens.accept("transaction", "isolation", "level")) {
+      return "transaction_isolation";
+    }
+    return tokens.accept("session", "authorization")
+        ? "session_authorization"
+        : tokens.readRelationName().toString();
+  }
+
+  private SqlStatement parseBegin(String tag) {
+    tokens.acceptAny("work", "transaction");
+    return new SqlStatement.Begin(parseTransactionModes(""), tag);
+  }
+
+  /** Returns transaction modes as settings whose names begin with {@code prefix}. */
+  private Map<String, String> parseTransactionModes(String prefix) {
+    Map<String, String> settings = new LinkedHashMap<>();
+    while (tokens.isAt(Token.Kind.WORD)) {
+      if (tokens.accept("isolation", "level")) {
+        String level =
+            tokens.accept("serializable")
+                ? "serializable"
+                : tokens.readLabel() + " " + tokens.readLabel();
+        settings.put(prefix + "transaction_isolation", level);
+      } else if (tokens.accept("read", "only")) {
+        settings.put(prefix + "transaction_read_only", "on");
+      } else if (tokens.accept("read", "write")) {
+        settings.put(prefix + "transaction_read_only", "off");
+      } else if (!tokens.accept("not", "deferrable")) {
+        throw tokens.createUnsupportedError("transaction mode ");
+      }
+      tokens.accept(",");
+    }
+    return settings;
+  }
+
+  private SqlStatement parseTransactionEnd(SqlStatement statement) {
+    tokens.acceptAny("work", "transaction");
+    if (tokens.accept("and", "chain")) {
+      throw SqlErrors.createUnsupportedError("AND CHAIN");
+    }
+    return statement;
+  }
+
+  private SqlStatement parseRollback() {
+    SqlStatement rollback = parseTransactionEnd(new SqlStatement.Rollback());
+    return tokens.accept("to")
+        ? new SqlStatement.RollbackToSavepoint(parseSavepointName())
+        : rollback;
+  }
+
+  private String parseSavepointName() {
+    tokens.accept("savepoint");
+    return tokens.readIdentifier();
+  }
+
+  private SqlStatement parseDiscard() {
+    if (!tokens.accept("all")) {
+      throw tokens.createUnsupportedError("DISCARD ");
+    }
+    return new SqlStatement.DiscardAll();
+  }
+
+  private SqlStatement parseDeallocate() {
+    tokens.accept("prepare");
+    return new SqlStatement.Deallocate(tokens.accept("all") ? null : tokens.readIdentifier());
+  }
+}

@@ -1,0 +1,120 @@
+package dev.skipline.planner.sql;
+
+import dev.skipline.core.schema.User;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed statement. Option names are in lower case, and an option without a value is "true". */
+public sealed interface SqlStatement
+    permits Query,
+        SqlStatement.Explain,
+        SqlStatement.CopyFrom,
+        SqlStatement.CopyTo,
+        SqlStatement.Definition,
+        SqlStatement.SessionCommand {
+  record Explain(Query query, Map<String, String> options) implements SqlStatement {}
+
+  record CopyFrom(RelationName table, List<String> columnNames, Map<String, String> options)
+      implements SqlStatement {}
+
+  record CopyTo(Query query, Map<String, String> options) implements SqlStatement {}
+
+  /** A statement that changes the catalog at once and cannot be rolled back. */
+  sealed interface Definition extends SqlStatement {}
+
+  record ColumnDefinition(String name, TypeName typeName) {}
+
+  record CreateTable(
+      RelationName name,
+      boolean ifNotExists,
+      List<ColumnDefinition> columns,
+      Map<String, String> options)
+      implements Definition {}
+
+  record CreateIndex(
+      @Nullable String name,
+      boolean ifNotExists,
+      RelationName table,
+      List<String> keyColumns,
+      List<String> includedColumns)
+      implements Definition {}
+
+  record CreateView(RelationName name, boolean ifNotExists, Query query, String queryText)
+      implements Definition {}
+
+  record DropRelations(RelationKind kind, boolean ifExists, List<RelationName> names)
+      implements Definition {}
+
+  record AlterTable(RelationName table, boolean ifExists, TableAction action)
+      implements Definition {}
+
+  /** What ALTER TABLE does. */
+  sealed interface TableAction {}
+
+  record AddColumn(boolean ifNotExists, ColumnDefinition column) implements TableAction {}
+
+  record SetOptions(Map<String, String> options) implements TableAction {}
+
+  record DropLoad(String loadId) implements TableAction {}
+
+  record CreateUser(String name, String password) implements Definition {}
+
+  /** Changes a password; a null {@code name} is the current user. */
+  record AlterPassword(@Nullable String name, String password) implements Definition {}
+
+  record AlterPrivileges(
+      List<String> names, Set<User.Privilege> granted, Set<User.Privilege> revoked)
+      implements Definition {}
+
+  record DropUsers(boolean ifExists, List<String> names) implements Definition {}
+
+  /** A statement that reads or changes only the state of its session. */
+  sealed interface SessionCommand extends SqlStatement {
+    default String getTag() {
+      return switch (this) {
+        case SetSetting set -> set.tag();
+        case SetTransaction _ -> "SET";
+        case ResetAll _ -> "RESET";
+        case DiscardAll _ -> "DISCARD ALL";
+        case Show _ -> "SHOW";
+        case Deallocate deallocate -> deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE";
+        case Begin begin -> begin.tag();
+        case Commit _ -> "COMMIT";
+        case Rollback _, RollbackToSavepoint _ -> "ROLLBACK";
+        case CreateSavepoint _ -> "SAVEPOINT";
+        case ReleaseSavepoint _ -> "RELEASE";
+      };
+    }
+  }
+
+  /** SET, or RESET if {@code value} is null. */
+  record SetSetting(String name, @Nullable String value, boolean local, String tag)
+      implements SessionCommand {}
+
+  /** SET TRANSACTION or SET SESSION CHARACTERISTICS, as the settings that they change. */
+  record SetTransaction(Map<String, String> settings, boolean local) implements SessionCommand {}
+
+  record ResetAll() implements SessionCommand {}
+
+  record DiscardAll() implements SessionCommand {}
+
+  /** SHOW; a null {@code name} is ALL. */
+  record Show(@Nullable String name) implements SessionCommand {}
+
+  /** DEALLOCATE; a null {@code name} is ALL. */
+  record Deallocate(@Nullable String name) implements SessionCommand {}
+
+  record Begin(Map<String, String> settings, String tag) implements SessionCommand {}
+
+  record Commit() implements SessionCommand {}
+
+  record Rollback() implements SessionCommand {}
+
+  record CreateSavepoint(String name) implements SessionCommand {}
+
+  record ReleaseSavepoint(String name) implements SessionCommand {}
+
+  record RollbackToSavepoint(String name) implements SessionCommand {}
+}
