@@ -1,5 +1,6 @@
 package dev.skipline.server;
 
+import dev.skipline.server.admin.AdminCommand;
 import dev.skipline.server.client.SqlCommand;
 import dev.skipline.server.local.ClusterCommand;
 import dev.skipline.server.node.ServerCommand;
@@ -14,6 +15,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      AdminCommand.class,
       ClusterCommand.class,
       ServerCommand.class,
       SqlCommand.class,

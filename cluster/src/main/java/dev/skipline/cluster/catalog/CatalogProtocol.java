@@ -75,13 +75,10 @@ public final class CatalogProtocol {
   /**
    * Restores the catalog.
    *
-   * @param backup an encoded snapshot, or null to start from the catalog's own state
+   * @param backup an encoded snapshot, or null to use the commit markers alone
    * @param acceptDataLoss whether to proceed although commit markers are unreachable
    */
   public record RestoreRequest(byte @Nullable [] backup, boolean acceptDataLoss) {}
-
-  /** The load versions before and after rolling forward. */
-  public record RestoreResponse(long backupLoadVersion, long loadVersion) {}
 
   /** The new membership of the Raft group. */
   public record Membership(List<NodeAddress> members) {}
@@ -98,8 +95,11 @@ public final class CatalogProtocol {
       new RpcMethod<>("catalog.getHealth", Empty.class, ClusterHealth.class);
   public static final RpcMethod<Empty, NodeReport> GET_MEMBER_REPORT =
       new RpcMethod<>("catalog.getMemberReport", Empty.class, NodeReport.class);
-  public static final RpcMethod<RestoreRequest, RestoreResponse> RESTORE =
-      new RpcMethod<>("catalog.restore", RestoreRequest.class, RestoreResponse.class).asBulk();
+
+  /** Returns the load version that the catalog then serves. */
+  public static final RpcMethod<RestoreRequest, Long> RESTORE =
+      new RpcMethod<>("catalog.restore", RestoreRequest.class, Long.class).asBulk();
+
   public static final RpcMethod<Membership, Empty> SET_MEMBERS =
       new RpcMethod<>("catalog.setMembers", Membership.class, Empty.class);
 

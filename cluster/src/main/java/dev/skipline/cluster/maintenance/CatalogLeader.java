@@ -6,16 +6,13 @@ import dev.skipline.cluster.catalog.CatalogProtocol.ClusterHealth;
 import dev.skipline.cluster.catalog.CatalogProtocol.Heartbeat;
 import dev.skipline.cluster.catalog.CatalogProtocol.HeartbeatResponse;
 import dev.skipline.cluster.catalog.CatalogProtocol.RestoreRequest;
-import dev.skipline.cluster.catalog.CatalogProtocol.RestoreResponse;
 import dev.skipline.cluster.catalog.CatalogProtocol.SubmitRequest;
 import dev.skipline.cluster.catalog.NodeReport;
-import dev.skipline.cluster.catalog.marker.MarkerReader;
+import dev.skipline.cluster.catalog.marker.HistoryVerifier;
 import dev.skipline.cluster.catalog.marker.MarkerWriter;
 import dev.skipline.cluster.catalog.raft.AppliedLog;
 import dev.skipline.cluster.catalog.raft.LeaderTerm;
-import dev.skipline.cluster.catalog.state.CatalogCodec;
 import dev.skipline.cluster.catalog.state.CatalogCommand;
-import dev.skipline.cluster.catalog.state.CatalogSnapshot;
 import dev.skipline.cluster.catalog.state.CatalogState;
 import dev.skipline.cluster.catalog.state.CommandResult;
 import dev.skipline.cluster.catalog.state.NodeHealth;
@@ -36,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,20 +47,15 @@ public final class CatalogLeader implements AutoCloseable {
 
   private final LeaderTerm term;
   private final RpcClient rpc;
-  private final CatalogCommand.Initialize initialization;
+
   private final LeaseTable leases = new LeaseTable();
   private final FailureDetector detector = new FailureDetector();
   private final MarkerWriter markerWriter;
-  private final MarkerReader markerReader;
+  private final HistoryVerifier history;
   private final ReplicaMaintainer replicas;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().name("catalog-leader-", 0).daemon().factory());
-
-  private volatile boolean verified;
-
-  /** Why the state must not be served, or null. */
-  private volatile @Nullable String refusal;
 
   /** Tombstones up to this position are beyond every lease and stored in the commit markers. */
   private volatile long deletablePosition;
@@ -72,12 +63,11 @@ public final class CatalogLeader implements AutoCloseable {
   public CatalogLeader(LeaderTerm term, RpcClient rpc, CatalogCommand.Initialize initialization) {
     this.term = term;
     this.rpc = rpc;
-    this.initialization = initialization;
+
     markerWriter = new MarkerWriter(term, rpc);
-    markerReader = new MarkerReader(rpc);
+    history = new HistoryVerifier(term, rpc, initialization);
     replicas = new ReplicaMaintainer(term, rpc, detector);
-    verified = term.isHistoryVerified();
-    refusal = verified ? null : "the catalog is checking the commit markers on the storage nodes";
+
     LOGGER.info("This member leads catalog term {}", term.term());
     scheduleTask(this::maintainCatalog);
     scheduleTask(this::maintainReplicas);
@@ -89,7 +79,7 @@ public final class CatalogLeader implements AutoCloseable {
 
   /** Returns the state, unless it may lack acknowledged commits. */
   public AppliedLog getServedLog() {
-    String reason = refusal;
+    String reason = history.findRefusal();
     if (reason != null) {
       throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, reason);
     }
@@ -109,14 +99,8 @@ public final class CatalogLeader implements AutoCloseable {
   }
 
   public HeartbeatResponse handleHeartbeat(Heartbeat heartbeat) {
+    history.checkClusterId(heartbeat);
     CatalogState state = getServedLog().state();
-    if (!heartbeat.clusterId().equals(state.clusterId())) {
-      String mismatch =
-          "storage node %s belongs to cluster %s, but the catalog to cluster %s"
-              .formatted(heartbeat.address(), heartbeat.clusterId(), state.clusterId());
-      executor.execute(() -> refuseIfEmpty(state.clusterId(), mismatch));
-      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, mismatch);
-    }
     NodeAddress address = state.getNode(heartbeat.nodeId()).address();
     if (!address.equals(heartbeat.address())) {
       throw SqlException.of(
@@ -138,16 +122,6 @@ public final class CatalogLeader implements AutoCloseable {
       }
     }
     return new HeartbeatResponse(state.position(), tombstones);
-  }
-
-  /**
-   * A catalog without storage nodes that meets another cluster's node has probably lost its disks.
-   */
-  private synchronized void refuseIfEmpty(String clusterId, String mismatch) {
-    CatalogState state = term.getState();
-    if (state.nodes().isEmpty() && state.clusterId().equals(clusterId)) {
-      refusal = mismatch + "; restore the catalog with `skipline admin restore`";
-    }
   }
 
   public ClusterHealth getClusterHealth() {
@@ -184,37 +158,8 @@ public final class CatalogLeader implements AutoCloseable {
         .exceptionally(_ -> new NodeReport("catalog", null, member, "", "down", null));
   }
 
-  /** Replaces an empty or unverifiable catalog with a backup, rolled forward from the markers. */
-  public synchronized RestoreResponse restoreCatalog(RestoreRequest request) {
-    CatalogState current = term.getState();
-    byte[] backup = request.backup();
-    CatalogState base =
-        backup == null
-            ? current
-            : CatalogCodec.decodeRecord(CatalogSnapshot.class, backup).toState();
-    boolean sameCluster = base.clusterId().equals(current.clusterId());
-    if (!sameCluster && !current.tables().isEmpty()) {
-      throw SqlException.of(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "the backup is of cluster %s, but the catalog holds tables of cluster %s",
-          base.clusterId(),
-          current.clusterId());
-    }
-    if (sameCluster && verified) {
-      return new RestoreResponse(base.loadVersion(), current.loadVersion());
-    }
-    MarkerReader.RollForward result =
-        markerReader.rollForward(
-            sameCluster && current.position() > base.position() ? current : base);
-    String problem = result.problem();
-    if (problem != null && !request.acceptDataLoss()) {
-      throw new SqlException(SqlState.IO_ERROR, problem);
-    }
-    CatalogState restored = problem == null ? result.state() : result.state().beginNewGeneration();
-    term.replaceState(CatalogSnapshot.of(restored));
-    verified = true;
-    refusal = null;
-    return new RestoreResponse(base.loadVersion(), restored.loadVersion());
+  public long restoreCatalog(RestoreRequest request) {
+    return history.restoreCatalog(request);
   }
 
   private void scheduleTask(Runnable task) {
@@ -235,14 +180,12 @@ public final class CatalogLeader implements AutoCloseable {
   }
 
   private void maintainCatalog() {
-    if (!verified) {
-      verifyHistory();
-    }
-    if (refusal != null) {
+    history.verifyHistory();
+    if (history.findRefusal() != null) {
       return;
     }
     CatalogState state = term.getState();
-    term.markHistoryVerified();
+
     Map<Integer, NodeHealth> healthChanges = detector.findHealthChanges(state);
     if (!healthChanges.isEmpty()) {
       LOGGER.info("Storage node health changes: {}", healthChanges);
@@ -258,34 +201,12 @@ public final class CatalogLeader implements AutoCloseable {
 
   private void maintainReplicas() {
     try {
-      if (refusal == null) {
+      if (history.findRefusal() == null) {
         replicas.maintainReplicas();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
-  }
-
-  /** Raft cannot notice that a majority of disks was rolled back; the commit markers can. */
-  private synchronized void verifyHistory() {
-    if (verified) {
-      return;
-    }
-    if (term.getState().clusterId().isEmpty()) {
-      term.commitCommand(initialization);
-    }
-    MarkerReader.RollForward result = markerReader.rollForward(term.getState());
-    if (result.problem() == null) {
-      if (result.state().position() > term.getState().position()) {
-        LOGGER.warn(
-            "Rolling the catalog forward from position {} to {}",
-            term.getState().position(),
-            result.state().position());
-        term.replaceState(CatalogSnapshot.of(result.state()));
-      }
-      verified = true;
-    }
-    refusal = result.problem();
   }
 
   private void clearExecutedTombstones(CatalogState state) {

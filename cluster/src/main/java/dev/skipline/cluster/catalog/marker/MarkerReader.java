@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Rolls a possibly old catalog state forward from the commit markers on the storage nodes. */
-public final class MarkerReader {
+final class MarkerReader {
   private static final Duration COVERAGE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
 
@@ -33,22 +33,27 @@ public final class MarkerReader {
    *
    * @param problem why an acknowledged commit may still be missing, or null
    */
-  public record RollForward(CatalogState state, @Nullable String problem) {}
+  record RollForward(CatalogState state, @Nullable String problem) {}
 
   private final RpcClient rpc;
 
-  public MarkerReader(RpcClient rpc) {
+  MarkerReader(RpcClient rpc) {
     this.rpc = rpc;
   }
 
   /** Repeats with each newer state, since that may name other nodes and holders. */
-  public RollForward rollForward(CatalogState state) {
+  RollForward rollForward(CatalogState state) {
     List<NodeAddress> holders =
         MarkerHolders.selectHolders(state).stream().map(StorageNodeInfo::address).toList();
     if (holders.isEmpty()) {
       holders = state.nodes().values().stream().map(StorageNodeInfo::address).toList();
     }
-    Map<NodeAddress, Long> positions = fetchPositions(state, holders);
+    return rollForward(state, state.clusterId(), holders);
+  }
+
+  /** Asks {@code holders} and all nodes of {@code state}, which may be empty. */
+  RollForward rollForward(CatalogState state, String clusterId, List<NodeAddress> holders) {
+    Map<NodeAddress, Long> positions = fetchPositions(state, clusterId, holders);
     String problem = null;
     for (Map.Entry<NodeAddress, Long> source :
         positions.entrySet().stream()
@@ -56,7 +61,7 @@ public final class MarkerReader {
             .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
             .toList()) {
       try {
-        return rollForward(applyMarkers(state, source.getKey()));
+        return rollForward(applyMarkers(state, clusterId, source.getKey()));
       } catch (SqlException failure) {
         problem =
             "the catalog is at position %d, and the commit markers up to position %d on %s are unreadable: %s"
@@ -76,7 +81,8 @@ public final class MarkerReader {
         || holders.stream().filter(positions::containsKey).count() > holders.size() / 2;
   }
 
-  private Map<NodeAddress, Long> fetchPositions(CatalogState state, List<NodeAddress> holders) {
+  private Map<NodeAddress, Long> fetchPositions(
+      CatalogState state, String clusterId, List<NodeAddress> holders) {
     Map<NodeAddress, Long> positions = new ConcurrentHashMap<>();
     CompletableFuture<Empty> majority = new CompletableFuture<>();
     CompletableFuture<?>[] calls =
@@ -84,7 +90,7 @@ public final class MarkerReader {
                 holders.stream(), state.nodes().values().stream().map(StorageNodeInfo::address))
             .distinct()
             .map(address ->
-                rpc.call(address, MarkerStore.GET_COVERAGE, state.clusterId(), COVERAGE_TIMEOUT)
+                rpc.call(address, MarkerStore.GET_COVERAGE, clusterId, COVERAGE_TIMEOUT)
                     .thenAccept(coverage -> {
                       positions.put(address, coverage.position());
                       if (hasMajority(holders, positions)) {
@@ -98,10 +104,10 @@ public final class MarkerReader {
     return Map.copyOf(positions);
   }
 
-  private CatalogState applyMarkers(CatalogState base, NodeAddress source) {
+  private CatalogState applyMarkers(CatalogState base, String clusterId, NodeAddress source) {
     CatalogState state = base;
     for (Marker marker :
-        rpc.callBlocking(source, MarkerStore.READ, base.clusterId(), READ_TIMEOUT).markers()) {
+        rpc.callBlocking(source, MarkerStore.READ, clusterId, READ_TIMEOUT).markers()) {
       if (marker.toPosition() <= state.position()) {
         continue;
       }

@@ -1,0 +1,234 @@
+package dev.skipline.cluster.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skipline.cluster.catalog.TestCatalog;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CatalogStateTest {
+  private static final int DAY = TestCatalog.TODAY - 10;
+  private static final int BASE = Projection.BASE_ID;
+  private static final int INDEX = 1;
+
+  private final TestCatalog catalog = new TestCatalog(5, 3);
+  private int nextFileIndex;
+
+  @BeforeEach
+  void createTable() {
+    catalog.changeSchema(TestCatalog.createTable("calls"));
+  }
+
+  /**
+   * Every scenario also checks that a member or broker reaches the same state from any snapshot.
+   */
+  @AfterEach
+  void checkReplayFromEverySnapshot() {
+    CatalogState state = CatalogState.EMPTY;
+    for (CatalogEntry entry : catalog.getEntries()) {
+      state =
+          CatalogCodec.decodeRecord(
+                  CatalogSnapshot.class, CatalogCodec.encodeRecord(CatalogSnapshot.of(state)))
+              .toState()
+              .applyEntry(
+                  CatalogCodec.decodeRecord(CatalogEntry.class, CatalogCodec.encodeRecord(entry)));
+      assertThat(state.applyEntry(entry)).as("a retried request").isSameAs(state);
+    }
+    assertThat(CatalogSnapshot.of(state)).isEqualTo(CatalogSnapshot.of(catalog.getState()));
+  }
+
+  @Test
+  void repeatedLoadReturnsItsFirstVersionAndAddsNothing() {
+    assertThat(catalog.submitCommand(prepareLoad("a", "content", BASE))).isEqualTo(1);
+    assertThat(catalog.submitCommand(prepareLoad("b", "content", BASE))).isEqualTo(2);
+    Commit retry = prepareLoad("a", "content", BASE);
+
+    assertThat(catalog.submitCommand(retry)).isEqualTo(1);
+    assertThat(listParts(BASE)).hasSize(2);
+    assertThat(catalog.getState().isWriteClosed(retry.writeId())).isTrue();
+    assertRejected(prepareLoad("a", "other content", BASE), "different content");
+  }
+
+  @Test
+  void abortedWriteCannotCommit() {
+    Commit late = prepareLoad("a", "content", BASE);
+    catalog.submitCommand(new CatalogCommand.AbortWrite(late.writeId()));
+    assertRejected(late, "aborted");
+  }
+
+  @Test
+  void loadMustCoverAnIndexCreatedMeanwhile() {
+    Commit stale = prepareLoad("a", "content", BASE);
+    createIndex();
+    assertRejected(stale, "changed during write");
+    assertRejected(prepareLoad("a", "content", BASE), "would cover loads []");
+    assertThat(catalog.getState().isWriteClosed(stale.writeId())).isFalse();
+    assertThat(catalog.submitCommand(prepareLoad("a", "content", BASE, INDEX))).isEqualTo(1);
+  }
+
+  @Test
+  void backfillIsReadyOnlyWhenCompleteAndNeverDoubled() {
+    long first = commitLoad("a", BASE);
+    long second = commitLoad("b", BASE);
+    createIndex();
+    assertRejected(
+        prepareRewrite(List.of(), INDEX, 10, first).withReadyProjection(INDEX), "would cover");
+    catalog.submitCommand(prepareRewrite(List.of(), INDEX, 10, first));
+    assertRejected(prepareRewrite(List.of(), INDEX, 20, first, second), "already covers");
+    catalog.submitCommand(prepareRewrite(List.of(), INDEX, 10, second).withReadyProjection(INDEX));
+
+    assertThat(catalog.getTable().schema().projections().getFirst().ready()).isTrue();
+    assertThat(catalog.getState().loadVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void compactionKeepsRowsAndConflictsWithRemoval() {
+    long first = commitLoad("a", BASE);
+    long second = commitLoad("b", BASE);
+    List<Part> inputs = listParts(BASE);
+    assertRejected(prepareRewrite(inputs, BASE, 19, first, second), "row count");
+    assertRejected(prepareRewrite(inputs, BASE, 20, first), "would hold loads");
+    catalog.submitCommand(prepareRewrite(inputs, BASE, 20, first, second));
+    assertThat(catalog.getState().getNodeFiles(1).collectTombstonedFiles()).hasSize(2);
+
+    assertRejected(prepareRemoval(inputs.subList(0, 1)).withRemovedLoad("a"), "no longer live");
+    assertRejected(prepareRemoval(List.of()).withRemovedLoad("a"), "would hold loads");
+    assertThat(
+            catalog.submitCommand(
+                prepareRewrite(listParts(BASE), BASE, 10, second).withRemovedLoad("a")))
+        .isEqualTo(3);
+    assertRejected(prepareLoad("a", "content", BASE), "was removed");
+    assertThat(catalog.submitCommand(prepareLoad("a", "corrected", BASE))).isEqualTo(4);
+  }
+
+  @Test
+  void retentionRemovesOnlyExpiredDaysOfAllProjections() {
+    createIndex();
+    commitLoad("a", BASE, INDEX);
+    List<Part> parts = List.of(listParts(BASE).getFirst(), listParts(INDEX).getFirst());
+    long tableId = catalog.getTable().schema().id();
+    catalog.changeSchema(new SchemaChange.SetRetention(tableId, 11));
+    assertRejected(prepareRemoval(parts).withRetention(), "within the retention");
+    catalog.changeSchema(new SchemaChange.SetRetention(tableId, 5));
+    assertRejected(prepareRemoval(listParts(BASE)).withRetention(), "would cover");
+
+    assertThat(catalog.submitCommand(prepareRemoval(parts).withRetention())).isEqualTo(2);
+    assertThat(catalog.getState().getNodeFiles(1).storedBytes()).isZero();
+  }
+
+  @Test
+  void copyAndTombstoneOfOneReplicaExcludeEachOther() {
+    commitLoad("a", BASE);
+    FileId fileId = listParts(BASE).getFirst().getId();
+    long planned = catalog.getState().position();
+    catalog.submitCommand(new CatalogCommand.TombstoneOrphans(planned, 4, List.of(fileId)));
+    assertThat(changeReplicas(catalog.getState().position(), 2, 3, 4))
+        .as("pending tombstone")
+        .isZero();
+    catalog.submitCommand(
+        new CatalogCommand.ClearTombstones(Map.of(4, catalog.getState().position())));
+    assertThat(changeReplicas(planned, 2, 3, 4)).as("executed tombstone").isZero();
+    assertThat(changeReplicas(planned, 2, 3)).as("too few replicas").isZero();
+
+    assertThat(changeReplicas(planned, 2, 3, 5)).isOne();
+    catalog.submitCommand(new CatalogCommand.TombstoneOrphans(planned, 5, List.of(fileId)));
+    assertThat(catalog.getState().getNodeFiles(5).tombstones()).isEmpty();
+    assertThat(catalog.getState().getNodeFiles(1).collectTombstonedFiles()).containsExactly(fileId);
+  }
+
+  @Test
+  void nodeLeavesOnlyWhenDrainedAndEnoughRemain() {
+    commitLoad("a", BASE);
+    catalog.submitCommand(new CatalogCommand.SetNodeHealth(Map.of(1, NodeHealth.DOWN)));
+    catalog.submitCommand(new CatalogCommand.SetDraining(1, true));
+    catalog.submitCommand(new CatalogCommand.SetDraining(4, true));
+    assertRejected(new CatalogCommand.SetDraining(5, true), "would leave 2 nodes");
+    assertRejected(new CatalogCommand.RemoveNode(1), "not drained");
+    catalog.submitCommand(new CatalogCommand.RemoveNode(4));
+    assertThat(catalog.getState().nodes()).containsOnlyKeys(1, 2, 3, 5);
+  }
+
+  @Test
+  void rejectsDuplicateNamesAndLossOfTheLastAdministrator() {
+    createIndex();
+    assertRejected(
+        new CatalogCommand.ChangeSchema(TestCatalog.createTable("by_time")), "already exists");
+    assertRejected(new CatalogCommand.ChangeSchema(new SchemaChange.DropUser("admin")), "ADMIN");
+  }
+
+  private void assertRejected(CatalogCommand command, String message) {
+    CatalogState before = catalog.getState();
+    assertThatThrownBy(() -> catalog.submitCommand(command)).hasMessageContaining(message);
+    assertThat(catalog.getState().tables()).isSameAs(before.tables());
+    assertThat(catalog.getState().loadVersion()).isEqualTo(before.loadVersion());
+  }
+
+  private void createIndex() {
+    catalog.changeSchema(
+        new SchemaChange.CreateProjection(
+            catalog.getTable().schema().id(),
+            new Projection.Index(0, "by_time", false, List.of(1), List.of())));
+  }
+
+  private long changeReplicas(long plannedPosition, Integer... replicas) {
+    Part part = listParts(BASE).getFirst();
+    var change =
+        new ReplicaChange(
+            catalog.getTable().schema().id(),
+            PartReference.of(part),
+            part.getId(),
+            part.manifest().replicas(),
+            List.of(replicas));
+    return catalog.submitCommand(
+        new CatalogCommand.ChangeReplicas(plannedPosition, List.of(change)));
+  }
+
+  private List<Part> listParts(int projectionId) {
+    return catalog.getTable().getParts(projectionId).streamParts().toList();
+  }
+
+  private long commitLoad(String loadId, int... projectionIds) {
+    Commit commit = prepareLoad(loadId, "content", projectionIds);
+    catalog.submitCommand(commit);
+    return commit.writeId();
+  }
+
+  private Commit prepareLoad(String loadId, String digest, int... projectionIds) {
+    long writeId = catalog.beginWrite();
+    List<Part> parts =
+        IntStream.of(projectionIds).mapToObj(id -> createPart(writeId, id, 10, writeId)).toList();
+    return Commit.of(writeId, catalog.getTable().schema(), List.of(), parts)
+        .withLoad(loadId, digest);
+  }
+
+  private Commit prepareRewrite(
+      List<Part> removed, int projectionId, long rowCount, Long... loadNumbers) {
+    long writeId = catalog.beginWrite();
+    return Commit.of(
+        writeId,
+        catalog.getTable().schema(),
+        removed,
+        List.of(createPart(writeId, projectionId, rowCount, loadNumbers)));
+  }
+
+  private Commit prepareRemoval(List<Part> removed) {
+    return Commit.of(catalog.beginWrite(), catalog.getTable().schema(), removed, List.of());
+  }
+
+  private Part createPart(long writeId, int projectionId, long rowCount, Long... loadNumbers) {
+    StoredFile manifest =
+        new StoredFile(new FileId(writeId, nextFileIndex++), 100, 0, List.of(1, 2, 3));
+    return TestCatalog.createPart(
+        projectionId, DAY, rowCount, List.of(loadNumbers), List.of(manifest));
+  }
+}
