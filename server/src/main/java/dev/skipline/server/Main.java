@@ -2,6 +2,7 @@ package dev.skipline.server;
 
 import dev.skipline.server.admin.AdminCommand;
 import dev.skipline.server.client.SqlCommand;
+import dev.skipline.server.load.LoadCommand;
 import dev.skipline.server.local.ClusterCommand;
 import dev.skipline.server.node.ServerCommand;
 import picocli.CommandLine.Command;
@@ -17,6 +18,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       AdminCommand.class,
       ClusterCommand.class,
+      LoadCommand.class,
       ServerCommand.class,
       SqlCommand.class,
     })

@@ -12,6 +12,7 @@ import dev.skipline.cluster.catalog.state.CatalogEntry;
 import dev.skipline.cluster.catalog.state.CatalogSnapshot;
 import dev.skipline.cluster.catalog.state.CatalogState;
 import dev.skipline.cluster.maintenance.CatalogLeader;
+import dev.skipline.cluster.rewrite.RewriteScheduler;
 import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcClient;
@@ -40,12 +41,15 @@ public final class CatalogNode implements AutoCloseable {
   private final ScheduledExecutorService leadershipPoller =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("catalog-leadership").daemon().factory());
+  private final List<NodeAddress> catalogMembers;
   private volatile @Nullable CatalogLeader leader;
+  private @Nullable RewriteScheduler rewrites;
 
   private CatalogNode(NodeConfig config, CatalogCommand.Initialize initialization)
       throws IOException {
     this.initialization = initialization;
     address = config.address();
+    catalogMembers = config.catalogMembers();
     rpc = new RpcClient(config.secret());
     server = new RpcServer(config.secret());
     raft = new RaftSupervisor(config, server, rpc);
@@ -158,6 +162,10 @@ public final class CatalogNode implements AutoCloseable {
       }
       current = term == null ? null : new CatalogLeader(term, rpc, initialization);
       leader = current;
+      if (rewrites != null) {
+        rewrites.close();
+      }
+      rewrites = term == null ? null : new RewriteScheduler(rpc, catalogMembers);
     }
     return current;
   }

@@ -1,0 +1,293 @@
+package dev.skipline.cluster.input;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.hardwood.internal.encoding.DeltaBinaryPackedDecoder;
+import dev.hardwood.internal.encoding.DeltaByteArrayDecoder;
+import dev.hardwood.internal.encoding.DeltaLengthByteArrayDecoder;
+import dev.hardwood.internal.encoding.ValueDecoder;
+import dev.hardwood.metadata.Encoding;
+import dev.hardwood.metadata.PhysicalType;
+import dev.skipline.core.type.Timestamps;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.stream.Stream;
+
+/**
+ * Decodes the bodies of one column's Parquet pages. Every value becomes one 64-bit word: an
+ * integer, the bits of a double, the microseconds of an INT96, or {@code start << 32 | end} of a
+ * range in the buffer's bytes. Pages with byte values stay in that buffer, so that no value is
+ * copied.
+ */
+final class ParquetValueDecoder {
+  private static final int INT96_BYTES = 12;
+  private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+
+  private final ParquetField field;
+  private final VectorBuffer buffer;
+  private final int maxTextLength;
+  private byte[] bytes = {};
+  private int position;
+  private int limit;
+
+  /** The length of the prefix of {@code bytes} to which words refer. */
+  private int retainedLength;
+
+  private long[] dictionary = {};
+  private boolean isPlainText = true;
+
+  ParquetValueDecoder(ParquetField field, VectorBuffer buffer) {
+    this.field = field;
+    this.buffer = buffer;
+    int precision = field.column().type().precision();
+    maxTextLength = precision > 0 ? precision : BlockReader.MAX_RECORD_BYTES;
+  }
+
+  /** Returns whether all byte values so far are ASCII without NUL and within the length limit. */
+  boolean isPlainText() {
+    return isPlainText;
+  }
+
+  void loadPage(ByteBuffer body, int size) {
+    allocatePage(size);
+    body.get(0, bytes, position, size);
+  }
+
+  private void allocatePage(long size) {
+    bytes = buffer.getBytes(retainedLength + size + PackedBits.PADDING_BYTES);
+    position = retainedLength;
+    limit = (int) (position + size);
+  }
+
+  int readLength() {
+    return PackedBits.readInt(bytes, consumeBytes(Integer.BYTES));
+  }
+
+  /** Advances past {@code length} bytes of the page and returns their offset. */
+  private int consumeBytes(long length) {
+    checkArgument(length >= 0 && length <= limit - position, "a page is shorter than its values");
+    int start = position;
+    position += (int) length;
+    return start;
+  }
+
+  void clearDictionary() {
+    dictionary = new long[0];
+  }
+
+  void readDictionary(int count) {
+    checkArgument(
+        count >= 0 && count / Byte.SIZE <= limit - position, "a dictionary has %s values", count);
+    dictionary = new long[count];
+    readPlain(dictionary, 0, count);
+  }
+
+  /** Decodes {@code length} bytes of one-bit definition levels, and returns the non-NULL count. */
+  int readNullFlags(int length, boolean[] nulls, int from, int count) {
+    int pageLimit = limit;
+    position = consumeBytes(length);
+    limit = position + length;
+    int valueCount = 0;
+    for (int row = from, end = from + count; row < end; ) {
+      long header = readRunHeader();
+      int runLength = computeRunLength(header, end - row);
+      if ((header & 1) == 0) {
+        boolean isNull = bytes[consumeBytes(1)] == 0;
+        Arrays.fill(nulls, row, row + runLength, isNull);
+        valueCount += isNull ? 0 : runLength;
+      } else {
+        valueCount +=
+            NullBits.unpackFlags(
+                bytes, consumeBytes(PackedBits.computeLength(runLength, 1)), nulls, row, runLength);
+      }
+      row += runLength;
+    }
+    position = limit;
+    limit = pageLimit;
+    return valueCount;
+  }
+
+  void readValues(Encoding encoding, long[] words, int from, int count) throws IOException {
+    switch (encoding) {
+      case PLAIN -> readPlain(words, from, count);
+      case PLAIN_DICTIONARY, RLE_DICTIONARY -> {
+        readRuns(bytes[consumeBytes(1)], words, from, count);
+        long[] entries = dictionary;
+        for (int i = from; i < from + count; i++) {
+          words[i] = entries[(int) words[i]];
+        }
+      }
+      case RLE -> {
+        checkArgument(field.physicalType() == PhysicalType.BOOLEAN, "RLE values must be Boolean");
+        consumeBytes(Integer.BYTES);
+        readRuns(1, words, from, count);
+      }
+      case DELTA_BINARY_PACKED -> readDeltas(words, from, count);
+      case BYTE_STREAM_SPLIT -> {
+        interleaveStreams(count);
+        readPlain(words, from, count);
+      }
+      case DELTA_LENGTH_BYTE_ARRAY ->
+          readByteArrays(new DeltaLengthByteArrayDecoder(copyPage(), 0), words, from, count);
+      case DELTA_BYTE_ARRAY ->
+          readByteArrays(new DeltaByteArrayDecoder(copyPage(), 0), words, from, count);
+      case BIT_PACKED, UNKNOWN -> throw new IOException("unsupported encoding " + encoding);
+    }
+  }
+
+  /** Decodes Parquet's hybrid of run-length encoding and bit packing. */
+  private void readRuns(int width, long[] words, int from, int count) {
+    checkArgument(width >= 0 && width <= Integer.SIZE, "dictionary indexes have %s bits", width);
+    for (int index = from, end = from + count; index < end; ) {
+      long header = readRunHeader();
+      int runLength = computeRunLength(header, end - index);
+      if ((header & 1) == 0) {
+        long value = PackedBits.readLong(bytes, consumeBytes(PackedBits.computeLength(1, width)));
+        Arrays.fill(words, index, index + runLength, value & ((1L << width) - 1));
+      } else {
+        int start = consumeBytes(PackedBits.computeLength(runLength, width));
+        PackedBits.unpackValues(bytes, start, width, 0, words, index, runLength);
+      }
+      index += runLength;
+    }
+  }
+
+  private long readRunHeader() {
+    long header = 0;
+    for (int shift = 0; shift < Integer.SIZE; shift += 7) {
+      byte next = bytes[consumeBytes(1)];
+      header |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return header;
+      }
+    }
+    throw new IllegalArgumentException("a run header exceeds 32 bits");
+  }
+
+  /** An odd header counts bit-packed groups of 8 values, an even one repetitions of one value. */
+  private static int computeRunLength(long header, int remainingCount) {
+    return (int) Math.min(remainingCount, (header & 1) == 0 ? header >>> 1 : (header >>> 1) * 8);
+  }
+
+  private void readPlain(long[] words, int from, int count) {
+    PhysicalType type = field.physicalType();
+    int width = getValueBytes();
+    int start =
+        consumeBytes(
+            type == PhysicalType.BOOLEAN
+                ? PackedBits.computeLength(count, 1)
+                : (long) count * width);
+    byte[] page = bytes;
+    switch (type) {
+      case BOOLEAN -> PackedBits.unpackValues(page, start, 1, 0, words, from, count);
+      case INT32 -> {
+        for (int i = 0; i < count; i++) {
+          words[from + i] = PackedBits.readInt(page, start + Integer.BYTES * i);
+        }
+      }
+      case INT64, DOUBLE ->
+          ByteBuffer.wrap(page, start, count * width)
+              .order(ByteOrder.LITTLE_ENDIAN)
+              .asLongBuffer()
+              .get(words, from, count);
+      case FLOAT -> {
+        for (int i = 0; i < count; i++) {
+          words[from + i] =
+              Double.doubleToRawLongBits(
+                  Float.intBitsToFloat(PackedBits.readInt(page, start + Integer.BYTES * i)));
+        }
+      }
+      case INT96 -> {
+        for (int i = 0; i < count; i++) {
+          long nanosOfDay = PackedBits.readLong(page, start + INT96_BYTES * i);
+          long day =
+              PackedBits.readInt(page, start + INT96_BYTES * i + Long.BYTES) - JULIAN_DAY_OF_EPOCH;
+          words[from + i] =
+              Math.addExact(
+                  Math.multiplyExact(day, Timestamps.MICROS_PER_DAY),
+                  Math.floorDiv(nanosOfDay, 1000));
+        }
+      }
+      case FIXED_LEN_BYTE_ARRAY -> {
+        for (int i = 0; i < count; i++) {
+          words[from + i] = retainRange(start + width * i, width);
+        }
+      }
+      case BYTE_ARRAY -> {
+        for (int i = 0; i < count; i++) {
+          int length = readLength();
+          words[from + i] = retainRange(consumeBytes(length), length);
+        }
+      }
+    }
+  }
+
+  private int getValueBytes() {
+    return switch (field.physicalType()) {
+      case BOOLEAN, BYTE_ARRAY -> 0;
+      case INT32, FLOAT -> Integer.BYTES;
+      case INT64, DOUBLE -> Long.BYTES;
+      case INT96 -> INT96_BYTES;
+      case FIXED_LEN_BYTE_ARRAY -> field.typeLength();
+    };
+  }
+
+  private long retainRange(int start, int length) {
+    int end = start + length;
+    long flags = 0;
+    for (int offset = start; offset < end; offset += Long.BYTES) {
+      // Subtracting 1 sets the high bit of a zero byte; the shift drops the bytes past the end.
+      long word = PackedBits.readLong(bytes, offset);
+      flags |=
+          (word | (word - 0x0101010101010101L))
+              << (Byte.SIZE * Math.max(0, offset + Long.BYTES - end));
+    }
+    if ((flags & 0x8080808080808080L) != 0 || length > maxTextLength) {
+      checkArgument(length <= BlockReader.MAX_RECORD_BYTES, "a value has %s bytes", length);
+      isPlainText = false;
+    }
+    retainedLength = end;
+    return ((long) start << Integer.SIZE) | end;
+  }
+
+  private byte[] copyPage() {
+    return Arrays.copyOfRange(bytes, position, limit);
+  }
+
+  private void readDeltas(long[] words, int from, int count) throws IOException {
+    PhysicalType type = field.physicalType();
+    checkArgument(
+        type == PhysicalType.INT32 || type == PhysicalType.INT64, "deltas must be integers");
+    DeltaBinaryPackedDecoder deltas = new DeltaBinaryPackedDecoder(copyPage(), 0);
+    for (int i = from; i < from + count; i++) {
+      words[i] = type == PhysicalType.INT32 ? deltas.readInt() : deltas.readLong();
+    }
+  }
+
+  private void interleaveStreams(int count) {
+    byte[] streams = copyPage();
+    int width = getValueBytes();
+    checkArgument((long) count * width == streams.length, "a page does not hold %s values", count);
+    for (int stream = 0; stream < width; stream++) {
+      for (int i = 0; i < count; i++) {
+        bytes[position + i * width + stream] = streams[stream * count + i];
+      }
+    }
+  }
+
+  private void readByteArrays(ValueDecoder source, long[] words, int from, int count)
+      throws IOException {
+    checkArgument(field.hasByteValues(), "the encoding needs a byte array type");
+    byte[][] values = new byte[count][];
+    source.initialize(count);
+    source.readByteArrays(values, null, 0);
+    allocatePage(Stream.of(values).mapToLong(value -> value.length).sum());
+    for (int i = 0; i < count; i++) {
+      int start = consumeBytes(values[i].length);
+      System.arraycopy(values[i], 0, bytes, start, values[i].length);
+      words[from + i] = retainRange(start, values[i].length);
+    }
+  }
+}

@@ -1,0 +1,286 @@
+package dev.skipline.cluster.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/**
+ * Splits a block of CSV or of PostgreSQL's text format into fields. Quotes and escapes are removed
+ * in place, so each field is a byte range of the block. Fields accumulate across records.
+ */
+final class RecordTokenizer {
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
+  private static final int MAX_RECORD_FIELDS = 1 << 16;
+
+  private final TextDialect dialect;
+  private final byte[] nullText;
+  private final byte delimiter;
+
+  /** The byte that makes a field need unescaping: the CSV quote, or the text format's backslash. */
+  private final byte special;
+
+  private byte[] bytes = {};
+  private int position;
+  private int fieldCount;
+  private int[] starts = new int[1024];
+  private int[] ends = new int[1024];
+
+  /** Whether the field's raw text differs from its value, and is not the NULL text. */
+  private boolean[] escaped = new boolean[1024];
+
+  RecordTokenizer(TextDialect dialect) {
+    this.dialect = dialect;
+    nullText = dialect.nullText().getBytes(UTF_8);
+    delimiter = dialect.delimiter();
+    special = dialect.isCsv() ? dialect.quote() : dialect.escape();
+  }
+
+  void startBlock(byte[] block) {
+    bytes = block;
+    position = 0;
+    fieldCount = 0;
+  }
+
+  boolean hasRecord() {
+    return position < bytes.length;
+  }
+
+  int getPosition() {
+    return position;
+  }
+
+  int getFieldCount() {
+    return fieldCount;
+  }
+
+  void truncateFields(int count) {
+    fieldCount = count;
+  }
+
+  int getStart(int field) {
+    return starts[field];
+  }
+
+  int getEnd(int field) {
+    return ends[field];
+  }
+
+  boolean isEscaped(int field) {
+    return escaped[field];
+  }
+
+  boolean equalsNullText(int field) {
+    return equalsNullText(starts[field], ends[field]);
+  }
+
+  private boolean equalsNullText(int start, int end) {
+    return end - start == nullText.length
+        && (start == end || Arrays.equals(bytes, start, end, nullText, 0, nullText.length));
+  }
+
+  boolean isBlank(int field) {
+    return skipSpaces(starts[field]) >= ends[field];
+  }
+
+  String getText(int field) {
+    return new String(bytes, starts[field], ends[field] - starts[field], UTF_8);
+  }
+
+  /** Appends the fields of the next record. */
+  void readRecord() {
+    int fieldLimit = fieldCount + MAX_RECORD_FIELDS;
+    while (fieldCount < fieldLimit) {
+      int start = position;
+      position = findStructuralByte(start);
+      if (position == bytes.length || bytes[position] != special) {
+        addField(start, position, false);
+      } else if (dialect.isCsv()) {
+        readQuotedField(start);
+      } else {
+        readBackslashField(start);
+      }
+      if (position == bytes.length) {
+        return;
+      }
+      byte separator = bytes[position++];
+      if (separator != delimiter) {
+        finishLine(separator);
+        return;
+      }
+    }
+    throw createError("the row has more than " + MAX_RECORD_FIELDS + " fields");
+  }
+
+  private void finishLine(byte lineBreak) {
+    if (lineBreak == dialect.terminator()) {
+      return;
+    }
+    if (lineBreak != '\r' || position == bytes.length || bytes[position] != '\n') {
+      throw createError(
+          (lineBreak == '\r' ? "a carriage return" : "a newline")
+              + " in a value must be "
+              + (dialect.isCsv() ? "quoted" : "escaped"));
+    }
+    position++;
+  }
+
+  /** Returns the index of the next delimiter, line break or special byte, or the block's length. */
+  private int findStructuralByte(int start) {
+    byte[] block = bytes;
+    int index = start;
+    while (index <= block.length - Long.BYTES) {
+      long word = PackedBits.readLong(block, index);
+      long matches =
+          flagByte(word, delimiter)
+              | flagByte(word, special)
+              | flagByte(word, '\n')
+              | flagByte(word, '\r');
+      if (matches != 0) {
+        return index + (Long.numberOfTrailingZeros(matches) >>> 3);
+      }
+      index += Long.BYTES;
+    }
+    while (index < block.length && block[index] != special && !isSeparator(block[index])) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Sets the high bit of the first byte of {@code word} equal to {@code value}, and none below. */
+  private static long flagByte(long word, int value) {
+    long difference = word ^ (LOW_BITS * value);
+    return (difference - LOW_BITS) & ~difference & HIGH_BITS;
+  }
+
+  private boolean isSeparator(byte value) {
+    return value == delimiter || value == '\n' || value == '\r';
+  }
+
+  private boolean isAtFieldEnd() {
+    return position == bytes.length || isSeparator(bytes[position]);
+  }
+
+  private int skipSpaces(int start) {
+    int index = start;
+    while (index < bytes.length && bytes[index] == ' ' && delimiter != ' ') {
+      index++;
+    }
+    return index;
+  }
+
+  /**
+   * PostgreSQL lets quoting start anywhere in a field, so two stray quotes join the rows between
+   * them. A lenient input therefore may quote only whole fields.
+   */
+  private void readQuotedField(int start) {
+    if (dialect.isLenient()) {
+      boolean isWholeField = skipSpaces(start) == position;
+      if (isWholeField) {
+        addField(start, copyQuotedText(start), true);
+        position = skipSpaces(position);
+      }
+      if (!isWholeField || !isAtFieldEnd()) {
+        throw createError("a value that contains a quote must be quoted, with that quote doubled");
+      }
+      return;
+    }
+    int end = position;
+    while (!isAtFieldEnd()) {
+      if (bytes[position] == special) {
+        end = copyQuotedText(end);
+      } else {
+        bytes[end++] = bytes[position++];
+      }
+    }
+    addField(start, end, true);
+  }
+
+  /** Moves the quoted text at the position to {@code target}, and returns the end of the copy. */
+  private int copyQuotedText(int target) {
+    byte escape = dialect.escape();
+    int end = target;
+    for (int index = position + 1; index < bytes.length; ) {
+      byte value = bytes[index++];
+      if (value == escape
+          && index < bytes.length
+          && (bytes[index] == escape || bytes[index] == special)) {
+        value = bytes[index++];
+      } else if (value == special) {
+        position = index;
+        return end;
+      }
+      bytes[end++] = value;
+    }
+    throw createError("unterminated CSV quoted field");
+  }
+
+  private void readBackslashField(int start) {
+    while (!isAtFieldEnd()) {
+      position = Math.min(bytes.length, position + (bytes[position] == special ? 2 : 1));
+    }
+    if (equalsNullText(start, position)) {
+      addField(start, position, false);
+      return;
+    }
+    int rawEnd = position;
+    int end = start;
+    position = start;
+    while (position < rawEnd) {
+      byte value = bytes[position++];
+      if (value != special) {
+        bytes[end++] = value;
+      } else if (position < rawEnd) {
+        bytes[end++] = (byte) readEscapeSequence(rawEnd);
+      }
+    }
+    addField(start, end, true);
+  }
+
+  private int readEscapeSequence(int limit) {
+    byte code = bytes[position++];
+    return switch (code) {
+      case 'b' -> '\b';
+      case 'f' -> '\f';
+      case 'n' -> '\n';
+      case 'r' -> '\r';
+      case 't' -> '\t';
+      case 'v' -> 0x0b;
+      case '0', '1', '2', '3', '4', '5', '6', '7' -> readDigits(code - '0', 8, limit);
+      case 'x' ->
+          position < limit && HexFormat.isHexDigit(bytes[position])
+              ? readDigits(0, 16, limit)
+              : code;
+      case '.' -> throw createError("the end-of-copy marker \\. must be alone on the last line");
+      default -> code;
+    };
+  }
+
+  /** Appends up to two digits to {@code prefix}. */
+  private int readDigits(int prefix, int radix, int limit) {
+    int value = prefix;
+    int end = Math.min(limit, position + 2);
+    while (position < end && Character.digit(bytes[position], radix) >= 0) {
+      value = value * radix + Character.digit(bytes[position++], radix);
+    }
+    return value;
+  }
+
+  private void addField(int start, int end, boolean isEscaped) {
+    if (fieldCount == starts.length) {
+      starts = Arrays.copyOf(starts, 2 * fieldCount);
+      ends = Arrays.copyOf(ends, 2 * fieldCount);
+      escaped = Arrays.copyOf(escaped, 2 * fieldCount);
+    }
+    starts[fieldCount] = start;
+    ends[fieldCount] = end;
+    escaped[fieldCount++] = isEscaped;
+  }
+
+  private static SqlException createError(String reason) {
+    return new SqlException(SqlState.BAD_COPY_FILE_FORMAT, reason);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.skipline.cluster.input;
+
+import java.util.List;
+
+/**
+ * The syntax of a CSV input or of an input in PostgreSQL's text format.
+ *
+ * @param terminator LF, which a CR may precede, or CR
+ * @param forceNullColumns names of columns in which a quoted {@code nullText} is NULL too, or "*"
+ * @param forceNotNullColumns names of columns in which {@code nullText} is not NULL, or "*"
+ * @param isLenient whether empty rows and the spellings of {@link ValueNormalizer} are accepted
+ * @param decimalSeparator empty if unspecified
+ */
+public record TextDialect(
+    boolean isCsv,
+    byte delimiter,
+    byte quote,
+    byte escape,
+    byte terminator,
+    String nullText,
+    List<String> forceNullColumns,
+    List<String> forceNotNullColumns,
+    boolean isLenient,
+    DateOrder dateOrder,
+    String decimalSeparator) {
+  /** The field order of numeric dates. AUTO refuses a date that has two readings. */
+  public enum DateOrder {
+    AUTO,
+    DMY,
+    MDY
+  }
+
+  TextDialect withSeparators(byte newDelimiter, byte newTerminator) {
+    return new TextDialect(
+        isCsv,
+        newDelimiter,
+        quote,
+        escape,
+        newTerminator,
+        nullText,
+        forceNullColumns,
+        forceNotNullColumns,
+        isLenient,
+        dateOrder,
+        decimalSeparator);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.skipline.cluster.write;
+
+import dev.skipline.cluster.input.ColumnSource;
+import dev.skipline.cluster.input.VectorBuffer;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.vector.Vector;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Retains each column that is copied from a source, so that no column is decoded twice for that.
+ */
+final class CachingSource implements ColumnSource {
+  private final ColumnSource source;
+  private final Map<Integer, Vector> vectorsByColumnId = new HashMap<>();
+
+  CachingSource(ColumnSource source) {
+    this.source = source;
+  }
+
+  void putColumn(Column column, Vector vector) {
+    vectorsByColumnId.put(column.id(), vector);
+  }
+
+  @Override
+  public int getRowCount() {
+    return source.getRowCount();
+  }
+
+  @Override
+  public @Nullable Vector readColumn(Column column, VectorBuffer buffer) {
+    Vector cached = vectorsByColumnId.get(column.id());
+    return cached != null ? cached : source.readColumn(column, buffer);
+  }
+
+  @Override
+  public Vector copyColumn(Column column) {
+    return vectorsByColumnId.computeIfAbsent(column.id(), _ -> source.copyColumn(column));
+  }
+}

@@ -1,0 +1,234 @@
+package dev.skipline.cluster.write;
+
+import dev.skipline.cluster.catalog.state.StorageNodeInfo;
+import dev.skipline.cluster.rpc.Empty;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.cluster.rpc.RpcServer;
+import dev.skipline.cluster.store.FileClient;
+import dev.skipline.cluster.store.FileStore;
+import dev.skipline.cluster.store.LocalFile;
+import dev.skipline.cluster.write.WriteProtocol.BuildRequest;
+import dev.skipline.cluster.write.WriteProtocol.BuildResult;
+import dev.skipline.cluster.write.WriteProtocol.Capacity;
+import dev.skipline.cluster.write.WriteProtocol.FetchRequest;
+import dev.skipline.cluster.write.WriteProtocol.FetchResult;
+import dev.skipline.cluster.write.WriteProtocol.NodeFailure;
+import dev.skipline.cluster.write.WriteProtocol.Upload;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** A storage node's side of {@link WriteProtocol}, for loads and rewrites. */
+public final class LoadWorker implements AutoCloseable {
+  private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
+  private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() * 2 / 5;
+  private static final int FETCH_RESULT_BYTES = 1 << 20;
+
+  private final NodeAddress address;
+  private final FileStore store;
+  private final RpcClient client;
+  private final FileClient files;
+  private final Map<Long, WorkerSession> sessions = new ConcurrentHashMap<>();
+  private final WorkExecutor workers = new WorkExecutor("write-worker", THREAD_COUNT, MEMORY_BYTES);
+
+  /** Separate from {@code workers}, whose tasks wait for fetches on other nodes. */
+  private final WorkExecutor fetchers = new WorkExecutor("write-fetcher", THREAD_COUNT, 0);
+
+  private final ExecutorService transfers = Executors.newVirtualThreadPerTaskExecutor();
+  private final ScheduledExecutorService cleaner =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("write-cleaner").daemon().factory());
+
+  /** Registers the handlers with {@code server}, which listens at {@code address}. */
+  public LoadWorker(NodeAddress address, FileStore store, RpcClient client, RpcServer server) {
+    this.address = address;
+    this.store = store;
+    this.client = client;
+    files = new FileClient(client);
+    server.registerBlocking(WriteProtocol.RENEW, session -> renewSession(session.writeId()));
+    server.registerBlocking(WriteProtocol.CLOSE, session -> closeSession(session.writeId()));
+    server.registerBlocking(WriteProtocol.UPLOAD, this::storeUpload);
+    server.register(
+        WriteProtocol.SORT,
+        request ->
+            workers.submitTask(
+                PieceSorter.estimateMemoryBytes(request),
+                () -> new PieceSorter(getSession(request.writeId()), store, request).sortPiece()));
+    server.register(
+        WriteProtocol.BUILD,
+        request ->
+            workers
+                .submitTask(2 * request.weight(), () -> buildSegments(request))
+                .thenApplyAsync(result -> replicateSegments(request, result), transfers));
+    server.register(
+        WriteProtocol.FETCH, request -> fetchers.submitTask(0, () -> copySlices(request)));
+    var _ = cleaner.scheduleWithFixedDelay(this::closeExpiredSessions, 5, 5, TimeUnit.SECONDS);
+  }
+
+  private Capacity renewSession(long writeId) {
+    sessions
+        .computeIfAbsent(writeId, _ -> new WorkerSession(store.getTemporaryDirectory(), writeId))
+        .renew();
+    return new Capacity(THREAD_COUNT, MEMORY_BYTES, store.getUsableBytes());
+  }
+
+  private WorkerSession getSession(long writeId) {
+    WorkerSession session = sessions.get(writeId);
+    if (session == null) {
+      throw WorkerSession.createMissingError();
+    }
+    return session;
+  }
+
+  private Empty closeSession(long writeId) {
+    WorkerSession session = sessions.remove(writeId);
+    if (session != null) {
+      session.close();
+    }
+    return Empty.INSTANCE;
+  }
+
+  private void closeExpiredSessions() {
+    sessions.forEach((writeId, session) -> {
+      if (session.isExpired()) {
+        closeSession(writeId);
+      }
+    });
+  }
+
+  private Empty storeUpload(Upload upload) throws IOException {
+    store.checkSpace(upload.bytes().length);
+    WorkerSession session = getSession(upload.writeId());
+    try (FileChannel channel =
+        FileChannel.open(
+            session.resolvePath("piece", upload.pieceId()),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      Channels.newOutputStream(channel.position(upload.offset())).write(upload.bytes());
+    }
+    session.addUploadedBytes(upload.pieceId(), upload.bytes().length);
+    return Empty.INSTANCE;
+  }
+
+  private FetchResult copySlices(FetchRequest request) {
+    WorkerSession session = getSession(request.writeId());
+    BitOutput output = new BitOutput();
+    List<PackedRows> slices = new ArrayList<>();
+    for (long byteCount = 0;
+        slices.size() < request.runIds().size() && byteCount < FETCH_RESULT_BYTES; ) {
+      slices.add(
+          session
+              .getRun(request.runIds().get(slices.size()))
+              .copyRows(request.selection(), output));
+      byteCount += slices.getLast().bytes().length;
+    }
+    return new FetchResult(slices);
+  }
+
+  private BuildResult buildSegments(BuildRequest request) throws IOException {
+    WorkerSession session = getSession(request.writeId());
+    List<PackedRows> slices = fetchSlices(request);
+    return new BuildResult(
+        slices.stream().mapToLong(PackedRows::rowCount).sum(),
+        slices.isEmpty() ? List.of() : new SegmentBuilder(session, request, slices).buildSegments(),
+        List.of());
+  }
+
+  /**
+   * Returns the selected rows of all runs in input order, or throws UNDEFINED_FILE, which tells the
+   * coordinator that no other builder would succeed.
+   */
+  private List<PackedRows> fetchSlices(BuildRequest request) {
+    Map<Long, PackedRows> slicesByRun = Collections.synchronizedMap(new TreeMap<>());
+    Map<NodeAddress, CompletableFuture<Void>> fetches = new HashMap<>();
+    request
+        .runIdsByNode()
+        .forEach((node, runIds) ->
+            fetches.put(
+                node,
+                CompletableFuture.runAsync(
+                    () -> fetchFromNode(request, node, runIds, slicesByRun), transfers)));
+    fetches.forEach((node, fetch) -> {
+      try {
+        fetch.join();
+      } catch (CompletionException failure) {
+        throw SqlException.of(
+            SqlState.UNDEFINED_FILE,
+            "cannot fetch sorted rows from %s: %s",
+            node,
+            SqlException.from(failure).getMessage());
+      }
+    });
+    return slicesByRun.values().stream().filter(slice -> slice.rowCount() > 0).toList();
+  }
+
+  private void fetchFromNode(
+      BuildRequest request,
+      NodeAddress node,
+      List<Long> runIds,
+      Map<Long, PackedRows> slicesByRun) {
+    for (int index = 0; index < runIds.size(); ) {
+      FetchRequest fetch =
+          new FetchRequest(
+              request.writeId(), runIds.subList(index, runIds.size()), request.selection());
+      CompletableFuture<FetchResult> result =
+          node.equals(address)
+              ? fetchers.submitTask(0, () -> copySlices(fetch))
+              : client.call(node, WriteProtocol.FETCH, fetch, WriteProtocol.WORK_TIMEOUT);
+      for (PackedRows slice : result.join().slices()) {
+        slicesByRun.put(runIds.get(index++), slice);
+      }
+    }
+  }
+
+  /** This node is one of the replicas. It takes the temporary files once the others have copies. */
+  private BuildResult replicateSegments(BuildRequest request, BuildResult result) {
+    WorkerSession session = getSession(request.writeId());
+    Function<LocalFile, Path> getPath = file -> session.resolvePath("segment", file.id().index());
+    List<LocalFile> segments =
+        result.segments().stream().map(segment -> LocalFile.of(segment.file())).toList();
+    List<StorageNodeInfo> local =
+        request.replicas().stream().filter(node -> node.address().equals(address)).toList();
+    List<StorageNodeInfo> remote =
+        request.replicas().stream().filter(node -> !local.contains(node)).toList();
+    List<NodeFailure> failures =
+        ReplicaWriter.storeFiles(
+            segments,
+            remote,
+            (node, file) -> files.uploadFile(node.address(), file, getPath.apply(file)));
+    if (failures.isEmpty()) {
+      failures =
+          ReplicaWriter.storeFiles(
+              segments, local, (_, file) -> store.publishFile(getPath.apply(file), file));
+    }
+    return new BuildResult(result.fetchedRowCount(), result.segments(), failures);
+  }
+
+  @Override
+  public void close() {
+    cleaner.shutdownNow();
+    workers.close();
+    fetchers.close();
+    transfers.shutdownNow();
+    sessions.keySet().forEach(this::closeSession);
+  }
+}

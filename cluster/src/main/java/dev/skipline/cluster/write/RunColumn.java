@@ -1,0 +1,209 @@
+package dev.skipline.cluster.write;
+
+import dev.skipline.cluster.input.PackedBits;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+
+/**
+ * Random access to a {@link PackedColumn} in a run file. There, two arrays of int32 checkpoints
+ * follow the column: the count of values before every 256th row, if it has a validity bitmap, and
+ * the text offset of every 32nd value, if it has text without entries.
+ */
+final class RunColumn {
+  static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final int ROWS_PER_CHECKPOINT = 256;
+  private static final int VALUES_PER_CHECKPOINT = 32;
+
+  private final MemorySegment file;
+  private final int rowCount;
+  private final PackedColumn header;
+  private final long validityOffset;
+  private final long codesOffset;
+  private final long entriesOffset;
+  private final long textOffset;
+  private final long rowCheckpointsOffset;
+  private final long textCheckpointsOffset;
+
+  RunColumn(MemorySegment file, long offset, int rowCount) {
+    this.file = file;
+    this.rowCount = rowCount;
+    header =
+        PackedColumn.decode(
+            file.get(LONG, offset),
+            file.get(LONG, offset + Long.BYTES),
+            file.get(LONG, offset + 2 * Long.BYTES));
+    validityOffset = offset + PackedColumn.HEADER_BYTES;
+    codesOffset = offset + header.getCodesOffset(rowCount);
+    entriesOffset = offset + header.getEntriesOffset(rowCount);
+    textOffset = offset + header.getTextOffset(rowCount);
+    rowCheckpointsOffset = textOffset + header.textLength();
+    long checkpointCount =
+        header.hasValidity(rowCount) ? Math.ceilDiv(rowCount, ROWS_PER_CHECKPOINT) : 0;
+    textCheckpointsOffset = rowCheckpointsOffset + checkpointCount * Integer.BYTES;
+  }
+
+  /** Appends the checkpoints of the one column that {@code output} holds. */
+  static void appendCheckpoints(BitOutput output, int rowCount) {
+    byte[] bytes = output.getBytes();
+    PackedColumn header = PackedColumn.read(bytes, 0);
+    if (header.hasValidity(rowCount)) {
+      int valueCount = 0;
+      for (int row = 0; row < rowCount; row += Long.SIZE) {
+        if (row % ROWS_PER_CHECKPOINT == 0) {
+          output.writeBits(valueCount, Integer.SIZE);
+        }
+        valueCount +=
+            Long.bitCount(PackedBits.readLong(bytes, PackedColumn.HEADER_BYTES + row / Byte.SIZE));
+      }
+    }
+    if (header.entryCount() == 0 && header.textLength() > 0) {
+      long[] codes = new long[VALUES_PER_CHECKPOINT];
+      long textLength = 0;
+      for (int value = 0; value < header.valueCount(); value += VALUES_PER_CHECKPOINT) {
+        output.writeBits(textLength, Integer.SIZE);
+        int count = Math.min(VALUES_PER_CHECKPOINT, header.valueCount() - value);
+        int offset =
+            header.getCodesOffset(rowCount) + PackedBits.computeLength(value, header.width());
+        PackedBits.unpackValues(bytes, offset, header.width(), 0, codes, 0, count);
+        for (int i = 0; i < count; i++) {
+          textLength += header.base() + (codes[i] << header.shift());
+        }
+      }
+    }
+  }
+
+  /** Reads up to 56 bits, or 64 from a byte boundary. */
+  static long readBits(MemorySegment source, long start, int width) {
+    long bits = source.get(LONG, start >>> 3) >>> (start & 7);
+    return width == Long.SIZE ? bits : bits & ((1L << width) - 1);
+  }
+
+  boolean isNull(int row) {
+    return countValuesBefore(row + 1) == countValuesBefore(row);
+  }
+
+  /** Returns the number of a row that is not NULL. */
+  long readNumber(int row) {
+    return decodeValue(countValuesBefore(row));
+  }
+
+  /** Returns the text of a row that is not NULL. */
+  byte[] readText(int row) {
+    int value = countValuesBefore(row);
+    int index = header.entryCount() > 0 ? (int) decodeValue(value) : value;
+    int start = findTextStart(index);
+    return file.asSlice(textOffset + start, findTextStart(index + 1) - start)
+        .toArray(ValueLayout.JAVA_BYTE);
+  }
+
+  /**
+   * Appends a column of the rows in {@code rowBounds}, pairs of an inclusive and an exclusive
+   * bound.
+   */
+  void copyRows(int[] rowBounds, int selectedRowCount, BitOutput output) {
+    int[] valueBounds = new int[rowBounds.length];
+    int valueCount = 0;
+    for (int i = 0; i < rowBounds.length; i++) {
+      valueBounds[i] = countValuesBefore(rowBounds[i]);
+      valueCount += i % 2 == 0 ? -valueBounds[i] : valueBounds[i];
+    }
+    int headerOffset = output.allocateBytes(PackedColumn.HEADER_BYTES);
+    if (valueCount > 0 && valueCount < selectedRowCount) {
+      copyRanges(validityOffset, 1, rowBounds, output);
+    }
+    PackedColumn copy =
+        header.entryCount() > valueCount
+            ? copyEntryValues(valueBounds, valueCount, output)
+            : copyValues(valueBounds, valueCount, output);
+    copy.write(output.getBytes(), headerOffset);
+  }
+
+  private PackedColumn copyValues(int[] valueBounds, int valueCount, BitOutput output) {
+    copyRanges(codesOffset, header.width(), valueBounds, output);
+    int textLength = 0;
+    if (header.entryCount() > 0) {
+      textLength = header.textLength();
+      output.copyBytes(file, entriesOffset, header.entryCount() * Integer.BYTES + textLength);
+    } else if (header.textLength() > 0) {
+      for (int i = 0; i < valueBounds.length; i += 2) {
+        int start = findTextStart(valueBounds[i]);
+        int length = findTextStart(valueBounds[i + 1]) - start;
+        output.copyBytes(file, textOffset + start, length);
+        textLength += length;
+      }
+    }
+    return new PackedColumn(
+        valueCount, header.base(), header.width(), header.shift(), header.entryCount(), textLength);
+  }
+
+  /** Copies each value's text, since the dictionary has more entries than the copy has values. */
+  private PackedColumn copyEntryValues(int[] valueBounds, int valueCount, BitOutput output) {
+    int[] starts = new int[valueCount];
+    long[] lengths = new long[valueCount];
+    long lengthBits = 0;
+    int index = 0;
+    for (int i = 0; i < valueBounds.length; i += 2) {
+      for (int value = valueBounds[i]; value < valueBounds[i + 1]; value++, index++) {
+        int entry = (int) decodeValue(value);
+        starts[index] = findTextStart(entry);
+        lengths[index] = (long) findTextStart(entry + 1) - starts[index];
+        lengthBits |= lengths[index];
+      }
+    }
+    int width = Long.SIZE - Long.numberOfLeadingZeros(lengthBits);
+    output.packValues(lengths, valueCount, 0, 0, width);
+    int textStart = output.alignToByte();
+    for (int i = 0; i < valueCount; i++) {
+      output.copyBytes(file, textOffset + starts[i], (int) lengths[i]);
+    }
+    return new PackedColumn(valueCount, 0, width, 0, 0, output.alignToByte() - textStart);
+  }
+
+  private void copyRanges(long offset, long width, int[] bounds, BitOutput output) {
+    for (int i = 0; width > 0 && i < bounds.length; i += 2) {
+      output.copyBits(
+          file, offset * Byte.SIZE + bounds[i] * width, (bounds[i + 1] - bounds[i]) * width);
+    }
+    output.alignToByte();
+  }
+
+  private int countValuesBefore(int row) {
+    if (!header.hasValidity(rowCount) || row == rowCount) {
+      return Math.min(row, header.valueCount());
+    }
+    int count = readInt(rowCheckpointsOffset, row / ROWS_PER_CHECKPOINT);
+    for (int start = row - row % ROWS_PER_CHECKPOINT; start < row; start += Long.SIZE) {
+      count +=
+          Long.bitCount(
+              readBits(file, validityOffset * Byte.SIZE + start, Math.min(Long.SIZE, row - start)));
+    }
+    return count;
+  }
+
+  private long decodeValue(int value) {
+    long code =
+        readBits(file, codesOffset * Byte.SIZE + (long) value * header.width(), header.width());
+    return header.base() + (code << header.shift());
+  }
+
+  /** Returns the text offset of an entry, or of a value if there are no entries. */
+  private int findTextStart(int index) {
+    if (header.entryCount() > 0) {
+      return index == 0 ? 0 : readInt(entriesOffset, index - 1);
+    }
+    if (index == header.valueCount() || header.textLength() == 0) {
+      return header.textLength();
+    }
+    long start = readInt(textCheckpointsOffset, index / VALUES_PER_CHECKPOINT);
+    for (int value = index - index % VALUES_PER_CHECKPOINT; value < index; value++) {
+      start += decodeValue(value);
+    }
+    return (int) start;
+  }
+
+  private int readInt(long arrayOffset, int index) {
+    return (int) file.get(LONG, arrayOffset + (long) index * Integer.BYTES);
+  }
+}

@@ -1,0 +1,273 @@
+package dev.skipline.cluster.write;
+
+import dev.skipline.cluster.catalog.CatalogClient;
+import dev.skipline.cluster.catalog.OpenWrite;
+import dev.skipline.cluster.catalog.state.StorageNodeInfo;
+import dev.skipline.cluster.placement.Placement;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.cluster.rpc.RpcMethod;
+import dev.skipline.cluster.store.FileClient;
+import dev.skipline.cluster.store.LocalFile;
+import dev.skipline.cluster.write.WriteProtocol.Capacity;
+import dev.skipline.cluster.write.WriteProtocol.NodeFailure;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.StoredFile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator's state of one load or rewrite: its catalog write, its sessions on storage nodes,
+ * the tasks in flight there, and the nodes that have failed. Closing it aborts an uncommitted
+ * write. Thread-safe.
+ */
+public final class WriteJob implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WriteJob.class);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
+  private static final long MIN_USABLE_DISK_BYTES = 1 << 20;
+
+  private final CatalogClient catalog;
+  private final RpcClient client;
+  private final boolean isBackground;
+  private final OpenWrite write;
+  private final Placement placement;
+  private final List<StorageNodeInfo> writableNodes;
+  private final AtomicInteger nextPieceId = new AtomicInteger();
+  private final AtomicInteger nextFileIndex = new AtomicInteger();
+  private final Set<NodeAddress> contactedNodes = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Capacity> capacities = new ConcurrentHashMap<>();
+  private final Map<Integer, NodeFailure> failures = new ConcurrentHashMap<>();
+  private final Thread renewer;
+
+  // Guarded by this.
+  private final Map<Integer, Integer> runningCounts = new HashMap<>();
+  private final Map<Integer, Integer> assignedCounts = new HashMap<>();
+  private boolean isClosed;
+
+  /**
+   * Begins a write.
+   *
+   * @param isBackground whether it leaves half of each node's threads to other writes
+   */
+  public WriteJob(CatalogClient catalog, RpcClient client, long tableId, boolean isBackground) {
+    this.catalog = catalog;
+    this.client = client;
+    this.isBackground = isBackground;
+    write = catalog.beginWrite(tableId);
+    placement = new Placement(write.placement(), write.writeId());
+    writableNodes = new ArrayList<>(write.placement().listWritableNodes());
+    Collections.shuffle(writableNodes);
+    renewer = Thread.startVirtualThread(this::renewSessions);
+  }
+
+  /** Returns the ID that names the write's files, and that is a load's number. */
+  public long getWriteId() {
+    return write.writeId();
+  }
+
+  /** Returns the table's schema when the write began. */
+  public TableSchema getSchema() {
+    return write.schema();
+  }
+
+  RpcClient getClient() {
+    return client;
+  }
+
+  List<StorageNodeInfo> getWritableNodes() {
+    return writableNodes;
+  }
+
+  int allocatePieceId() {
+    return nextPieceId.getAndIncrement();
+  }
+
+  int allocateFileIndexes(int count) {
+    return nextFileIndex.getAndAdd(count);
+  }
+
+  /** Returns the least memory that a node of this write has for its tasks. */
+  long getWorkerMemoryBytes() {
+    return capacities.values().stream().mapToLong(Capacity::memoryBytes).min().orElse(0);
+  }
+
+  /**
+   * Waits until one of {@code candidates} can take a task, and returns it with an open session, or
+   * null if all have failed. The caller must {@linkplain #releaseNode release} it.
+   */
+  @Nullable StorageNodeInfo acquireNode(List<StorageNodeInfo> candidates) {
+    for (StorageNodeInfo node = reserveNode(candidates);
+        node != null;
+        node = reserveNode(candidates)) {
+      if (capacities.containsKey(node.id())) {
+        return node;
+      }
+      try {
+        Capacity capacity =
+            client.callBlocking(
+                node.address(), WriteProtocol.RENEW, getSession(), RENEWAL_INTERVAL);
+        if (capacity.usableDiskBytes() < MIN_USABLE_DISK_BYTES) {
+          throw new SqlException(SqlState.DISK_FULL, "its disk is full");
+        }
+        recordCapacity(node, capacity);
+        return node;
+      } catch (SqlException failure) {
+        excludeNode(new NodeFailure(node.id(), failure.getState(), failure.getMessage()));
+        releaseNode(node);
+      }
+    }
+    return null;
+  }
+
+  private synchronized void recordCapacity(StorageNodeInfo node, Capacity capacity) {
+    capacities.put(node.id(), capacity);
+    notifyAll();
+  }
+
+  private synchronized @Nullable StorageNodeInfo reserveNode(List<StorageNodeInfo> candidates) {
+    while (!isClosed) {
+      List<StorageNodeInfo> usable =
+          candidates.stream().filter(node -> !failures.containsKey(node.id())).toList();
+      if (usable.isEmpty()) {
+        return null;
+      }
+      StorageNodeInfo chosen =
+          usable.stream()
+              .filter(node -> runningCounts.getOrDefault(node.id(), 0) < getTaskLimit(node))
+              .min(
+                  Comparator.<StorageNodeInfo>comparingInt(
+                          node -> runningCounts.getOrDefault(node.id(), 0))
+                      .thenComparingInt(node -> assignedCounts.getOrDefault(node.id(), 0)))
+              .orElse(null);
+      if (chosen != null) {
+        runningCounts.merge(chosen.id(), 1, Integer::sum);
+        assignedCounts.merge(chosen.id(), 1, Integer::sum);
+        contactedNodes.add(chosen.address());
+        return chosen;
+      }
+      try {
+        wait();
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        break;
+      }
+    }
+    throw SqlException.of(SqlState.QUERY_CANCELED, "write %d was aborted", getWriteId());
+  }
+
+  /** One task more than threads overlaps transfers with computation. */
+  private int getTaskLimit(StorageNodeInfo node) {
+    Capacity capacity = capacities.get(node.id());
+    if (capacity == null) {
+      return 1;
+    }
+    return isBackground ? Math.ceilDiv(capacity.threadCount(), 2) : capacity.threadCount() + 1;
+  }
+
+  synchronized void releaseNode(StorageNodeInfo node) {
+    runningCounts.merge(node.id(), -1, Integer::sum);
+    notifyAll();
+  }
+
+  /** Gives the node no further task or file of this write. */
+  synchronized void excludeNode(NodeFailure failure) {
+    if (failures.putIfAbsent(failure.nodeId(), failure) == null && !isClosed) {
+      LOGGER.warn(
+          "Write {} continues without storage node {}: {}",
+          getWriteId(),
+          failure.nodeId(),
+          failure.message());
+    }
+    notifyAll();
+  }
+
+  /** Returns a replica set without failed nodes, or throws with the reason that there is none. */
+  List<StorageNodeInfo> chooseReplicas(long byteCount) {
+    try {
+      return placement.chooseReplicas(byteCount, failures.keySet());
+    } catch (SqlException shortage) {
+      throw createShortageError(shortage.getMessage());
+    }
+  }
+
+  SqlException createShortageError(String reason) {
+    boolean isDiskFull =
+        !failures.isEmpty()
+            && failures.values().stream()
+                .allMatch(failure -> failure.state() == SqlState.DISK_FULL);
+    return new SqlException(
+        isDiskFull ? SqlState.DISK_FULL : SqlState.CLUSTER_UNAVAILABLE,
+        reason
+            + failures.values().stream()
+                .limit(3)
+                .map(failure -> "; node " + failure.nodeId() + ": " + failure.message())
+                .collect(Collectors.joining()));
+  }
+
+  /** Stores {@code content} durably on a full replica set. */
+  StoredFile storeFile(byte[] content) {
+    FileClient files = new FileClient(client);
+    while (true) {
+      List<StorageNodeInfo> replicas = chooseReplicas(content.length);
+      LocalFile file = LocalFile.of(new FileId(getWriteId(), allocateFileIndexes(1)), content);
+      List<NodeFailure> replicaFailures =
+          ReplicaWriter.storeFiles(
+              List.of(file),
+              replicas,
+              (node, _) -> files.uploadFile(node.address(), file, content));
+      if (replicaFailures.isEmpty()) {
+        return new StoredFile(
+            file.id(),
+            file.byteCount(),
+            file.checksum(),
+            replicas.stream().map(StorageNodeInfo::id).toList());
+      }
+      replicaFailures.forEach(this::excludeNode);
+    }
+  }
+
+  private WriteProtocol.Session getSession() {
+    return new WriteProtocol.Session(getWriteId());
+  }
+
+  private void renewSessions() {
+    try {
+      while (true) {
+        Thread.sleep(RENEWAL_INTERVAL);
+        notifyNodes(WriteProtocol.RENEW);
+      }
+    } catch (InterruptedException _) {
+      notifyNodes(WriteProtocol.CLOSE);
+    }
+  }
+
+  /** A session that misses these messages expires. */
+  private void notifyNodes(RpcMethod<WriteProtocol.Session, ?> method) {
+    for (NodeAddress node : contactedNodes) {
+      var _ = client.call(node, method, getSession(), RENEWAL_INTERVAL);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    notifyAll();
+    renewer.interrupt();
+    catalog.abortWrite(getWriteId());
+  }
+}

@@ -1,0 +1,143 @@
+package dev.skipline.cluster.write;
+
+import dev.skipline.cluster.catalog.state.StorageNodeInfo;
+import dev.skipline.cluster.input.Piece;
+import dev.skipline.cluster.rpc.Empty;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcMethod;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.segment.SegmentSummary;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages with which a coordinator has storage nodes build segments.
+ *
+ * <pre>
+ * coordinator -> node  RENEW   opens the write's session on the node, or keeps it open
+ * coordinator -> node  UPLOAD  stores the bytes of an input piece
+ * coordinator -> node  SORT    decodes a piece into a sorted run per projection; returns key samples
+ * coordinator -> node  BUILD   merges one key range of all runs into segments, and replicates them
+ * node        -> node  FETCH   returns that key range of the callee's runs
+ * coordinator -> node  CLOSE   deletes the session's temporary files
+ * </pre>
+ */
+public final class WriteProtocol {
+  static final RpcMethod<Session, Capacity> RENEW =
+      new RpcMethod<>("write.renew", Session.class, Capacity.class);
+  static final RpcMethod<Upload, Empty> UPLOAD =
+      new RpcMethod<>("write.upload", Upload.class, Empty.class).asBulk();
+  static final RpcMethod<SortRequest, SortResult> SORT =
+      new RpcMethod<>("write.sort", SortRequest.class, SortResult.class).asBulk();
+  static final RpcMethod<BuildRequest, BuildResult> BUILD =
+      new RpcMethod<>("write.build", BuildRequest.class, BuildResult.class).asBulk();
+  static final RpcMethod<FetchRequest, FetchResult> FETCH =
+      new RpcMethod<>("write.fetch", FetchRequest.class, FetchResult.class).asBulk();
+  static final RpcMethod<Session, Empty> CLOSE =
+      new RpcMethod<>("write.close", Session.class, Empty.class);
+
+  /** Work may wait in a queue. The RPC layer detects a paused or dead peer much sooner. */
+  static final Duration WORK_TIMEOUT = Duration.ofMinutes(30);
+
+  private WriteProtocol() {}
+
+  /** Names a write's state on a node. */
+  public record Session(long writeId) {}
+
+  /** What a node devotes to all writes together. */
+  public record Capacity(int threadCount, long memoryBytes, long usableDiskBytes) {}
+
+  /** Bytes of a piece. */
+  public record Upload(long writeId, int pieceId, long offset, byte[] bytes) {}
+
+  /** The rows of a piece. */
+  public sealed interface RowSource {}
+
+  /** Uploaded input. */
+  public record InputRows(Piece piece, long byteCount) implements RowSource {}
+
+  /**
+   * A segment on the node.
+   *
+   * @param days the day and times of the segment's part
+   * @param loadNumbers the loads whose rows to keep; null for all
+   */
+  public record SegmentRows(
+      int projectionId,
+      StoredFile file,
+      long estimatedRowCount,
+      DayRange days,
+      @Nullable List<Long> loadNumbers)
+      implements RowSource {}
+
+  /** The least and greatest event time among the rows of one day. */
+  public record DayRange(int day, long minTime, long maxTime) {
+    DayRange merge(DayRange other) {
+      return new DayRange(day, Math.min(minTime, other.minTime), Math.max(maxTime, other.maxTime));
+    }
+  }
+
+  /** Asks for a sorted run of {@code source} for each of {@code projectionIds}. */
+  public record SortRequest(
+      long writeId,
+      int pieceId,
+      TableSchema schema,
+      List<Integer> projectionIds,
+      RowSource source) {}
+
+  /** The runs made of {@code rowCount} source rows. */
+  public record SortResult(long rowCount, List<RunSummary> runs) {}
+
+  /** A run. Its ID is unique in the write and follows the order of the input. */
+  public record RunSummary(
+      long runId, int projectionId, int rowCount, List<DayRange> days, List<Sample> samples) {}
+
+  /** A row that stands for {@code weight} bytes of its run; see {@link Run#readKey}. */
+  public record Sample(long slot, byte[] key, long weight) {}
+
+  /**
+   * Rows in any of some {@linkplain TimeSlots slots} whose key is in {@code [lowKey, highKey)}.
+   *
+   * @param slotBounds ascending pairs of an inclusive and an exclusive bound
+   */
+  public record Selection(long[] slotBounds, byte @Nullable [] lowKey, byte @Nullable [] highKey) {}
+
+  /**
+   * Asks for one segment per day of the selected rows.
+   *
+   * @param firstFileIndex the file index of the first day's segment; the others follow
+   */
+  public record BuildRequest(
+      long writeId,
+      TableSchema schema,
+      int projectionId,
+      Selection selection,
+      long weight,
+      Map<NodeAddress, List<Long>> runIdsByNode,
+      int firstFileIndex,
+      List<StorageNodeInfo> replicas) {}
+
+  /**
+   * The segments, which are durable on every replica if {@code failures} is empty.
+   *
+   * @param fetchedRowCount the rows taken from runs, before a rollup's groups were merged
+   */
+  public record BuildResult(
+      long fetchedRowCount, List<BuiltSegment> segments, List<NodeFailure> failures) {}
+
+  /** A segment; {@code days} has no times for a rollup. */
+  public record BuiltSegment(StoredFile file, DayRange days, SegmentSummary summary) {}
+
+  /** Why a node did not store a file. */
+  public record NodeFailure(int nodeId, SqlState state, String message) {}
+
+  /** Asks for the selected rows of the runs. */
+  public record FetchRequest(long writeId, List<Long> runIds, Selection selection) {}
+
+  /** The rows of as many leading runs of the request as fit one message, and at least one. */
+  public record FetchResult(List<PackedRows> slices) {}
+}

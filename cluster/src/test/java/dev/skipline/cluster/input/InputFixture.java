@@ -1,0 +1,117 @@
+package dev.skipline.cluster.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TextFormat;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.Vector;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Splits and decodes an input in one process, as a broker and storage nodes do together. */
+final class InputFixture implements PieceSink {
+  private static final TextFormat FORMAT = new TextFormat(ZoneOffset.UTC);
+
+  private final List<Column> columns;
+  private final ByteArrayOutputStream pieceBytes = new ByteArrayOutputStream();
+  private final List<String> rows = new ArrayList<>();
+
+  private InputFixture(List<Column> columns) {
+    this.columns = columns;
+  }
+
+  /** Returns columns named a, b, c and so on. */
+  static List<Column> createColumns(DataType... types) {
+    return IntStream.range(0, types.length)
+        .mapToObj(i -> new Column(i + 1, Character.toString('a' + i), types[i]))
+        .toList();
+  }
+
+  static List<String> decodeRows(String input, List<Column> columns, String... options)
+      throws IOException {
+    return decodeRows(input.getBytes(UTF_8), columns, options);
+  }
+
+  /** Returns each row's values joined by "|". Options are written as name=value. */
+  static List<String> decodeRows(byte[] input, List<Column> columns, String... options)
+      throws IOException {
+    Map<String, String> optionsByName = new HashMap<>(Map.of("file_name", "input"));
+    for (String option : options) {
+      optionsByName.put(
+          option.substring(0, option.indexOf('=')), option.substring(option.indexOf('=') + 1));
+    }
+    InputFixture fixture = new InputFixture(columns);
+    InputSplitter.splitInput(
+        new ByteArrayInputStream(input),
+        new byte[0],
+        columns,
+        InputOptions.parse(optionsByName),
+        Path.of(System.getProperty("java.io.tmpdir")),
+        fixture);
+    return fixture.rows;
+  }
+
+  @Override
+  public void appendBytes(byte[] bytes, int start, int end) {
+    pieceBytes.write(bytes, start, end - start);
+  }
+
+  @Override
+  public boolean isPieceFull() {
+    return pieceBytes.size() > 1_500_000;
+  }
+
+  @Override
+  public void finishPiece(Piece piece) {
+    MemorySegment data = MemorySegment.ofArray(pieceBytes.toByteArray());
+    pieceBytes.reset();
+    switch (piece) {
+      case ParquetPiece parquet -> parquet.openSources(data).forEach(this::addRows);
+      case RecordPiece records ->
+          records.decodeBlocks(
+              data, batch -> addRows(new BatchSource(records.layout().columns(), batch)));
+    }
+  }
+
+  private void addRows(ColumnSource source) {
+    VectorBuffer buffer = new VectorBuffer();
+    StringJoiner[] joiners = new StringJoiner[source.getRowCount()];
+    Arrays.setAll(joiners, _ -> new StringJoiner("|"));
+    for (Column column : columns) {
+      Vector vector = source.readColumn(column, buffer);
+      for (int row = 0; row < joiners.length; row++) {
+        joiners[row].add(
+            vector == null || vector.isNull(row)
+                ? "null"
+                : FORMAT.formatValue(column.type(), vector.getValue(row)));
+      }
+    }
+    Stream.of(joiners).map(StringJoiner::toString).forEach(rows::add);
+  }
+
+  private record BatchSource(List<Column> columns, Batch batch) implements ColumnSource {
+    @Override
+    public int getRowCount() {
+      return batch.rowCount();
+    }
+
+    @Override
+    public Vector readColumn(Column column, VectorBuffer buffer) {
+      return columns.contains(column) ? batch.getColumn(columns.indexOf(column)) : null;
+    }
+  }
+}

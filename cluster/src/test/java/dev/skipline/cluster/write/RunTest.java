@@ -1,0 +1,137 @@
+package dev.skipline.cluster.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.cluster.input.ColumnSource;
+import dev.skipline.cluster.input.PackedBits;
+import dev.skipline.cluster.input.VectorBuffer;
+import dev.skipline.cluster.write.WriteProtocol.Sample;
+import dev.skipline.cluster.write.WriteProtocol.Selection;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.core.vector.VectorBuilder;
+import java.io.ByteArrayOutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RunTest {
+  private static final List<DataType> TYPES =
+      List.of(DataType.BIGINT, DataType.DOUBLE, DataType.TEXT);
+  private static final double[] SPECIAL_DOUBLES = {Double.NaN, -0.0, 0.0, Double.NEGATIVE_INFINITY};
+
+  /** Returns rows drawn from a random dictionary, with random NULL density and bit width. */
+  private static Vector generateVector(DataType type, int rowCount, SplittableRandom random) {
+    double nullShare = new double[] {0, 0, 0.05, 0.95, 1}[random.nextInt(5)];
+    int rightShift = random.nextInt(64);
+    int leftShift = random.nextInt(rightShift + 1);
+    int maxLength = 1 + random.nextInt(20);
+    List<Object> entries = new ArrayList<>();
+    for (int count = 1 << random.nextInt(13); count > 0; count--) {
+      Object value =
+          switch (type.getRepresentation()) {
+            case LONG -> (random.nextLong() >> rightShift) << leftShift;
+            case DOUBLE ->
+                random.nextInt(9) == 0 ? SPECIAL_DOUBLES[random.nextInt(4)] : random.nextGaussian();
+            default ->
+                random
+                    .ints(random.nextInt(maxLength), 1, 200)
+                    .mapToObj(Character::toString)
+                    .collect(Collectors.joining());
+          };
+      entries.add(random.nextDouble() < nullShare ? null : value);
+    }
+    return VectorBuilder.buildVector(type, entries)
+        .selectRows(random.ints(rowCount, 0, entries.size()).toArray(), rowCount);
+  }
+
+  private static List<List<Object>> readRows(ColumnSource source, List<Column> columns) {
+    List<List<Object>> rows =
+        Stream.<List<Object>>generate(ArrayList::new).limit(source.getRowCount()).toList();
+    VectorBuffer buffer = new VectorBuffer();
+    for (Column column : columns) {
+      Vector vector = source.readColumn(column, buffer);
+      for (int row = 0; row < rows.size(); row++) {
+        rows.get(row).add(vector.getValue(row));
+      }
+    }
+    return rows;
+  }
+
+  @Test
+  void keyRangesReturnEveryRowOnceAndInOrder() {
+    ColumnPacker packer = new ColumnPacker();
+    BitOutput output = new BitOutput();
+    for (int seed = 0; seed < 400; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int rowCount = 1 + random.nextInt(1 << random.nextInt(13));
+      List<Column> stored =
+          IntStream.rangeClosed(1, 6)
+              .mapToObj(id -> new Column(id, "c" + id, TYPES.get(random.nextInt(3))))
+              .toList();
+      ProjectionLayout layout =
+          new ProjectionLayout(0, stored, stored.subList(0, random.nextInt(3)), null);
+      List<Column> columns = layout.listRunColumns();
+      List<Vector> vectors =
+          new ArrayList<>(List.of(LongVector.of(random.longs(rowCount, -2, 2).toArray())));
+      stored.forEach(column -> vectors.add(generateVector(column.type(), rowCount, random)));
+      ColumnSource source =
+          new PackedSource(columns, List.of(packer.packBatch(new Batch(rowCount, vectors))));
+      int[] order = layout.sortRows(vectors.getFirst(), source);
+
+      ByteArrayOutputStream file = new ByteArrayOutputStream();
+      long[] offsets = new long[columns.size()];
+      for (int column = 0; column < offsets.length; column++) {
+        offsets[column] = file.size();
+        output.clear();
+        packer.packColumn(vectors.get(column), order, output);
+        RunColumn.appendCheckpoints(output, rowCount);
+        file.write(output.getBytes(), 0, output.alignToByte());
+      }
+      file.writeBytes(new byte[PackedBits.PADDING_BYTES]);
+      Run run = new Run(seed, layout, rowCount, MemorySegment.ofArray(file.toByteArray()), offsets);
+      IntStream.range(0, rowCount)
+          .boxed()
+          .collect(
+              Collectors.groupingBy(
+                  row -> vectors.getFirst().getValue(order[row]),
+                  Collectors.mapping(run::readKey, Collectors.toList())))
+          .forEach(
+              (_, slotKeys) -> assertThat(slotKeys).isSortedAccordingTo(Arrays::compareUnsigned));
+
+      List<byte[]> bounds = new ArrayList<>();
+      bounds.add(null);
+      run.takeSamples().stream()
+          .map(Sample::key)
+          .filter(_ -> random.nextInt(6) == 0)
+          .sorted(Arrays::compareUnsigned)
+          .forEach(bounds::add);
+      bounds.add(null);
+      List<PackedRows> slices = new ArrayList<>();
+      for (int i = 1; i < bounds.size(); i++) {
+        slices.add(
+            run.copyRows(
+                new Selection(new long[] {-2, 0, 0, 2}, bounds.get(i - 1), bounds.get(i)), output));
+      }
+      List<List<Object>> actual =
+          new ArrayList<>(readRows(new PackedSource(columns, slices), columns));
+      actual.sort(Comparator.comparing(row -> (Long) row.getFirst()));
+      assertThat(actual)
+          .as("seed %d", seed)
+          .isEqualTo(
+              IntStream.of(order)
+                  .mapToObj(row -> vectors.stream().map(vector -> vector.getValue(row)).toList())
+                  .toList());
+    }
+  }
+}

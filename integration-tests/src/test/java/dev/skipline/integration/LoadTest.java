@@ -1,0 +1,327 @@
+package dev.skipline.integration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** Loads and rewrites on a cluster of real processes. */
+class LoadTest {
+  private static final Instant FIRST_HOUR = Instant.parse("2026-03-02T00:00:00Z");
+
+  private static TestCluster cluster;
+
+  @TempDir Path directory;
+
+  private record Call(Instant time, int tower, long subscriber, int duration) {}
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.start(4, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  /** Returns one hour of calls, of which 2% are up to 36 hours late and half are on one tower. */
+  private static List<Call> generateCalls(int hour, int count) {
+    SplittableRandom random = new SplittableRandom(hour);
+    return Stream.generate(() ->
+            new Call(
+                FIRST_HOUR.plusSeconds(
+                    3600L * hour
+                        + (random.nextInt(50) == 0
+                            ? -random.nextInt(36 * 3600)
+                            : random.nextInt(3600))),
+                random.nextBoolean() ? 7 : random.nextInt(500),
+                random.nextInt(1000),
+                random.nextInt(3600)))
+        .limit(count)
+        .toList();
+  }
+
+  private static String formatCsv(List<Call> calls) {
+    return calls.stream()
+        .map(call ->
+            Objects.toString(call.time, "")
+                + ","
+                + call.tower
+                + ","
+                + call.subscriber
+                + ","
+                + call.duration
+                + "\n")
+        .collect(Collectors.joining());
+  }
+
+  private String writeCsv(String name, List<Call> calls) throws IOException {
+    return Files.writeString(
+            directory.resolve(name), "ts,tower,subscriber,duration\n" + formatCsv(calls))
+        .toString();
+  }
+
+  private static void createTable(String table) throws Exception {
+    cluster.executeSql(
+        "CREATE TABLE "
+            + table
+            + " (ts timestamptz, tower int, subscriber bigint, duration int) WITH (time_column = 'ts', cluster_by = 'tower')");
+  }
+
+  private static void createProjections(String table) throws Exception {
+    cluster.executeSql(
+        "CREATE INDEX %1$s_index ON %1$s (subscriber) INCLUDE (duration)".formatted(table));
+    cluster.executeSql(
+        "CREATE MATERIALIZED VIEW %1$s_rollup AS SELECT date_trunc('hour', ts), tower, count(*), sum(duration) FROM %1$s GROUP BY 1, 2"
+            .formatted(table));
+  }
+
+  private static CommandResult runLoad(String table, String... arguments) throws Exception {
+    return CommandResult.runSkipline(
+        Stream.concat(
+                Stream.of("load", "--url", cluster.getUrl(), "--table", table),
+                Stream.of(arguments))
+            .toArray(String[]::new));
+  }
+
+  private static void copyCalls(String table, String loadId, List<Call> calls) throws Exception {
+    try (Connection connection = cluster.connect()) {
+      TestCluster.executeSql(connection, "SET skipline.load_id = '" + loadId + "'");
+      assertThat(TestCluster.copyCsv(connection, table, formatCsv(calls))).isEqualTo(calls.size());
+    }
+  }
+
+  /** Compares the answers of the base layout, the index and the rollup with {@code expected}. */
+  private static void assertContent(String table, List<Call> expected) throws Exception {
+    Map<String, Predicate<Call>> filters =
+        Map.of(
+            "true",
+            _ -> true,
+            "tower BETWEEN 5 AND 9",
+            call -> call.tower >= 5 && call.tower <= 9,
+            "subscriber = 77",
+            call -> call.subscriber == 77,
+            "ts < '" + FIRST_HOUR + "'",
+            call -> call.time != null && call.time.isBefore(FIRST_HOUR));
+    try (Connection connection = cluster.connect()) {
+      for (String pruning : List.of("on", "off")) {
+        TestCluster.executeSql(connection, "SET skipline.pruning = " + pruning);
+        for (Map.Entry<String, Predicate<Call>> filter : filters.entrySet()) {
+          var durations =
+              expected.stream()
+                  .filter(filter.getValue())
+                  .mapToLong(Call::duration)
+                  .summaryStatistics();
+          String sql =
+              "SELECT count(*), coalesce(sum(duration), 0) FROM "
+                  + table
+                  + " WHERE "
+                  + filter.getKey();
+          assertThat(TestCluster.queryRows(connection, sql))
+              .as("%s, pruning %s", sql, pruning)
+              .containsExactly(durations.getCount() + "|" + durations.getSum());
+        }
+      }
+    }
+  }
+
+  private static void waitUntilResult(String sql, String expected) throws Exception {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(3);
+    while (!cluster.queryRows(sql).equals(List.of(expected)) && System.nanoTime() < deadlineNanos) {
+      Thread.sleep(200);
+    }
+    assertThat(cluster.queryRows(sql)).containsExactly(expected);
+  }
+
+  private static List<Call> concatenate(Collection<List<Call>> loads) {
+    return loads.stream().flatMap(List::stream).toList();
+  }
+
+  @Test
+  void shufflesLargeLoadAndRepeatsItWithoutDuplicates() throws Exception {
+    createTable("large");
+    createProjections("large");
+    List<Call> calls = generateCalls(0, 900_000);
+    String first = writeCsv("first.csv", calls.subList(0, 600_000));
+    String second = writeCsv("second.csv", calls.subList(600_000, calls.size()));
+    runLoad("large", "--load-id", "a", first, second).assertSuccess();
+    assertThat(
+            cluster.queryRows(
+                "SELECT max(segment_count) > 1 FROM system.parts WHERE table_name = 'large'"))
+        .containsExactly("t");
+    runLoad("large", "--load-id", "a", second, first).assertSuccess();
+    assertThat(runLoad("large", "--load-id", "a", second).errors())
+        .contains("already used with different content");
+    assertContent("large", calls);
+  }
+
+  @Test
+  void rejectsWholeLoadForBadValueAndResumesPerFile() throws Exception {
+    createTable("rejected");
+    List<Call> calls = generateCalls(1, 100);
+    String good = writeCsv("good.csv", calls.subList(0, 50));
+    String bad =
+        Files.writeString(directory.resolve("bad.csv"), "tower,duration\n1,2\n3,4s\n").toString();
+    assertThat(runLoad("rejected", bad, good).errors())
+        .contains("bad.csv, row 3, column \"duration\", value \"4s\"");
+    assertContent("rejected", List.of());
+
+    assertThat(runLoad("rejected", "--per-file", bad, good).exitStatus()).isEqualTo(1);
+    assertContent("rejected", calls.subList(0, 50));
+    runLoad("rejected", "--per-file", writeCsv("bad.csv", calls.subList(50, 100)), good)
+        .assertSuccess();
+    assertContent("rejected", calls);
+  }
+
+  @Test
+  void loadsBinaryCopy() throws Exception {
+    cluster.executeSql("CREATE TABLE binary_input (a smallint, b numeric(8, 2), c date, d text)");
+    byte[] input =
+        HexFormat.of()
+            .parseHex(
+                "5047434f50590aff0d0a00"
+                    + "0000000000000000"
+                    + "0004"
+                    + "00000002fffe"
+                    + "0000000c0002000040000002000c0d48"
+                    + "0000000400000001"
+                    + "00000002c3a9"
+                    + "0004"
+                    + "ffffffff".repeat(4)
+                    + "ffff");
+    try (Connection connection = cluster.connect()) {
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY binary_input FROM STDIN (FORMAT binary)", new ByteArrayInputStream(input));
+    }
+    assertThat(cluster.queryRows("SELECT * FROM binary_input ORDER BY a"))
+        .containsExactly("-2|-12.34|2000-01-02|é", "null|null|null|null");
+  }
+
+  @Test
+  void loadsScatteredDaysAndExpiresOldOnes() throws Exception {
+    createTable("scattered");
+    createProjections("scattered");
+    List<Call> kept =
+        List.of(
+            new Call(null, 7, 77, 1), new Call(Instant.now().minus(Duration.ofDays(29)), 7, 77, 2));
+    List<Call> old =
+        IntStream.range(-100, 100)
+            .mapToObj(day -> new Call(Instant.ofEpochSecond(day * 900_000L - 1), 7, 77, day))
+            .toList();
+    copyCalls("scattered", "a", concatenate(List.of(kept, old)));
+    assertContent("scattered", concatenate(List.of(kept, old)));
+    cluster.executeSql("ALTER TABLE scattered SET (retention_days = 30)");
+    waitUntilResult("SELECT count(*) FROM scattered", "2");
+    assertContent("scattered", kept);
+  }
+
+  @Test
+  void coversLoadThatWasOpenWhenProjectionsWereCreated() throws Exception {
+    createTable("backfilled");
+    copyCalls("backfilled", "a", generateCalls(0, 5000));
+    try (Connection connection = cluster.connect()) {
+      connection.setAutoCommit(false);
+      TestCluster.copyCsv(connection, "backfilled", formatCsv(generateCalls(1, 5000)));
+      createProjections("backfilled");
+      assertContent("backfilled", generateCalls(0, 5000));
+      connection.commit();
+    }
+    assertContent(
+        "backfilled", concatenate(List.of(generateCalls(0, 5000), generateCalls(1, 5000))));
+  }
+
+  @Test
+  void compactsLoadsAndThenRemovesAndReplacesSome() throws Exception {
+    createTable("compacted");
+    createProjections("compacted");
+    Map<String, List<Call>> loads = new HashMap<>();
+    for (int hour = 0; hour < 30; hour++) {
+      loads.put("hour" + hour, generateCalls(hour, 3000));
+      copyCalls("compacted", "hour" + hour, loads.get("hour" + hour));
+    }
+    waitUntilResult(
+        "SELECT pending_merges FROM system.compaction WHERE table_name = 'compacted'", "0");
+    // Four days, counting those of the late rows, times three projections.
+    assertThat(
+            cluster.queryRows("SELECT count(*) FROM system.parts WHERE table_name = 'compacted'"))
+        .containsExactly("12");
+    assertContent("compacted", concatenate(loads.values()));
+
+    cluster.executeSql("ALTER TABLE compacted DROP LOAD 'hour3'");
+    loads.remove("hour3");
+    assertContent("compacted", concatenate(loads.values()));
+
+    loads.put("hour25", generateCalls(25, 1000));
+    runLoad(
+            "compacted",
+            "--load-id",
+            "hour25",
+            "--replace",
+            "hour25",
+            writeCsv("corrected.csv", loads.get("hour25")))
+        .assertSuccess();
+    assertContent("compacted", concatenate(loads.values()));
+  }
+
+  @Test
+  void neverCommitsPartOfLoadWhenNodesFail() throws Exception {
+    createTable("interrupted");
+    List<Call> calls = generateCalls(0, 600_000);
+    byte[] csv = formatCsv(calls).getBytes(UTF_8);
+    try (Connection connection = cluster.connect()) {
+      connection.setAutoCommit(false);
+      TestCluster.executeSql(connection, "SET skipline.load_id = 'a'");
+      CopyIn copy =
+          connection
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyIn("COPY interrupted FROM STDIN WITH (FORMAT csv)");
+      copy.writeToCopy(csv, 0, csv.length);
+      copy.endCopy();
+      // The restart loses the sorted runs, which are temporary files.
+      cluster.killNodes("storage-1", "storage-2", "storage-3", "storage-4");
+      cluster.startAllNodes();
+      assertThatThrownBy(connection::commit)
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("58000"));
+    }
+    assertContent("interrupted", List.of());
+
+    cluster.killNodes("storage-1");
+    try {
+      copyCalls("interrupted", "a", calls);
+      assertContent("interrupted", calls);
+    } finally {
+      cluster.startAllNodes();
+    }
+  }
+}
