@@ -71,11 +71,6 @@ public final class TimeBucket {
     return new Coverage(keys, covered);
   }
 
-  /** Like {@link #rewrite(Expression, Expression, long, long)}, for rows of any time. */
-  public @Nullable Expression rewrite(Expression expression, Expression storedKey) {
-    return rewrite(expression, storedKey, Long.MIN_VALUE, Long.MAX_VALUE);
-  }
-
   /**
    * Returns an expression over {@code storedKey} with the same value as {@code expression}, or null
    * if that reads another column or can vary within a bucket.

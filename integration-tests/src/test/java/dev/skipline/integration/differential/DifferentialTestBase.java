@@ -1,0 +1,51 @@
+package dev.skipline.integration.differential;
+
+import dev.skipline.integration.TestCluster;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+
+/**
+ * Runs PostgreSQL and a Skipline cluster for one test class. The system properties {@code
+ * differential.seed} and {@code differential.scale} select other random cases, and more of them.
+ */
+abstract class DifferentialTestBase {
+  static final long SEED = Long.getLong("differential.seed", 1);
+  static final int SCALE = Integer.getInteger("differential.scale", 1);
+
+  /**
+   * Between them: half-hour offsets, a half-hour transition, and transitions at and after midnight.
+   */
+  static final List<String> TIME_ZONES =
+      List.of(
+          "UTC",
+          "America/New_York",
+          "Asia/Kolkata",
+          "Australia/Lord_Howe",
+          "America/Havana",
+          "America/St_Johns");
+
+  private static PostgresServer postgres;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startServers() throws Exception {
+    postgres = new PostgresServer();
+    cluster = TestCluster.start(4, 1);
+  }
+
+  @AfterAll
+  static void stopServers() {
+    try (var _ = postgres;
+        var _ = cluster) {
+      postgres = null;
+      cluster = null;
+    }
+  }
+
+  static DifferentialSession openSession() throws IOException, SQLException {
+    return new DifferentialSession(postgres, cluster);
+  }
+}
