@@ -1,14 +1,16 @@
 package dev.skipline.cluster.store;
 
+import dev.skipline.storage.part.FileId;
+
 import com.google.common.util.concurrent.RateLimiter;
 import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.StoredFile;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -50,7 +52,9 @@ public final class FileClient {
         file,
         (offset, length) -> {
           rateLimiter.acquire(Math.max(1, length));
-          return FileService.readRange(source, offset, length);
+          try (RandomAccessFile input = new RandomAccessFile(source.toFile(), "r")) {
+            return FileService.readRange(input, offset, length);
+          }
         });
   }
 
@@ -77,7 +81,12 @@ public final class FileClient {
     } while (offset < file.byteCount());
   }
 
-  /** Makes {@code source} upload its copy to {@code target}; fails if that copy is damaged. */
+  /** Asks {@code node} to verify its copy, without waiting; the periodic scrub covers a lost request. */
+  public void reportSuspectedFile(NodeAddress node, FileId id) {
+    var _ = client.call(node, FileService.SUSPECT, id, REQUEST_TIMEOUT);
+  }
+
+/** Makes {@code source} upload its copy to {@code target}; fails if that copy is damaged. */
   public CompletableFuture<Empty> copyFile(
       NodeAddress source, NodeAddress target, StoredFile file, long bytesPerSecond) {
     return client.call(
@@ -85,19 +94,5 @@ public final class FileClient {
         FileService.COPY,
         new FileService.CopyRequest(file.id(), target, bytesPerSecond),
         REQUEST_TIMEOUT.plusSeconds(4 * file.byteCount() / bytesPerSecond));
-  }
-
-  /** Reads up to {@code length} unverified bytes; fewer at the end of the file. */
-  public CompletableFuture<byte[]> readRange(NodeAddress node, FileId id, long offset, int length) {
-    return client.call(
-        node, FileService.READ, new FileService.ReadRequest(id, offset, length), REQUEST_TIMEOUT);
-  }
-
-  /**
-   * Asks {@code node} to verify its copy, without waiting; the periodic scrub covers a lost
-   * request.
-   */
-  public void reportSuspectedFile(NodeAddress node, FileId id) {
-    var _ = client.call(node, FileService.SUSPECT, id, REQUEST_TIMEOUT);
   }
 }

@@ -23,21 +23,17 @@ public final class FileService {
   /** One piece of an upload. Pieces are sent in order, and the last one publishes the file. */
   record WriteRequest(UUID uploadId, LocalFile file, long offset, byte[] content) {}
 
-  /** Reads up to {@code length} bytes; fewer at the end of the file. */
-  record ReadRequest(FileId id, long offset, int length) {}
-
   record CopyRequest(FileId id, NodeAddress target, long bytesPerSecond) {}
 
   static final RpcMethod<WriteRequest, Empty> WRITE =
       new RpcMethod<>("file.write", WriteRequest.class, Empty.class).asBulk();
-  static final RpcMethod<ReadRequest, byte[]> READ =
-      new RpcMethod<>("file.read", ReadRequest.class, byte[].class);
+
   static final RpcMethod<CopyRequest, Empty> COPY =
       new RpcMethod<>("file.copy", CopyRequest.class, Empty.class);
-  static final RpcMethod<FileId, Empty> SUSPECT =
-      new RpcMethod<>("file.suspect", FileId.class, Empty.class);
 
-  private static final Duration UPLOAD_IDLE_TIMEOUT = Duration.ofMinutes(2);
+  static final RpcMethod<FileId, Empty> SUSPECT = new RpcMethod<>("file.suspect", FileId.class, Empty.class);
+
+private static final Duration UPLOAD_IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   private final FileStore store;
   private final Scrubber scrubber;
@@ -59,14 +55,12 @@ public final class FileService {
       RpcServer server, FileStore store, Scrubber scrubber, FileClient client) {
     FileService service = new FileService(store, scrubber);
     server.registerBlocking(WRITE, service::writePiece);
-    server.registerBlocking(READ, service::readRange);
+
     server.registerBlocking(COPY, request -> service.copyFile(request, client));
-    server.registerBlocking(
-        SUSPECT,
-        id -> {
-          scrubber.suspectFile(id);
-          return Empty.INSTANCE;
-        });
+server.registerBlocking(SUSPECT, id -> {
+      scrubber.suspectFile(id);
+      return Empty.INSTANCE;
+    });
   }
 
   private Empty writePiece(WriteRequest request) throws IOException {
@@ -97,23 +91,13 @@ public final class FileService {
     }
   }
 
-  private byte[] readRange(ReadRequest request) throws IOException {
-    try {
-      return readRange(
-          store.getPath(store.getFile(request.id())), request.offset(), request.length());
-    } catch (IOException failure) {
-      scrubber.suspectFile(request.id());
-      throw failure;
-    }
-  }
-
-  static byte[] readRange(Path path, long offset, int length) throws IOException {
-    try (RandomAccessFile input = new RandomAccessFile(path.toFile(), "r")) {
-      byte[] content = new byte[Math.clamp(input.length() - offset, 0, length)];
-      input.seek(offset);
-      input.readFully(content);
-      return content;
-    }
+  /** Reads up to {@code length} bytes; fewer at the end of the file. */
+  public static byte[] readRange(RandomAccessFile input, long offset, int length)
+      throws IOException {
+    byte[] content = new byte[Math.clamp(input.length() - offset, 0, length)];
+    input.seek(offset);
+    input.readFully(content);
+    return content;
   }
 
   private Empty copyFile(CopyRequest request, FileClient client) {

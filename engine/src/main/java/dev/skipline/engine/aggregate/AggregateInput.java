@@ -15,7 +15,7 @@ public record AggregateInput(List<Expression> values, Expression filter) {
   /**
    * Returns the input of {@code call}, with {@code CASE WHEN c THEN x END} turned into a filter.
    */
-  static AggregateInput of(AggregateCall call) {
+  public static AggregateInput of(AggregateCall call) {
     if (call.arguments().isEmpty()) {
       return new AggregateInput(List.of(), call.filter());
     }

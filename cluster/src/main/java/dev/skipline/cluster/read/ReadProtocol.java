@@ -1,0 +1,61 @@
+package dev.skipline.cluster.read;
+
+import dev.skipline.cluster.rpc.Empty;
+import dev.skipline.cluster.rpc.RpcMethod;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.ScanResult;
+import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.storage.part.FileId;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+
+/** The calls through which brokers read storage nodes. All are free of side effects on data. */
+public final class ReadProtocol {
+  public static final RpcMethod<ScanRequest, Reply> SCAN =
+      new RpcMethod<>("read.scan", ScanRequest.class, Reply.class);
+  public static final RpcMethod<ManifestRequest, Reply> READ_MANIFESTS =
+      new RpcMethod<>("read.manifests", ManifestRequest.class, Reply.class);
+  public static final RpcMethod<Held, Reply> FETCH_RESULT =
+      new RpcMethod<>("read.fetch", Held.class, Reply.class).asBulk();
+  public static final RpcMethod<Held, Empty> DISCARD_RESULT =
+      new RpcMethod<>("read.discard", Held.class, Empty.class);
+
+  private ReadProtocol() {}
+
+  /** All of one query's chunks on one node. */
+  public record ScanRequest(
+      List<List<SegmentScan>> resultGroups, ScanOutput output, boolean pruningEnabled) {}
+
+  public record ManifestRequest(List<FileId> manifests, Set<Integer> columnIds) {}
+
+  /**
+   * How busy a node is, as every reply reports it.
+   *
+   * @param utilization the recent CPU use of the process over its cores
+   */
+  public record NodeLoad(double utilization, int coreCount) {}
+
+  public record Reply(NodeLoad load, Body body) {}
+
+  /** The outcome of a request. */
+  public sealed interface Body {}
+
+  public record Scanned(ScanResult result) implements Body {}
+
+  /** One entry per requested manifest, in request order. */
+  public record Manifests(List<ManifestBlocks> manifests) implements Body {}
+
+  /** Verified bytes of a manifest; a column that the part lacks has no entry. */
+  public record ManifestBlocks(byte[] header, Map<Integer, byte[]> columns) {}
+
+  /** The request yielded nothing, because {@code file} is missing or damaged on the node. */
+  public record Unreadable(FileId file, String reason) implements Body {}
+
+  /** The result is large and stays on the node until the broker has room to fetch it. */
+  public record Held(UUID resultId, long byteCount) implements Body {}
+
+  /** A held result was not fetched in time; the scan must be repeated. */
+  public record Expired() implements Body {}
+}

@@ -1,0 +1,182 @@
+package dev.skipline.cluster.routing;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.skipline.cluster.read.ReadProtocol;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.ScanResult;
+import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.planner.access.ScanStream;
+import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.QueryStatistics.Counter;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Scan tasks running on storage nodes. */
+final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask> {
+  /** A row scan known to return more rows than this is an export. */
+  private static final long EXPORT_ROWS = 1 << 20;
+
+  /** One client consumes an export, so more requests would only fill the nodes' memory. */
+  private static final int EXPORT_REQUEST_COUNT = 4;
+
+  private final RpcClient client;
+  private final ScanOutput output;
+  private final QueryContext context;
+  private final Dispatcher<ScanTask> dispatcher;
+  private final Deque<Partial> partials = new ArrayDeque<>();
+
+  /** The chunks of each result group that no accepted reply has covered. */
+  private final long[] remainingChunks;
+
+  /** The queue whose permit this scan holds. */
+  private @Nullable AdmissionQueue admission;
+
+  DistributedScan(Router router, List<ScanTask> tasks, ScanOutput output, QueryContext context) {
+    this.client = router.getClient();
+    this.output = output;
+    this.context = context;
+    remainingChunks = new long[tasks.isEmpty() ? 0 : tasks.getLast().resultGroup() + 1];
+    long certainRows = 0;
+    for (ScanTask task : tasks) {
+      remainingChunks[task.resultGroup()] += task.chunks().length;
+      certainRows += task.filter().equals(Filter.ALL) ? task.rowCount() : 0;
+    }
+    boolean export =
+        output instanceof ScanOutput.Rows rows
+            && rows.order().isEmpty()
+            && certainRows >= Math.min(EXPORT_ROWS, rows.limit());
+    dispatcher =
+        new Dispatcher<>(router, this, export ? EXPORT_REQUEST_COUNT : Integer.MAX_VALUE, context);
+    dispatcher.addTasks(tasks);
+    if (!tasks.isEmpty()) {
+      admission = router.getAdmissionQueue(ScanTask.sumRows(tasks));
+      admission.acquirePermit(context);
+    }
+  }
+
+  @Override
+  public Part getPart(ScanTask task) {
+    return task.part();
+  }
+
+  @Override
+  public StoredFile getFile(ScanTask task, Part part) {
+    return part.segments().get(task.segmentIndex());
+  }
+
+  @Override
+  public long getRowCount(ScanTask task) {
+    return task.rowCount();
+  }
+
+  @Override
+  public CompletableFuture<ReadProtocol.Reply> sendRequest(
+      NodeAddress address, List<ScanTask> tasks) {
+    List<List<SegmentScan>> groups = new ArrayList<>();
+    int previousGroup = -1;
+    for (ScanTask task : tasks) {
+      if (task.resultGroup() != previousGroup) {
+        previousGroup = task.resultGroup();
+        groups.add(new ArrayList<>());
+      }
+      groups
+          .getLast()
+          .add(new SegmentScan(getFile(task, task.part()).id(), task.chunks(), task.filter()));
+    }
+    return client.call(
+        address,
+        ReadProtocol.SCAN,
+        new ReadProtocol.ScanRequest(groups, output, context.isPruningEnabled()),
+        Dispatcher.REQUEST_TIMEOUT);
+  }
+
+  @Override
+  public @Nullable Partial readPartial() {
+    while (partials.isEmpty()) {
+      Dispatcher.Accepted<ScanTask> accepted = dispatcher.awaitReply();
+      if (accepted == null) {
+        checkState(
+            Arrays.stream(remainingChunks).allMatch(count -> count == 0),
+            "replies do not cover every planned chunk exactly once");
+        return null;
+      }
+      acceptResult(accepted.tasks(), ((ReadProtocol.Scanned) accepted.body()).result());
+    }
+    // From here a row stream runs at its client's pace, which must not tie up a permit.
+    if (output instanceof ScanOutput.Rows rows && rows.order().isEmpty()) {
+      releasePermit();
+    }
+    return partials.removeFirst();
+  }
+
+  private void acceptResult(List<ScanTask> tasks, ScanResult result) {
+    QueryStatistics statistics = context.getStatistics();
+    statistics.addCount(Counter.CHUNKS_READ, result.statistics().chunksRead());
+    statistics.addCount(Counter.ROWS_READ, result.statistics().rowsRead());
+    statistics.addCount(Counter.BYTES_READ, result.statistics().bytesRead());
+
+    // A row scan may complete only the leading chunks of its request; the rest become new tasks.
+    List<ScanTask> unfinished = new ArrayList<>();
+    IntArrayList groups = new IntArrayList();
+    int unattributedChunks = result.completedChunks();
+    for (ScanTask task : tasks) {
+      int[] chunks = task.chunks();
+      int completed = Math.min(unattributedChunks, chunks.length);
+      unattributedChunks -= completed;
+      remainingChunks[task.resultGroup()] -= completed;
+      if (completed < chunks.length) {
+        unfinished.add(
+            new ScanTask(
+                task.part(),
+                task.segmentIndex(),
+                Arrays.copyOfRange(chunks, completed, chunks.length),
+                task.filter(),
+                task.rowCount() * (chunks.length - completed) / chunks.length,
+                task.resultGroup()));
+      }
+      if (groups.isEmpty() || groups.topInt() != task.resultGroup()) {
+        groups.add(task.resultGroup());
+      }
+    }
+    if (!unfinished.isEmpty()) {
+      dispatcher.addTasks(unfinished);
+    }
+    for (int i = 0; i < groups.size(); i++) {
+      int group = groups.getInt(i);
+      List<Batch> batches = result.partials().get(i);
+      for (int j = 0; j < batches.size(); j++) {
+        partials.add(
+            new Partial(
+                group, batches.get(j), j == batches.size() - 1 && remainingChunks[group] == 0));
+      }
+    }
+  }
+
+  private void releasePermit() {
+    if (admission != null) {
+      admission.releasePermit();
+      admission = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    releasePermit();
+    dispatcher.close();
+  }
+}

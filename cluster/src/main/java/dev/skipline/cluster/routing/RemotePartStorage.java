@@ -1,0 +1,158 @@
+package dev.skipline.cluster.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.skipline.cluster.read.ReadProtocol;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.PartStorage;
+import dev.skipline.planner.access.PartSynopses;
+import dev.skipline.planner.access.ScanStream;
+import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.storage.manifest.ColumnSynopses;
+import dev.skipline.storage.manifest.Manifest;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads parts on storage nodes. Manifests are immutable, so their cached columns are never stale.
+ */
+public final class RemotePartStorage implements PartStorage {
+  private static final int ENTRY_OVERHEAD_BYTES = 200;
+
+  /** The column ID under which a manifest's header is cached. */
+  private static final int HEADER = -1;
+
+  private record Key(FileId manifest, int columnId) {}
+
+  private final Router router;
+
+  /** Holds a {@link Manifest} for {@link #HEADER}, otherwise {@link ColumnSynopses}. */
+  private final Cache<Key, Object> cache;
+
+  public RemotePartStorage(Router router, long cacheBytes) {
+    this.router = router;
+    cache =
+        Caffeine.newBuilder()
+            .maximumWeight(cacheBytes)
+            .executor(Runnable::run)
+            .<Key, Object>weigher((_, value) ->
+                ENTRY_OVERHEAD_BYTES
+                    + (value instanceof Manifest manifest
+                        ? Math.toIntExact(manifest.estimateBytes())
+                        : ((ColumnSynopses) value).byteCount()))
+            .build();
+  }
+
+  @Override
+  public ScanStream startScan(List<ScanTask> tasks, ScanOutput output, QueryContext context) {
+    return new DistributedScan(router, tasks, output, context);
+  }
+
+  @Override
+  public List<PartSynopses> loadSynopses(
+      List<Part> parts, Set<Integer> columnIds, QueryContext context) {
+    PartSynopses[] synopses = new PartSynopses[parts.size()];
+    List<Integer> missingIndexes = new ArrayList<>();
+    for (int i = 0; i < synopses.length; i++) {
+      PartSynopses cached = findCachedSynopses(parts.get(i).getId(), columnIds);
+      if (cached == null) {
+        missingIndexes.add(i);
+      } else {
+        synopses[i] = cached;
+      }
+    }
+    if (!missingIndexes.isEmpty()) {
+      try (Dispatcher<Integer> dispatcher =
+          new Dispatcher<>(
+              router,
+              new ManifestProtocol(router.getClient(), parts, columnIds),
+              Integer.MAX_VALUE,
+              context)) {
+        dispatcher.addTasks(missingIndexes);
+        for (var reply = dispatcher.awaitReply(); reply != null; reply = dispatcher.awaitReply()) {
+          Iterator<ReadProtocol.ManifestBlocks> manifests =
+              ((ReadProtocol.Manifests) reply.body()).manifests().iterator();
+          for (int index : reply.tasks()) {
+            synopses[index] = cacheSynopses(parts.get(index).getId(), columnIds, manifests.next());
+          }
+        }
+      }
+    }
+    return Arrays.asList(synopses);
+  }
+
+  private @Nullable PartSynopses findCachedSynopses(FileId id, Set<Integer> columnIds) {
+    if (!(cache.getIfPresent(new Key(id, HEADER)) instanceof Manifest manifest)) {
+      return null;
+    }
+    Map<Integer, ColumnSynopses> columns = HashMap.newHashMap(columnIds.size());
+    for (Integer columnId : columnIds) {
+      if (!(cache.getIfPresent(new Key(id, columnId)) instanceof ColumnSynopses column)) {
+        return null;
+      }
+      columns.put(columnId, column);
+    }
+    return new PartSynopses(manifest, columns);
+  }
+
+  private PartSynopses cacheSynopses(
+      FileId id, Set<Integer> columnIds, ReadProtocol.ManifestBlocks blocks) {
+    Manifest manifest = Manifest.readHeader(blocks.header());
+    cache.put(new Key(id, HEADER), manifest);
+    Map<Integer, ColumnSynopses> columns = new HashMap<>();
+    for (int columnId : columnIds) {
+      ColumnSynopses column =
+          manifest.findBlock(columnId) == null
+              ? ColumnSynopses.ALL_NULL
+              : manifest.readColumn(columnId, requireNonNull(blocks.columns().get(columnId)), 0);
+      cache.put(new Key(id, columnId), column);
+      columns.put(columnId, column);
+    }
+    return new PartSynopses(manifest, columns);
+  }
+
+  /** A task is an index into {@code parts}. */
+  private record ManifestProtocol(RpcClient client, List<Part> parts, Set<Integer> columnIds)
+      implements Dispatcher.Protocol<Integer> {
+    @Override
+    public Part getPart(Integer task) {
+      return parts.get(task);
+    }
+
+    @Override
+    public StoredFile getFile(Integer task, Part part) {
+      return part.manifest();
+    }
+
+    @Override
+    public long getRowCount(Integer task) {
+      return 0;
+    }
+
+    @Override
+    public CompletableFuture<ReadProtocol.Reply> sendRequest(
+        NodeAddress address, List<Integer> tasks) {
+      List<FileId> manifests = tasks.stream().map(index -> parts.get(index).getId()).toList();
+      return client.call(
+          address,
+          ReadProtocol.READ_MANIFESTS,
+          new ReadProtocol.ManifestRequest(manifests, columnIds),
+          Dispatcher.REQUEST_TIMEOUT);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package dev.skipline.cluster.routing;
+
+import dev.skipline.cluster.catalog.state.CatalogState;
+import dev.skipline.cluster.catalog.state.StorageNodeInfo;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.storage.part.Part;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One broker's view of the storage nodes, shared by its queries. Thread-safe. */
+public final class Router {
+  private static final double LATENCY_SMOOTHING = 0.002;
+
+  /** Hedges allowed per request sent, and in one burst. */
+  private static final double HEDGE_RATIO = 0.03;
+
+  private static final double MAX_HEDGE_BURST = 100;
+
+  private final RpcClient client;
+  private final AdmissionQueue shortScans = new AdmissionQueue(64, Duration.ofSeconds(2));
+  private final AdmissionQueue mediumScans = new AdmissionQueue(24, Duration.ofSeconds(2));
+  private final AdmissionQueue longScans = new AdmissionQueue(8, Duration.ofSeconds(5));
+  private volatile CatalogState state = CatalogState.EMPTY;
+  private volatile Map<Integer, RoutedNode> nodes = Map.of();
+  private double logTypicalLatencyNanos = Math.log(1e6);
+  private double hedgeTokens;
+
+  public Router(RpcClient client) {
+    this.client = client;
+  }
+
+  /** Follows the catalog; one thread calls it, in position order. */
+  public void updateState(CatalogState newState) {
+    if (!newState.nodes().equals(state.nodes())) {
+      updateNodes(newState.nodes().values());
+    }
+    state = newState;
+  }
+
+  void updateNodes(Collection<StorageNodeInfo> members) {
+    Map<Integer, RoutedNode> newNodes = new HashMap<>();
+    for (StorageNodeInfo info : members) {
+      RoutedNode node = nodes.get(info.id());
+      if (node == null || !node.address.equals(info.address())) {
+        node = new RoutedNode(info.id(), info.address(), client);
+        node.sendProbe();
+      }
+      node.setDown(!info.isLive());
+      newNodes.put(info.id(), node);
+    }
+    nodes = newNodes;
+  }
+
+  /**
+   * Returns the queue for a scan of {@code rowCount} rows, so that long scans cannot crowd out
+   * short ones.
+   */
+  AdmissionQueue getAdmissionQueue(long rowCount) {
+    long rowsPerNode = rowCount / Math.max(1, nodes.size());
+    return rowsPerNode < 1 << 20 ? shortScans : rowsPerNode < 1 << 26 ? mediumScans : longScans;
+  }
+
+  RpcClient getClient() {
+    return client;
+  }
+
+  /** Returns null for a node that has left the cluster. */
+  @Nullable RoutedNode findNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  /** Returns {@code part} with the replicas that repair has given it since a query's snapshot. */
+  Part findCurrentPart(Part part) {
+    return state.tables().values().stream()
+        .flatMap(table ->
+            table
+                .getParts(part.projectionId())
+                .getPartsByDay()
+                .getOrDefault(part.day(), List.of())
+                .stream())
+        .filter(current -> current.getId().equals(part.getId()))
+        .findAny()
+        .orElse(part);
+  }
+
+  /** Returns the moving geometric mean of the latency of all requests. */
+  synchronized long getTypicalLatencyNanos() {
+    return (long) Math.exp(logTypicalLatencyNanos);
+  }
+
+  void recordLatency(RoutedNode node, long startNanos) {
+    long nowNanos = System.nanoTime();
+    double logRatio = Math.log(nowNanos - startNanos + 1.0);
+    synchronized (this) {
+      logRatio -= logTypicalLatencyNanos;
+      logTypicalLatencyNanos += LATENCY_SMOOTHING * logRatio;
+      hedgeTokens = Math.min(MAX_HEDGE_BURST, hedgeTokens + HEDGE_RATIO);
+    }
+    node.recordSlowdown(logRatio, nowNanos);
+  }
+
+  synchronized boolean tryAcquireHedge() {
+    if (hedgeTokens < 1) {
+      return false;
+    }
+    hedgeTokens--;
+    return true;
+  }
+}

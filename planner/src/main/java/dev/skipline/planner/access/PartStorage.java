@@ -1,0 +1,18 @@
+package dev.skipline.planner.access;
+
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.storage.part.Part;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The storage nodes as the planner sees them. Methods throw if no replica of a file is readable.
+ */
+public interface PartStorage {
+  /** Returns the synopses of {@code columnIds} for each of {@code parts}, in order. */
+  List<PartSynopses> loadSynopses(List<Part> parts, Set<Integer> columnIds, QueryContext context);
+
+  /** Starts {@code tasks}, which are in ascending order of result group. */
+  ScanStream startScan(List<ScanTask> tasks, ScanOutput output, QueryContext context);
+}

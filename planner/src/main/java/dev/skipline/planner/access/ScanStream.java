@@ -1,0 +1,22 @@
+package dev.skipline.planner.access;
+
+import dev.skipline.core.vector.Batch;
+import org.jspecify.annotations.Nullable;
+
+/** The partial results of running scan tasks, in arrival order. Closing it cancels the rest. */
+public interface ScanStream extends AutoCloseable {
+  /**
+   * A share of the result of one result group.
+   *
+   * @param last true only if no other partial of the group follows
+   */
+  record Partial(int resultGroup, Batch batch, boolean last) {}
+
+  /**
+   * Blocks for the next partial. Returns null only once every chunk is accounted for exactly once.
+   */
+  @Nullable Partial readPartial();
+
+  @Override
+  void close();
+}
