@@ -41,4 +41,9 @@ public enum QueryClass {
   public String toString() {
     return name().toLowerCase(Locale.ROOT);
   }
+
+  /** Whether this is a search, lookup or dashboard class. */
+  public boolean isShort() {
+    return latencyLimitMillis == SEARCH.latencyLimitMillis;
+  }
 }

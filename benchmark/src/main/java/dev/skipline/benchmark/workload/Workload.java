@@ -3,9 +3,11 @@ package dev.skipline.benchmark.workload;
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.Distribution;
 import dev.skipline.benchmark.data.RandomBits;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * A seeded, unbounded sequence of queries. The saved dashboards and reports depend on the data
@@ -40,5 +42,22 @@ public record Workload(Dataset dataset, long seed, OptionalInt incidentLoad, Str
     }
     throw new IllegalArgumentException(
         "no query's label starts with \"" + labelPrefix + "\"; the classes are " + CLASSES);
+  }
+
+  public Workload selectLabel(String prefix) {
+    return new Workload(dataset, seed, incidentLoad, prefix);
+  }
+
+  /** Returns the classes, or the labels of the templates, that occur in this workload. */
+  public List<String> listLabels(int loadCount, boolean listsTemplates) {
+    return IntStream.range(0, labelPrefix.isEmpty() ? 5000 : 300)
+        .mapToObj(index -> createQuery(index, loadCount))
+        .sorted(Comparator.comparing(WorkloadQuery::queryClass).thenComparing(WorkloadQuery::shape))
+        .map(query ->
+            listsTemplates || labelPrefix.contains(".")
+                ? query.getLabel()
+                : query.queryClass().toString())
+        .distinct()
+        .toList();
   }
 }

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Divides one machine's memory and cores among the JVMs of a local cluster. */
-final class JvmOptions {
+public final class JvmOptions {
   private JvmOptions() {}
 
   /** Returns the flags of {@code node}. The user's come last and so override the others. */
@@ -46,7 +46,8 @@ final class JvmOptions {
     return options;
   }
 
-  private static List<String> readCommonOptions() throws IOException {
+  /** Returns the flags that every node needs. */
+  public static List<String> readCommonOptions() throws IOException {
     try (InputStream input = requireNonNull(JvmOptions.class.getResourceAsStream("/jvm.options"))) {
       return new String(input.readAllBytes(), UTF_8)
           .lines()

@@ -1,0 +1,152 @@
+package dev.skipline.benchmark;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.skipline.benchmark.data.Dataset;
+import dev.skipline.benchmark.data.DatasetOptions;
+import dev.skipline.benchmark.data.LoadFileFormat;
+import dev.skipline.benchmark.driver.BrokerOptions;
+import dev.skipline.benchmark.driver.DatasetLoader;
+import dev.skipline.benchmark.driver.Workers;
+import dev.skipline.benchmark.query.CallSchema;
+import dev.skipline.server.client.ConnectionUrl;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "generate",
+    description = "Generates hourly loads of synthetic call records, one file each.")
+final class GenerateCommand implements Callable<Integer> {
+  @Mixin private DatasetOptions datasetOptions;
+
+  @Option(
+      names = "--loads",
+      paramLabel = "N",
+      defaultValue = "24",
+      description = "The number of hourly loads.")
+  private int loadCount;
+
+  @Option(
+      names = "--first-load",
+      paramLabel = "N",
+      defaultValue = "0",
+      description = "The index of the first load.")
+  private int firstLoad;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "I",
+      defaultValue = "0",
+      description = "Generates only the loads whose index is I modulo --shards.")
+  private int shardIndex;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "The number of machines that divide the loads.")
+  private int shardCount;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "The number of loads in progress at once.")
+  private int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+  @Option(names = "--format", defaultValue = "parquet", description = "parquet (zstd) or csv.")
+  private LoadFileFormat format;
+
+  @Option(
+      names = "--output-directory",
+      paramLabel = "DIR",
+      description = "Receives the files and schema.sql. With --load, holds the temporary files.")
+  private @Nullable Path outputDirectory;
+
+  @Option(
+      names = "--create-schema",
+      description = "First creates the table, index and rollups on the cluster.")
+  private boolean createsSchema;
+
+  @Option(
+      names = "--load",
+      description = "Loads each file into the cluster and deletes it. Safe to repeat.")
+  private boolean loadsFiles;
+
+  @Mixin private BrokerOptions brokers;
+
+  @Override
+  public Integer call() throws IOException, SQLException, InterruptedException {
+    checkArgument(
+        loadCount >= 0 && firstLoad >= 0, "--loads and --first-load must not be negative");
+    checkArgument(
+        shardIndex >= 0 && shardIndex < shardCount,
+        "--shard must be at least 0 and less than --shards");
+    checkArgument(
+        loadsFiles || outputDirectory != null || loadCount == 0,
+        "pass --output-directory or --load");
+    Path directory =
+        outputDirectory == null
+            ? Files.createTempDirectory("skipline-generate-")
+            : Files.createDirectories(outputDirectory);
+    try {
+      List<ConnectionUrl> urls = createsSchema || loadsFiles ? brokers.getUrls() : List.of();
+      generateLoads(
+          new DatasetLoader(
+              datasetOptions.getDataset(), urls, brokers.getTable(), format, directory));
+    } finally {
+      if (outputDirectory == null) {
+        Files.delete(directory);
+      }
+    }
+    return 0;
+  }
+
+  private void generateLoads(DatasetLoader loader)
+      throws IOException, SQLException, InterruptedException {
+    Dataset dataset = loader.dataset();
+    if (createsSchema) {
+      loader.createSchema();
+    }
+    if (!loadsFiles && outputDirectory != null) {
+      Files.writeString(
+          outputDirectory.resolve("schema.sql"),
+          String.join(";\n", CallSchema.renderDdl(dataset, loader.table())) + ";\n");
+    }
+    int[] loadIndexes =
+        IntStream.range(firstLoad, firstLoad + loadCount)
+            .filter(index -> index % shardCount == shardIndex)
+            .toArray();
+    long startNanos = System.nanoTime();
+    AtomicInteger completedCount = new AtomicInteger();
+    Workers.runTasks(
+        threadCount,
+        loadIndexes.length,
+        index -> {
+          if (loadsFiles) {
+            loader.generateAndLoad(loadIndexes[index]);
+          } else {
+            loader.generateFile(loadIndexes[index]);
+          }
+          int completed = completedCount.incrementAndGet();
+          if (completed % Math.ceilDiv(loadIndexes.length, 10) == 0) {
+            System.err.printf("%d of %d loads%n", completed, loadIndexes.length);
+          }
+        });
+    System.out.printf(
+        "%s %,d rows in %d loads in %.1f s%n",
+        loadsFiles ? "Loaded" : "Generated",
+        IntStream.of(loadIndexes).mapToLong(dataset::getRowCount).sum(),
+        loadIndexes.length,
+        (System.nanoTime() - startNanos) / 1e9);
+  }
+}

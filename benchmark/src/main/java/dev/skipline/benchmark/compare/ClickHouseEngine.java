@@ -1,0 +1,143 @@
+package dev.skipline.benchmark.compare;
+
+import static dev.skipline.benchmark.data.CallFields.CALLEE_NUMBER;
+import static dev.skipline.benchmark.data.CallFields.CALL_ID;
+import static dev.skipline.benchmark.data.CallFields.CITY;
+import static dev.skipline.benchmark.data.CallFields.IMEI;
+import static dev.skipline.benchmark.data.CallFields.REGION;
+import static dev.skipline.benchmark.data.CallFields.SESSION_ID;
+import static dev.skipline.benchmark.query.SqlRenderer.join;
+
+import dev.skipline.benchmark.data.Dataset;
+import dev.skipline.benchmark.data.Field;
+import dev.skipline.benchmark.data.RowBlock;
+import dev.skipline.benchmark.data.ValueType;
+import dev.skipline.benchmark.driver.Workers;
+import dev.skipline.benchmark.query.CallSchema;
+import dev.skipline.benchmark.query.CallSchema.Rollup;
+import dev.skipline.benchmark.query.Output;
+import dev.skipline.benchmark.query.Query;
+import dev.skipline.benchmark.query.SqlRenderer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * ClickHouse, embedded through chdb. journal/peer-comparison.md has the layouts that were tried.
+ */
+final class ClickHouseEngine extends PeerEngine {
+  private final int clientCount;
+
+  ClickHouseEngine(Dataset dataset, PeerProcess process, int clientCount) {
+    super(dataset, process, new Renderer());
+    this.clientCount = clientCount;
+  }
+
+  @Override
+  public void loadFiles(List<Path> files) throws IOException, SQLException, InterruptedException {
+    List<String> elements = new ArrayList<>();
+    dataset.getFields().forEach(field -> elements.add(field + " " + getColumnType(field)));
+    addSkipIndexes(elements, "bloom_filter(0.001)", CALL_ID, IMEI, CALLEE_NUMBER, SESSION_ID);
+    addSkipIndexes(elements, "set(32)", REGION, CITY);
+    executeStatement(
+        "CREATE TABLE calls ("
+            + String.join(", ", elements)
+            + ") ENGINE = MergeTree PARTITION BY toDate(start_time)"
+            + " ORDER BY "
+            + System.getProperty("ch", "(toStartOfHour(start_time), tower_id, start_time)"));
+    executeStatement(
+        "CREATE MATERIALIZED VIEW calls_by_subscriber ENGINE = MergeTree PARTITION BY toYYYYMM(start_time)"
+            + " ORDER BY (subscriber_id, start_time) SETTINGS index_granularity = 1024 AS SELECT "
+            + join(SUBSCRIBER_FIELDS, Field::name)
+            + " FROM calls");
+    for (Rollup rollup : CallSchema.listRollups(dataset)) {
+      executeStatement(
+          "CREATE MATERIALIZED VIEW %s ENGINE = SummingMergeTree ORDER BY (start_time, %s) AS %s"
+              .formatted(
+                  rollup.name(), join(rollup.dimensions(), Field::name), renderSummary(rollup)));
+    }
+    Workers.runTasks(
+        clientCount,
+        files.size(),
+        index ->
+            executeStatement(
+                "INSERT INTO calls SELECT * FROM file($path$"
+                    + files.get(index)
+                    + "$path$, Parquet)"));
+  }
+
+  @Override
+  public void finishCompaction() throws IOException, SQLException, InterruptedException {
+    List<String> tables =
+        Stream.concat(
+                Stream.of("calls", "calls_by_subscriber"),
+                CallSchema.listRollups(dataset).stream().map(Rollup::name))
+            .toList();
+    Workers.runTasks(
+        clientCount,
+        tables.size(),
+        index -> executeStatement("OPTIMIZE TABLE " + tables.get(index) + " FINAL"));
+  }
+
+  @Override
+  public String renderQuery(Query query) {
+    // Without the setting, an aggregate of no rows is 0 instead of NULL.
+    return super.renderQuery(query)
+        + (query.getKeys().isEmpty() ? " SETTINGS aggregate_functions_null_for_empty = 1" : "");
+  }
+
+  @Override
+  public long getStoredBytes() throws IOException, SQLException {
+    return queryLong("SELECT sum(bytes_on_disk) FROM system.parts WHERE active");
+  }
+
+  private void addSkipIndexes(List<String> elements, String type, Field... fields) {
+    Stream.of(fields)
+        .filter(dataset.getFields()::contains)
+        .forEach(field ->
+            elements.add("INDEX skip_%s %s TYPE %s GRANULARITY 1".formatted(field, field, type)));
+  }
+
+  /** Only sparse columns are Nullable, which is slower; a block of rows reveals which they are. */
+  private String getColumnType(Field field) {
+    String type =
+        switch (field.type().kind()) {
+          case TIMESTAMP -> "DateTime64(3, 'UTC')";
+          default -> field.type().toSql();
+        };
+    if (LongStream.of(new RowBlock(dataset, 0, 0, 10_000).getCodes(field))
+        .anyMatch(code -> code == ValueType.NULL)) {
+      type = "Nullable(" + type + ")";
+    }
+    boolean hasDictionary =
+        field.type().kind() == ValueType.Kind.TEXT && field.usage() == Field.Usage.DIMENSION;
+    return hasDictionary ? "LowCardinality(" + type + ")" : type;
+  }
+
+  private static final class Renderer extends SqlRenderer {
+    @Override
+    public String renderOutput(Output output) {
+      return super.renderOutput(output).replace("count(*)", "count()");
+    }
+
+    @Override
+    protected String renderTimeBucket(Output.TimeBucket bucket) {
+      return switch (bucket) {
+        case FIVE_MINUTES -> "toStartOfFiveMinutes(start_time)";
+        case HOUR -> "toStartOfHour(start_time)";
+        case DAY -> "toStartOfDay(start_time)";
+      };
+    }
+
+    /** An unquoted fraction would be a Float64. */
+    @Override
+    protected String renderLiteral(Field field, long code) {
+      String literal = super.renderLiteral(field, code);
+      return field.type().kind() == ValueType.Kind.DECIMAL ? "'" + literal + "'" : literal;
+    }
+  }
+}

@@ -1,0 +1,251 @@
+package dev.skipline.benchmark.compare;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.skipline.benchmark.data.Dataset;
+import dev.skipline.benchmark.driver.Workers;
+import dev.skipline.benchmark.query.Query;
+import dev.skipline.benchmark.query.SqlRenderer;
+import dev.skipline.benchmark.verify.Answers;
+import dev.skipline.benchmark.workload.Workload;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Runs the same queries on each engine in turn, and compares their answers and CPU time. */
+final class Comparison {
+  @Option(
+      names = "--clients",
+      paramLabel = "N",
+      defaultValue = "8",
+      description = "Concurrent queries, and concurrent loads.")
+  private int clientCount;
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "SECONDS",
+      defaultValue = "60",
+      description = "Each engine first runs the mix this long with caches off.")
+  private int warmupSeconds;
+
+  @Option(
+      names = "--mix-queries",
+      paramLabel = "N",
+      defaultValue = "3000",
+      description = "Queries in each run of the mix.")
+  private int mixQueryCount;
+
+  @Option(
+      names = "--cache-warmup-queries",
+      paramLabel = "N",
+      defaultValue = "10000",
+      description = "Unmeasured queries that fill each engine's caches.")
+  private int cacheWarmupQueryCount;
+
+  @Option(
+      names = "--class-queries",
+      paramLabel = "N",
+      defaultValue = "200",
+      description = "Queries in each run of a long class; short classes run five times as many.")
+  private int classQueryCount;
+
+  @Option(
+      names = "--runs",
+      paramLabel = "N",
+      defaultValue = "3",
+      description = "Alternating runs of each measurement, each with new queries.")
+  private int runCount;
+
+  @Option(
+      names = "--class",
+      paramLabel = "LABEL",
+      defaultValue = "",
+      description = "Restricts the mix to one class or template.")
+  private String labelPrefix;
+
+  @Option(names = "--by-template", description = "Reports each template instead of each class.")
+  private boolean reportsTemplates;
+
+  @Option(
+      names = "--query-seed",
+      paramLabel = "N",
+      description = "Determines the queries. Default: a new seed for each run.")
+  private @Nullable Long querySeed;
+
+  private long nextQueryIndex;
+  private int comparedAnswerCount;
+  private int differenceCount;
+
+  private record Measurement(
+      double cpuMillisPerQuery,
+      double[] latencyMillis,
+      List<List<List<@Nullable String>>> answers) {}
+
+  int getClientCount() {
+    return clientCount;
+  }
+
+  /** Prints the comparison and returns whether all answers agreed. */
+  boolean compareEngines(Map<String, Engine> engines, Dataset dataset, int loadCount)
+      throws IOException, SQLException, InterruptedException {
+    checkArgument(runCount > 0, "--runs must be positive");
+    Workload workload =
+        new Workload(
+            dataset,
+            querySeed != null ? querySeed : System.currentTimeMillis(),
+            OptionalInt.empty(),
+            labelPrefix);
+    for (Engine engine : engines.values()) {
+      warmUpEngine(engine, workload, loadCount);
+    }
+    System.out.printf(
+        "%nCPU ms per query: mean of %d runs (best-worst), p99 latency in ms; %d clients; query seed %d%n%-26s",
+        runCount, clientCount, workload.seed(), "");
+    engines.keySet().forEach(name -> System.out.printf(" %-32s", name));
+    System.out.println(" ratio");
+    for (String label : workload.listLabels(loadCount, reportsTemplates)) {
+      Workload selected = workload.selectLabel(label);
+      boolean isShort = selected.createQuery(0, loadCount).queryClass().isShort();
+      printRow(label, engines, selected, loadCount, classQueryCount * (isShort ? 5 : 1), false);
+    }
+    printRow("mix, caches off", engines, workload, loadCount, mixQueryCount, false);
+    List<Query> warmupQueries = createQueries(workload, loadCount, cacheWarmupQueryCount);
+    for (Engine engine : engines.values()) {
+      Workers.runTasks(
+          clientCount,
+          warmupQueries.size(),
+          index -> engine.executeQuery(engine.renderQuery(warmupQueries.get(index)), true));
+    }
+    printRow("mix, caches on", engines, workload, loadCount, mixQueryCount, true);
+    System.out.printf(
+        "Compared %d pairs of answers: %d differ%n", comparedAnswerCount, differenceCount);
+    return differenceCount == 0;
+  }
+
+  private void warmUpEngine(Engine engine, Workload workload, int loadCount)
+      throws IOException, SQLException, InterruptedException {
+    long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(warmupSeconds);
+    // Negative indexes keep these queries apart from the measured ones.
+    AtomicLong queryIndex = new AtomicLong();
+    Workers.runTasks(
+        clientCount,
+        clientCount,
+        _ -> {
+          while (System.nanoTime() < endNanos) {
+            engine.executeQuery(
+                engine.renderQuery(
+                    workload.createQuery(queryIndex.decrementAndGet(), loadCount).query()),
+                false);
+          }
+        });
+  }
+
+  private void printRow(
+      String title,
+      Map<String, Engine> engines,
+      Workload workload,
+      int loadCount,
+      int queryCount,
+      boolean useCache)
+      throws IOException, SQLException, InterruptedException {
+    if (queryCount == 0) {
+      return;
+    }
+    Map<String, List<Measurement>> measurements = new LinkedHashMap<>();
+    for (int run = 0; run < runCount; run++) {
+      List<Query> queries = createQueries(workload, loadCount, queryCount);
+      Measurement first = null;
+      for (Map.Entry<String, Engine> engine : engines.entrySet()) {
+        Measurement measurement = measureQueries(engine.getValue(), queries, useCache);
+        if (first == null) {
+          first = measurement;
+        } else {
+          compareAnswers(queries, first, measurement, engine.getKey());
+        }
+        measurements.computeIfAbsent(engine.getKey(), _ -> new ArrayList<>()).add(measurement);
+      }
+    }
+    System.out.printf("%-26s", title);
+    List<Double> means = new ArrayList<>();
+    for (List<Measurement> runs : measurements.values()) {
+      var cpu = runs.stream().mapToDouble(Measurement::cpuMillisPerQuery).summaryStatistics();
+      double[] latencies =
+          runs.stream()
+              .flatMapToDouble(run -> Arrays.stream(run.latencyMillis()))
+              .sorted()
+              .toArray();
+      System.out.printf(
+          " %-32s",
+          "%.2f (%.2f-%.2f), %.0f"
+              .formatted(
+                  cpu.getAverage(),
+                  cpu.getMin(),
+                  cpu.getMax(),
+                  latencies[latencies.length * 99 / 100]));
+      means.add(cpu.getAverage());
+    }
+    System.out.println(
+        means.size() < 2
+            ? ""
+            : " %.2fx"
+                .formatted(Collections.min(means.subList(1, means.size())) / means.getFirst()));
+  }
+
+  private List<Query> createQueries(Workload workload, int loadCount, int queryCount) {
+    long firstIndex = nextQueryIndex;
+    nextQueryIndex += queryCount;
+    return LongStream.range(firstIndex, nextQueryIndex)
+        .mapToObj(index -> workload.createQuery(index, loadCount).query())
+        .toList();
+  }
+
+  private Measurement measureQueries(Engine engine, List<Query> queries, boolean useCache)
+      throws IOException, SQLException, InterruptedException {
+    List<String> statements = queries.stream().map(engine::renderQuery).toList();
+    List<List<List<@Nullable String>>> answers =
+        new ArrayList<>(Collections.nCopies(queries.size(), List.of()));
+    double[] latencyMillis = new double[queries.size()];
+    double initialCpuSeconds = engine.getCpuSeconds();
+    Workers.runTasks(
+        clientCount,
+        queries.size(),
+        index -> {
+          long startNanos = System.nanoTime();
+          answers.set(index, engine.executeQuery(statements.get(index), useCache));
+          latencyMillis[index] = (System.nanoTime() - startNanos) / 1e6;
+        });
+    return new Measurement(
+        1000 * (engine.getCpuSeconds() - initialCpuSeconds) / queries.size(),
+        latencyMillis,
+        answers);
+  }
+
+  private void compareAnswers(
+      List<Query> queries, Measurement expected, Measurement actual, String engineName) {
+    for (int index = 0; index < queries.size(); index++) {
+      Query query = queries.get(index);
+      comparedAnswerCount++;
+      Answers.findDifference(
+              query,
+              Answers.parseRows(query, expected.answers().get(index)),
+              Answers.parseRows(query, actual.answers().get(index)))
+          .ifPresent(difference -> {
+            differenceCount++;
+            System.out.printf(
+                "%s differs: %s%n    %s%n",
+                engineName, difference, new SqlRenderer().renderQuery(query, "calls"));
+          });
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package dev.skipline.benchmark.compare;
+
+import dev.skipline.benchmark.query.Query;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A database under comparison, with its data in one directory. The table is named calls. */
+interface Engine extends AutoCloseable {
+  /** Creates the schema and loads {@code files}, where file i holds load i. */
+  void loadFiles(List<Path> files) throws IOException, SQLException, InterruptedException;
+
+  /** Returns once the engine has merged the loaded data into its final layout. */
+  void finishCompaction() throws IOException, SQLException, InterruptedException;
+
+  /** Returns the SQL that answers {@code query} best on this engine. */
+  String renderQuery(Query query);
+
+  /** Thread-safe. With {@code useCache}, the engine may reuse earlier queries' results. */
+  List<List<@Nullable String>> executeQuery(String sql, boolean useCache)
+      throws IOException, SQLException, InterruptedException;
+
+  /** Returns the user and system CPU time of all the engine's processes. */
+  double getCpuSeconds() throws IOException;
+
+  /** Returns the size of one replica of the table with its indexes and rollups. */
+  long getStoredBytes() throws IOException, SQLException, InterruptedException;
+
+  @Override
+  void close() throws IOException, SQLException;
+
+  static double getCpuSeconds(ProcessHandle process) {
+    return process.info().totalCpuDuration().orElseThrow().toMillis() / 1e3;
+  }
+}

@@ -1,0 +1,106 @@
+package dev.skipline.benchmark.compare;
+
+import dev.skipline.benchmark.data.Dataset;
+import dev.skipline.benchmark.data.LoadFileFormat;
+import dev.skipline.benchmark.driver.ConnectionPool;
+import dev.skipline.benchmark.driver.DatasetLoader;
+import dev.skipline.benchmark.driver.Workers;
+import dev.skipline.benchmark.query.Query;
+import dev.skipline.benchmark.query.SqlRenderer;
+import dev.skipline.server.client.ConnectionUrl;
+import dev.skipline.server.local.ClusterOptions;
+import dev.skipline.server.local.LocalCluster;
+import dev.skipline.server.local.LocalNode;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A local Skipline cluster, queried through the PostgreSQL protocol. */
+final class SkiplineEngine implements Engine {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final int IDLE_SECONDS = 10;
+  private static final double IDLE_CORES = 0.3;
+
+  private final LocalCluster cluster;
+  private final DatasetLoader loader;
+  private final int clientCount;
+  private final ConnectionPool cachedConnections;
+  private final ConnectionPool uncachedConnections;
+
+  SkiplineEngine(Dataset dataset, Path directory, int clientCount, ClusterOptions options)
+      throws IOException, SQLException, InterruptedException {
+    this.clientCount = clientCount;
+    cluster = LocalCluster.configure(directory, options);
+    cluster.start();
+    List<ConnectionUrl> urls = List.of(ConnectionUrl.parse(cluster.getUrl()));
+    loader = new DatasetLoader(dataset, urls, "calls", LoadFileFormat.PARQUET, directory);
+    cachedConnections = new ConnectionPool(urls, clientCount, List.of(), TIMEOUT);
+    uncachedConnections =
+        new ConnectionPool(urls, clientCount, List.of("skipline.cache = off"), TIMEOUT);
+  }
+
+  @Override
+  public void loadFiles(List<Path> files) throws IOException, SQLException, InterruptedException {
+    loader.createSchema();
+    Workers.runTasks(clientCount, files.size(), index -> loader.loadFile(index, files.get(index)));
+  }
+
+  /** Compaction runs in the background, so this waits until the cluster is idle. */
+  @Override
+  public void finishCompaction() throws IOException, InterruptedException {
+    double cpuSeconds;
+    do {
+      cpuSeconds = getCpuSeconds();
+      Thread.sleep(Duration.ofSeconds(IDLE_SECONDS));
+    } while (getCpuSeconds() - cpuSeconds > IDLE_CORES * IDLE_SECONDS);
+  }
+
+  @Override
+  public String renderQuery(Query query) {
+    return new SqlRenderer().renderQuery(query, "calls");
+  }
+
+  @Override
+  public List<List<@Nullable String>> executeQuery(String sql, boolean useCache)
+      throws SQLException, InterruptedException {
+    return (useCache ? cachedConnections : uncachedConnections).executeSql(sql);
+  }
+
+  @Override
+  public double getCpuSeconds() throws IOException {
+    double seconds = 0;
+    for (LocalNode node : cluster.listNodes()) {
+      seconds +=
+          Engine.getCpuSeconds(
+              cluster
+                  .findProcess(node)
+                  .orElseThrow(() -> new IOException(node.id() + " has exited")));
+    }
+    return seconds;
+  }
+
+  @Override
+  public long getStoredBytes() throws SQLException, InterruptedException {
+    return Long.parseLong(
+        uncachedConnections
+            .executeSql("SELECT sum(byte_count) FROM system.segments")
+            .getFirst()
+            .getFirst());
+  }
+
+  @Override
+  public void close() throws IOException, SQLException {
+    cachedConnections.close();
+    uncachedConnections.close();
+    try {
+      cluster.stop();
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while stopping the cluster");
+    }
+  }
+}

@@ -1,0 +1,267 @@
+package dev.skipline.benchmark.driver;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.skipline.benchmark.compare.CompareCommand;
+import dev.skipline.benchmark.data.Dataset;
+import dev.skipline.benchmark.data.DatasetOptions;
+import dev.skipline.benchmark.data.LoadFileFormat;
+import dev.skipline.benchmark.fault.FaultsCommand;
+import dev.skipline.benchmark.history.HistoryCommand;
+import dev.skipline.benchmark.query.SqlRenderer;
+import dev.skipline.benchmark.workload.Workload;
+import dev.skipline.benchmark.workload.WorkloadQuery;
+import dev.skipline.server.client.ConnectionUrl;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The open-loop driver. The exit status is 1 after any error or wrong answer. */
+@Command(
+    name = "bench",
+    description = "Runs the reference or incident mix against generated call records.",
+    subcommands = {CompareCommand.class, FaultsCommand.class, HistoryCommand.class})
+public final class BenchCommand implements Callable<Integer> {
+  @Mixin private BrokerOptions brokers;
+  @Mixin private DatasetOptions datasetOptions;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      defaultValue = "600",
+      description = "Queries per second, open loop. 0 runs a closed loop of --clients.")
+  private double rate;
+
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      defaultValue = "200",
+      description = "Connections, used in rotation; production has 2200.")
+  private int connectionCount;
+
+  @Option(
+      names = "--clients",
+      paramLabel = "N",
+      defaultValue = "8",
+      description = "Concurrent queries in a closed loop.")
+  private int clientCount;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      defaultValue = "60",
+      description = "The measured interval.")
+  private int durationSeconds;
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "SECONDS",
+      defaultValue = "20",
+      description = "An unmeasured closed loop before it.")
+  private int warmupSeconds;
+
+  @Option(
+      names = "--load-interval",
+      paramLabel = "SECONDS",
+      defaultValue = "20",
+      description = "Appends the next hourly load this often; 0 never does.")
+  private int loadIntervalSeconds;
+
+  @Option(
+      names = "--incident",
+      description = "Aims 80%% of the queries at the same 81 towers and the same hour.")
+  private boolean isIncident;
+
+  @Option(
+      names = "--class",
+      paramLabel = "LABEL",
+      defaultValue = "",
+      description = "Runs one class or template alone, such as ad_hoc or ad_hoc.like.")
+  private String labelPrefix;
+
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "A session setting, such as skipline.cache=off. Repeatable.")
+  private List<String> settings = new ArrayList<>();
+
+  @Option(
+      names = "--query-seed",
+      paramLabel = "N",
+      description = "Determines the queries. Default: a new seed for each run.")
+  private @Nullable Long querySeed;
+
+  @Option(
+      names = "--verify",
+      paramLabel = "N",
+      defaultValue = "100",
+      description = "The number of answers to recompute after the run.")
+  private int answerSampleCount;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      defaultValue = "60",
+      description = "A query fails after waiting this long.")
+  private int timeoutSeconds;
+
+  @Option(names = "--by-template", description = "Reports each template instead of each class.")
+  private boolean reportsTemplates;
+
+  @Option(
+      names = "--cpu-per-class",
+      paramLabel = "SECONDS",
+      defaultValue = "0",
+      description = "Then runs each class alone for this long and reports its CPU per query.")
+  private int classSeconds;
+
+  @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description = "Writes each query's time, latency and SQLSTATE as CSV.")
+  private @Nullable Path timelineFile;
+
+  @Command(
+      name = "queries",
+      description = "Prints queries of the reference mix without running them.")
+  void printQueries(
+      @Mixin DatasetOptions options,
+      @Option(
+              names = "--loads",
+              paramLabel = "N",
+              defaultValue = "24",
+              description = "The number of loads in the table.")
+          int loadCount,
+      @Option(
+              names = "--count",
+              paramLabel = "N",
+              defaultValue = "100",
+              description = "The number of queries.")
+          int queryCount,
+      @Option(
+              names = "--class",
+              paramLabel = "LABEL",
+              defaultValue = "",
+              description = "Prints one class or template.")
+          String label,
+      @Option(
+              names = "--query-seed",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "Determines the queries.")
+          long seed) {
+    checkArgument(loadCount > 0, "--loads must be positive");
+    Workload workload = new Workload(options.getDataset(), seed, OptionalInt.empty(), label);
+    for (int index = 0; index < queryCount; index++) {
+      WorkloadQuery query = workload.createQuery(index, loadCount);
+      System.out.println(
+          new SqlRenderer().renderQuery(query.query(), "calls") + "; -- " + query.getLabel());
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException, SQLException, InterruptedException {
+    checkArgument(
+        rate >= 0 && durationSeconds > 0 && loadIntervalSeconds >= 0,
+        "--duration must be positive; --rate and --load-interval must not be negative");
+    Dataset dataset = datasetOptions.getDataset();
+    Duration timeout = Duration.ofSeconds(timeoutSeconds);
+    List<ConnectionUrl> urls = brokers.getUrls();
+    Path directory = Files.createTempDirectory("skipline-bench-");
+    try (ConnectionPool monitorConnection = new ConnectionPool(urls, 1, List.of(), timeout);
+        ConnectionPool connections = new ConnectionPool(urls, connectionCount, settings, timeout)) {
+      ClusterMonitor monitor = new ClusterMonitor(monitorConnection, dataset, brokers.getTable());
+      int loadCount = monitor.observeCluster().loadCount();
+      Workload workload =
+          new Workload(
+              dataset,
+              querySeed != null ? querySeed : System.currentTimeMillis(),
+              isIncident ? OptionalInt.of(loadCount - 1) : OptionalInt.empty(),
+              labelPrefix);
+      List<String> labels = workload.listLabels(loadCount, reportsTemplates);
+      System.out.printf(
+          "%s mix, query seed %d: %,d rows, %d columns, %d loads; %d connections to %d brokers; settings %s%n",
+          isIncident ? "Incident" : "Reference",
+          workload.seed(),
+          dataset.countRows(loadCount),
+          dataset.columnCount(),
+          loadCount,
+          connectionCount,
+          urls.size(),
+          settings);
+
+      WorkloadRunner runner =
+          new WorkloadRunner(
+              connections,
+              monitor,
+              new DatasetLoader(
+                  dataset, urls, brokers.getTable(), LoadFileFormat.PARQUET, directory));
+      RunRecord warmup = runner.runPlan(createClosedLoop(workload, warmupSeconds));
+      new RunReport(warmup, System.out).printErrors();
+      RunRecord record =
+          runner.runPlan(
+              new WorkloadRunner.Plan(
+                  workload,
+                  Duration.ofSeconds(durationSeconds),
+                  rate,
+                  clientCount,
+                  Duration.ofSeconds(loadIntervalSeconds),
+                  answerSampleCount));
+      printReport(record);
+      if (classSeconds > 0) {
+        printCpuPerClass(runner, workload, labels);
+      }
+      List<String> wrongAnswers = SampleVerifier.findWrongAnswers(dataset, record);
+      wrongAnswers.forEach(answer -> System.out.println("WRONG: " + answer));
+      System.out.printf(
+          "Verified %d sampled answers: %d wrong%n",
+          record.answerSamples().size(), wrongAnswers.size());
+      return wrongAnswers.isEmpty() && record.countSuccesses() == record.executions().size()
+          ? 0
+          : 1;
+    } finally {
+      Files.delete(directory);
+    }
+  }
+
+  private void printReport(RunRecord record) throws IOException {
+    RunReport report = new RunReport(record, System.out);
+    report.printLatencies(
+        reportsTemplates
+            ? RunRecord.Execution::label
+            : execution -> execution.queryClass().toString());
+    report.printSummary();
+    report.printCpuBalance();
+    report.printErrors();
+    if (timelineFile != null) {
+      report.writeTimeline(timelineFile);
+    }
+  }
+
+  private void printCpuPerClass(WorkloadRunner runner, Workload workload, List<String> labels)
+      throws IOException, SQLException, InterruptedException {
+    for (String label : labels) {
+      RunRecord record =
+          runner.runPlan(createClosedLoop(workload.selectLabel(label), classSeconds));
+      System.out.printf(
+          "%-26s %9.3f ms CPU/query over %d queries%n",
+          label, record.getCpuMillisPerQuery(), record.countSuccesses());
+      new RunReport(record, System.out).printErrors();
+    }
+  }
+
+  private WorkloadRunner.Plan createClosedLoop(Workload workload, int seconds) {
+    return new WorkloadRunner.Plan(
+        workload, Duration.ofSeconds(seconds), 0, clientCount, Duration.ZERO, 0);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.skipline.benchmark.driver;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.skipline.benchmark.data.Dataset;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Polls the nodes' CPU time and the number of committed loads. */
+final class ClusterMonitor {
+  static final Duration POLL_INTERVAL = Duration.ofSeconds(10);
+
+  private final ConnectionPool connections;
+  private final Dataset dataset;
+  private final String table;
+  private final AtomicInteger knownLoadCount = new AtomicInteger();
+
+  /** The cluster's state at some instant after {@code startNanos}. */
+  record Observation(
+      long startNanos, int loadCount, Map<String, Map<String, Double>> cpuSecondsByRole) {
+    /** Returns the CPU seconds that each node of {@code role} has used, unless it restarted. */
+    double[] getCpuSecondsSince(Observation earlier, String role) {
+      Map<String, Double> before = earlier.cpuSecondsByRole.getOrDefault(role, Map.of());
+      return cpuSecondsByRole.getOrDefault(role, Map.of()).entrySet().stream()
+          .mapToDouble(node ->
+              node.getValue() - before.getOrDefault(node.getKey(), Double.POSITIVE_INFINITY))
+          .filter(seconds -> seconds >= 0)
+          .toArray();
+    }
+
+    double getTotalCpuSecondsSince(Observation earlier) {
+      return cpuSecondsByRole.keySet().stream()
+          .flatMapToDouble(role -> Arrays.stream(getCpuSecondsSince(earlier, role)))
+          .sum();
+    }
+  }
+
+  ClusterMonitor(ConnectionPool connections, Dataset dataset, String table) {
+    this.connections = connections;
+    this.dataset = dataset;
+    this.table = table;
+  }
+
+  /** Every statement sent from now on must see at least this many loads. */
+  int getKnownLoadCount() {
+    return knownLoadCount.get();
+  }
+
+  void recordLoadCount(int loadCount) {
+    knownLoadCount.accumulateAndGet(loadCount, Math::max);
+  }
+
+  Observation observeCluster() throws SQLException, InterruptedException {
+    long startNanos = System.nanoTime();
+    Map<String, Map<String, Double>> cpuSecondsByRole = new TreeMap<>();
+    for (List<@Nullable String> node :
+        connections.executeSql(
+            "SELECT role, id, cpu_seconds FROM system.nodes WHERE cpu_seconds IS NOT NULL")) {
+      cpuSecondsByRole
+          .computeIfAbsent(node.get(0), _ -> new HashMap<>())
+          .put(node.get(1), Double.valueOf(node.get(2)));
+    }
+    long rowCount =
+        Long.parseLong(
+            connections.executeSql("SELECT count(*) FROM " + table).getFirst().getFirst());
+    int loadCount = 0;
+    long remainingRows = rowCount;
+    while (remainingRows > 0) {
+      remainingRows -= dataset.getRowCount(loadCount++);
+    }
+    checkArgument(
+        remainingRows == 0 && loadCount > 0,
+        "table %s has %s rows, which is not the size of loads 0 to N of %s; pass the options that generated it",
+        table,
+        rowCount,
+        dataset);
+    recordLoadCount(loadCount);
+    return new Observation(startNanos, loadCount, cpuSecondsByRole);
+  }
+}

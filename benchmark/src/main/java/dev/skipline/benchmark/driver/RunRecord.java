@@ -1,0 +1,66 @@
+package dev.skipline.benchmark.driver;
+
+import dev.skipline.benchmark.query.Query;
+import dev.skipline.benchmark.workload.QueryClass;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that the driver observed in one measurement interval. Times are System.nanoTime. */
+record RunRecord(
+    long startNanos,
+    long endNanos,
+    Queue<Execution> executions,
+    List<ClusterMonitor.Observation> observations,
+    List<Commit> commits,
+    Queue<AnswerSample> answerSamples) {
+  RunRecord(long startNanos, long endNanos) {
+    this(
+        startNanos,
+        endNanos,
+        new ConcurrentLinkedQueue<>(),
+        new CopyOnWriteArrayList<>(),
+        new CopyOnWriteArrayList<>(),
+        new ConcurrentLinkedQueue<>());
+  }
+
+  record Execution(
+      QueryClass queryClass,
+      String label,
+      long sqlHash,
+      long scheduledNanos,
+      long endNanos,
+      @Nullable String error,
+      @Nullable ScanFigures figures) {
+    /** An error misses every latency limit. */
+    double getLatencyMillis() {
+      return error == null ? (endNanos - scheduledNanos) / 1e6 : Double.POSITIVE_INFINITY;
+    }
+  }
+
+  record Commit(long startNanos, long acknowledgedNanos) {}
+
+  /** A reply, and the number of loads known to be committed before the query was sent. */
+  record AnswerSample(
+      Query query,
+      String sql,
+      int minimumLoadCount,
+      long endNanos,
+      List<List<@Nullable String>> rows) {}
+
+  double getSeconds() {
+    return (endNanos - startNanos) / 1e9;
+  }
+
+  long countSuccesses() {
+    return executions.stream().filter(execution -> execution.error() == null).count();
+  }
+
+  double getCpuMillisPerQuery() {
+    return 1000
+        * observations.getLast().getTotalCpuSecondsSince(observations.getFirst())
+        / (double) countSuccesses();
+  }
+}

@@ -1,0 +1,174 @@
+package dev.skipline.benchmark.fault;
+
+import static dev.skipline.server.node.Role.BROKER;
+import static dev.skipline.server.node.Role.CATALOG;
+import static dev.skipline.server.node.Role.STORAGE;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * The combinations of faults. Each starts from a fully replicated cluster and destroys data on at
+ * most two storage nodes and one catalog member, so no acknowledged load may be lost.
+ */
+enum Scenario {
+  KILL_TWO_STORAGE_NODES(true),
+  KILL_LEADER(true),
+  /** The node stays down until the others have restored its replicas. */
+  LOSE_STORAGE_NODE(true),
+  PAUSE_STORAGE_NODES(true),
+  PARTITION_STORAGE_NODES(true),
+  WIPE_AND_ROLL_BACK_STORAGE(true),
+  CORRUPT_STORAGE(true),
+  FILL_STORAGE_DISKS(true),
+  SKEW_CLOCKS(true),
+  PAUSE_LEADER(false),
+  /** Some chunks have no reachable copy. */
+  KILL_MOST_STORAGE_NODES(false),
+  KILL_BROKER(false),
+  KILL_ALL(false),
+  ISOLATE_LEADER_AND_BROKER(false),
+  ISOLATE_ZONE(false),
+  PARTITION_ONE_WAY(false),
+  WIPE_CATALOG_MEMBER(false),
+  ROLL_BACK_CATALOG_MEMBER(false),
+  /** One member lags, the second loses its newest entries, and the leader dies. */
+  ROLL_BACK_QUORUM(false),
+  CORRUPT_METADATA(false),
+  FILL_CATALOG_DISK(false),
+  /** Three faults of different kinds on any nodes, a few seconds apart. */
+  MIXED(false);
+
+  private final boolean requiresAvailability;
+
+  Scenario(boolean requiresAvailability) {
+    this.requiresAvailability = requiresAvailability;
+  }
+
+  /** Whether every query must succeed during the scenario. */
+  boolean requiresAvailability() {
+    return requiresAvailability;
+  }
+
+  void injectFaults(FaultInjector injector)
+      throws IOException, InterruptedException, TimeoutException {
+    VirtualCluster cluster = injector.getCluster();
+    VirtualHost leader = injector.getLeader();
+    List<VirtualHost> pair = injector.sampleHosts(STORAGE, 2);
+    switch (this) {
+      case KILL_TWO_STORAGE_NODES -> injector.killHosts(pair);
+      case KILL_LEADER -> injector.killHosts(List.of(leader));
+      case LOSE_STORAGE_NODE -> {
+        injector.killHosts(pair.subList(0, 1));
+        long startNanos = System.nanoTime();
+        cluster.awaitRecovery(pair.subList(0, 1));
+        System.out.printf(
+            "Fully replicated %.1f s after the loss of %s%n",
+            (System.nanoTime() - startNanos) / 1e9, pair.getFirst());
+      }
+      case PAUSE_STORAGE_NODES -> {
+        injector.pauseHost(pair.getFirst());
+        injector.pauseHost(pair.getLast());
+      }
+      case PARTITION_STORAGE_NODES -> {
+        injector.isolateHosts(pair.subList(0, 1));
+        injector.partitionOneWay(pair.getLast());
+      }
+      case WIPE_AND_ROLL_BACK_STORAGE -> {
+        injector.wipeDisk(pair.getFirst());
+        injector.rollBackDisk(pair.getLast());
+      }
+      case CORRUPT_STORAGE -> {
+        injector.corruptDataFiles(pair.getFirst());
+        injector.corruptDataFiles(pair.getLast());
+      }
+      case FILL_STORAGE_DISKS -> {
+        for (VirtualHost host :
+            injector.sampleHosts(STORAGE, injector.sampleElements(List.of(2, 4), 1).getFirst())) {
+          injector.fillDisk(host);
+        }
+      }
+      case SKEW_CLOCKS -> {
+        for (VirtualHost host : List.of(leader, injector.sampleHost(BROKER), pair.getFirst())) {
+          injector.skewClock(host);
+        }
+      }
+      case PAUSE_LEADER -> injector.pauseHost(leader);
+      case KILL_MOST_STORAGE_NODES -> injector.killHosts(injector.sampleHosts(STORAGE, 5));
+      case KILL_BROKER -> injector.killHosts(injector.sampleHosts(BROKER, 1));
+      case KILL_ALL -> injector.killHosts(cluster.listHosts());
+      case ISOLATE_LEADER_AND_BROKER ->
+          injector.isolateHosts(List.of(leader, injector.sampleHost(BROKER)));
+      case ISOLATE_ZONE ->
+          injector.isolateHosts(
+              cluster.listHosts().stream()
+                  .filter(host -> host.getZone().equals(pair.getFirst().getZone()))
+                  .toList());
+      case PARTITION_ONE_WAY -> {
+        injector.partitionOneWay(leader);
+        injector.partitionOneWay(injector.sampleHost(BROKER));
+      }
+      case WIPE_CATALOG_MEMBER -> {
+        injector.wipeDisk(injector.sampleHost(CATALOG));
+        injector.wipeDisk(pair.getFirst());
+      }
+      case ROLL_BACK_CATALOG_MEMBER -> {
+        injector.rollBackDisk(injector.sampleHost(CATALOG));
+        injector.rollBackDisk(pair.getFirst());
+      }
+      case ROLL_BACK_QUORUM -> rollBackQuorum(injector);
+      case CORRUPT_METADATA -> {
+        injector.corruptAnyFiles(injector.sampleHost(CATALOG));
+        injector.corruptAnyFiles(pair.getFirst());
+      }
+      case FILL_CATALOG_DISK -> {
+        injector.fillDisk(leader);
+        injector.fillDisk(injector.sampleHost(BROKER));
+      }
+      case MIXED -> injectMixedFaults(injector);
+    }
+  }
+
+  private static void rollBackQuorum(FaultInjector injector)
+      throws IOException, InterruptedException {
+    List<VirtualHost> followers =
+        injector.sampleHosts(CATALOG, 3).stream()
+            .filter(host -> !host.equals(injector.getLeader()))
+            .toList();
+    FaultInjector.takeSnapshot(followers.getLast());
+    injector.isolateHosts(followers.subList(0, 1));
+    injector.runTraffic();
+    injector.killHosts(List.of(injector.getLeader()));
+    injector.rollBackDisk(followers.getLast());
+    injector.liftFaults();
+    injector.runTraffic();
+  }
+
+  private static void injectMixedFaults(FaultInjector injector)
+      throws IOException, InterruptedException {
+    Iterator<VirtualHost> hosts =
+        injector.sampleElements(injector.getCluster().listHosts(), 3).iterator();
+    for (int kind : injector.sampleElements(List.of(0, 1, 2, 3, 4, 5, 6), 3)) {
+      VirtualHost host = hosts.next();
+      switch (kind) {
+        case 0 -> injector.killHosts(List.of(host));
+        case 1 -> injector.pauseHost(host);
+        case 2 -> injector.isolateHosts(List.of(host));
+        case 3 -> injector.partitionOneWay(host);
+        case 4 -> injector.rollBackDisk(host);
+        case 5 -> injector.fillDisk(host);
+        default -> injector.skewClock(host);
+      }
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,35 @@
+package dev.skipline.benchmark.history;
+
+import dev.skipline.server.client.ConnectionUrl;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** What the recording clients share. */
+record ClientContext(
+    List<ConnectionUrl> urls,
+    EventTable table,
+    HistoryFile history,
+    AtomicInteger nextLoadNumber,
+    CountDownLatch stopSignal) {
+  Connection openConnection(int broker) throws SQLException {
+    Properties properties = new Properties();
+    properties.setProperty("connectTimeout", "10");
+    properties.setProperty("socketTimeout", "60");
+    properties.setProperty("binaryTransfer", "false");
+    return urls.get(broker).connect(properties);
+  }
+
+  /** Waits for {@code millis}; returns false as soon as the clients are to stop. */
+  boolean continueAfter(long millis) throws InterruptedException {
+    return !stopSignal.await(millis, TimeUnit.MILLISECONDS);
+  }
+
+  static String describeFailure(SQLException failure) {
+    return failure.getSQLState() + " " + failure.getMessage();
+  }
+}

@@ -1,0 +1,152 @@
+package dev.skipline.benchmark.history;
+
+import com.google.common.collect.Comparators;
+import dev.skipline.benchmark.history.EventTable.Row;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A query on the event table. Its first output column is the load version that it read. */
+record EventQuery(long fromSecond, long toSecond, Selection selection, long key, Shape shape) {
+  private static final int SITE_RANGE_WIDTH = 40;
+  private static final int TOP_ROW_COUNT = 10;
+
+  /** Each selection exercises another access path. */
+  enum Selection {
+    ALL,
+    SITE_RANGE,
+    ACCOUNT,
+    CATEGORY,
+    TOKEN
+  }
+
+  enum Shape {
+    TOTALS,
+    BY_CATEGORY,
+    BY_HOUR,
+    BY_LOAD,
+    TOP_ROWS,
+    ALL_ROWS
+  }
+
+  /** Totals of each load's retained rows. */
+  static EventQuery ofRetainedRows(EventTable table) {
+    return new EventQuery(
+        table.startSecond(),
+        table.startSecond() + EventTable.DAY_COUNT * EventTable.DAY_SECONDS,
+        Selection.ALL,
+        0,
+        Shape.BY_LOAD);
+  }
+
+  /** Totals of each load's rows that retention may remove at any time. */
+  static EventQuery ofExpiredRows(EventTable table) {
+    return new EventQuery(0, table.startSecond(), Selection.ALL, 0, Shape.BY_LOAD);
+  }
+
+  /** Draws a query; a token comes from a recent one of loads [0, loadCount). */
+  static EventQuery sampleQuery(EventTable table, int loadCount, SplittableRandom random) {
+    if (random.nextInt(50) == 0) {
+      return random.nextBoolean() ? ofExpiredRows(table) : ofRetainedRows(table);
+    }
+    Selection selection =
+        List.of(Selection.values()).get(random.nextInt(Selection.values().length));
+    Shape shape = List.of(Shape.values()).get(random.nextInt(Shape.values().length));
+    long key =
+        switch (selection) {
+          case ALL -> 0;
+          case SITE_RANGE -> random.nextInt(EventTable.SITE_COUNT);
+          case ACCOUNT -> random.nextInt(EventTable.ACCOUNT_COUNT);
+          case CATEGORY -> random.nextInt(EventTable.CATEGORY_COUNT);
+          case TOKEN ->
+              table
+                  .generateRow(Math.max(0, loadCount - random.nextInt(30)), random.nextInt(200))
+                  .token();
+        };
+    int span = EventTable.DAY_COUNT * EventTable.DAY_SECONDS;
+    boolean isExport =
+        shape == Shape.ALL_ROWS && (selection == Selection.ALL || selection == Selection.CATEGORY);
+    int from = isExport || random.nextBoolean() ? random.nextInt(span) : 0;
+    int to =
+        isExport
+            ? from + random.nextInt(1, 7200)
+            : random.nextBoolean() ? random.nextInt(from, span) + 1 : span;
+    return new EventQuery(
+        table.startSecond() + from, table.startSecond() + to, selection, key, shape);
+  }
+
+  String renderSql(String table) {
+    String source =
+        " FROM %s WHERE event_time >= '%s' AND event_time < '%s'"
+                .formatted(
+                    table, EventTable.formatTime(fromSecond), EventTable.formatTime(toSecond))
+            + switch (selection) {
+              case ALL -> "";
+              case SITE_RANGE -> " AND site >= " + key + " AND site < " + (key + SITE_RANGE_WIDTH);
+              case ACCOUNT -> " AND account = " + key;
+              case CATEGORY -> " AND category = 'c" + key + "'";
+              case TOKEN -> " AND token = " + key;
+            };
+    String totals = "count(*), coalesce(sum(amount), 0)" + source;
+    return "SELECT load_version(), "
+        + switch (shape) {
+          case TOTALS -> totals;
+          case BY_CATEGORY -> "category, " + totals + " GROUP BY 2";
+          case BY_HOUR -> "date_trunc('hour', event_time), " + totals + " GROUP BY 2";
+          case BY_LOAD -> "load_number, " + totals + " GROUP BY 2";
+          case TOP_ROWS ->
+              "*" + source + " ORDER BY event_time DESC, token DESC LIMIT " + TOP_ROW_COUNT;
+          case ALL_ROWS -> "*" + source;
+        };
+  }
+
+  /** Returns the expected rows without their version, as comma-separated values in any order. */
+  List<String> evaluateQuery(Stream<Row> rows) {
+    Stream<Row> matches = rows.filter(this::isSelected);
+    return switch (shape) {
+      case TOTALS -> List.of(formatTotals(matches.toList()));
+      case BY_CATEGORY -> groupRows(matches, Row::category, category -> "c" + category);
+      case BY_HOUR ->
+          groupRows(
+              matches, row -> row.second() / 3600, hour -> EventTable.formatTime(hour * 3600));
+      case BY_LOAD -> groupRows(matches, Row::loadNumber, Long::toString);
+      case TOP_ROWS ->
+          matches
+              .collect(
+                  Comparators.greatest(
+                      TOP_ROW_COUNT,
+                      Comparator.comparingLong(Row::second).thenComparingLong(Row::token)))
+              .stream()
+              .map(Row::toCsv)
+              .toList();
+      case ALL_ROWS -> matches.map(Row::toCsv).toList();
+    };
+  }
+
+  private boolean isSelected(Row row) {
+    return row.second() >= fromSecond
+        && row.second() < toSecond
+        && switch (selection) {
+          case ALL -> true;
+          case SITE_RANGE -> row.site() >= key && row.site() < key + SITE_RANGE_WIDTH;
+          case ACCOUNT -> row.account() == key;
+          case CATEGORY -> row.category() == key;
+          case TOKEN -> row.token() == key;
+        };
+  }
+
+  private static List<String> groupRows(
+      Stream<Row> rows, ToLongFunction<Row> key, LongFunction<String> formatter) {
+    return rows.collect(Collectors.groupingBy(key::applyAsLong)).entrySet().stream()
+        .map(group -> formatter.apply(group.getKey()) + "," + formatTotals(group.getValue()))
+        .toList();
+  }
+
+  private static String formatTotals(List<Row> rows) {
+    return rows.size() + "," + rows.stream().mapToLong(Row::amount).sum();
+  }
+}

@@ -1,0 +1,144 @@
+package dev.skipline.benchmark.history;
+
+import dev.skipline.benchmark.history.HistoryEntry.Episode;
+import dev.skipline.benchmark.history.HistoryEntry.FailedRead;
+import dev.skipline.benchmark.history.HistoryEntry.Read;
+import dev.skipline.benchmark.history.HistoryEntry.Write;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Checks a recorded history against the guarantees, and summarizes it. */
+public final class HistoryChecker {
+  private static final int PRINTED_VIOLATION_COUNT = 20;
+
+  private final List<HistoryEntry> entries;
+
+  public HistoryChecker(List<HistoryEntry> entries) {
+    this.entries = entries;
+  }
+
+  /** Prints the summary and the violations of a history file; returns the exit status. */
+  public static int checkFile(Path file, PrintStream output) throws IOException {
+    HistoryChecker checker = new HistoryChecker(HistoryFile.readEntries(file));
+    List<String> violations = checker.findViolations();
+    checker.printEpisodes(output);
+    violations.stream().limit(PRINTED_VIOLATION_COUNT).forEach(output::println);
+    output.printf(
+        "%d faults, %d acknowledged writes, %d checked queries, %d failed queries: %d violations%n",
+        checker.selectEntries(Episode.class).mapToInt(episode -> episode.faults().size()).sum(),
+        checker
+            .selectEntries(Write.class)
+            .filter(write -> write.acknowledgedMicros() != HistoryEntry.NEVER)
+            .count(),
+        checker.selectEntries(Read.class).count(),
+        checker.selectEntries(FailedRead.class).count(),
+        violations.size());
+    return violations.isEmpty() ? 0 : 1;
+  }
+
+  /** Each description starts with the guarantee that is violated. */
+  public List<String> findViolations() {
+    Queue<String> violations = new ConcurrentLinkedQueue<>();
+    selectEntries(HistoryEntry.Violation.class)
+        .forEach(violation -> violations.add(violation.description()));
+    checkVersionOrder(violations::add);
+    EventTable table = selectEntries(HistoryEntry.Header.class).findFirst().orElseThrow().table();
+    new ContentChecker(table, selectEntries(Write.class).toList(), violations::add)
+        .checkReads(selectEntries(Read.class).toList());
+    selectEntries(Episode.class)
+        .filter(Episode::requiresAvailability)
+        .forEach(episode ->
+            selectFailures(episode)
+                .forEach(read ->
+                    violations.add("availability: during " + episode.faults() + ", " + read)));
+    return List.copyOf(violations);
+  }
+
+  /** P3 in its strong form: no query reads an older version than any client saw before it began. */
+  private void checkVersionOrder(Consumer<String> violations) {
+    NavigableMap<Long, Long> newestVersionByTime = new TreeMap<>(Map.of(-1L, -1L));
+    List<Read> reads =
+        selectEntries(Read.class).sorted(Comparator.comparingLong(Read::endMicros)).toList();
+    for (Read read : reads) {
+      if (read.version() != null) {
+        long seenVersion = newestVersionByTime.lowerEntry(read.startMicros()).getValue();
+        if (read.version() < seenVersion) {
+          violations.accept("P3: version " + seenVersion + " was seen before " + read);
+        }
+        newestVersionByTime.put(
+            read.endMicros(), Math.max(read.version(), newestVersionByTime.lastEntry().getValue()));
+      }
+    }
+  }
+
+  private void printEpisodes(PrintStream output) {
+    output.printf(
+        "%-26s %8s %8s %8s %16s %19s%n",
+        "scenario", "episodes", "answered", "failed", "longest query ms", "longest recovery s");
+    selectEntries(Episode.class)
+        .collect(Collectors.groupingBy(Episode::scenario, TreeMap::new, Collectors.toList()))
+        .forEach((scenario, episodes) ->
+            output.printf(
+                "%-26s %8d %s %19.1f%n",
+                scenario,
+                episodes.size(),
+                summarizeReads(
+                    micros -> episodes.stream().anyMatch(episode -> isDuring(episode, micros))),
+                episodes.stream()
+                        .mapToLong(episode -> episode.recoveredMicros() - episode.endMicros())
+                        .max()
+                        .orElseThrow()
+                    / 1e6));
+    output.printf(
+        "%-26s %8d %s%n",
+        "whole run", selectEntries(Episode.class).count(), summarizeReads(_ -> true));
+  }
+
+  private String summarizeReads(LongPredicate startTimeFilter) {
+    var latencies =
+        selectEntries(Read.class)
+            .filter(read -> startTimeFilter.test(read.startMicros()))
+            .mapToLong(read -> read.endMicros() - read.startMicros())
+            .summaryStatistics();
+    long failureCount =
+        selectEntries(FailedRead.class)
+            .filter(read -> startTimeFilter.test(read.startMicros()))
+            .count();
+    return "%8d %8d %16d"
+        .formatted(latencies.getCount(), failureCount, Math.max(0, latencies.getMax()) / 1000);
+  }
+
+  private Stream<FailedRead> selectFailures(Episode episode) {
+    // A query that is still running when the next episode begins may fail because of that one.
+    long nextStart =
+        selectEntries(Episode.class)
+            .mapToLong(Episode::startMicros)
+            .filter(start -> start > episode.startMicros())
+            .min()
+            .orElse(HistoryEntry.NEVER);
+    return selectEntries(FailedRead.class)
+        .filter(read ->
+            isDuring(episode, read.startMicros())
+                && (read.startMicros() < episode.endMicros() || read.endMicros() < nextStart));
+  }
+
+  private static boolean isDuring(Episode episode, long micros) {
+    return micros >= episode.startMicros() && micros < episode.recoveredMicros();
+  }
+
+  private <T> Stream<T> selectEntries(Class<T> type) {
+    return entries.stream().filter(type::isInstance).map(type::cast);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.skipline.benchmark.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.google.common.hash.Hashing;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A line of a history. Times are microseconds of the recording process's monotonic clock. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
+public sealed interface HistoryEntry {
+  long NEVER = Long.MAX_VALUE;
+
+  /** The first entry. Time 0 is {@code epochMillis}. */
+  record Header(EventTable table, long epochMillis) implements HistoryEntry {}
+
+  /**
+   * An atomic load, removal or replacement, with all its retries. A load that the client abandons
+   * before COMMIT has no such entry, because it must never be visible.
+   *
+   * @param acknowledgedMicros {@link #NEVER} if the outcome is unknown
+   */
+  record Write(
+      long startMicros,
+      long acknowledgedMicros,
+      @Nullable Integer addedLoad,
+      @Nullable Integer removedLoad)
+      implements HistoryEntry {}
+
+  /**
+   * A successful query.
+   *
+   * @param version null if the result has no rows
+   */
+  record Read(
+      long startMicros,
+      long endMicros,
+      int broker,
+      String setting,
+      EventQuery query,
+      @Nullable Long version,
+      Digest result)
+      implements HistoryEntry {}
+
+  record FailedRead(
+      long startMicros, long endMicros, int broker, String setting, EventQuery query, String error)
+      implements HistoryEntry {}
+
+  /** An attempt at a write or a schema change, kept for diagnosis. */
+  record Attempt(
+      long startMicros, long endMicros, int broker, String action, @Nullable String error)
+      implements HistoryEntry {}
+
+  /**
+   * Faults that were active together, from their injection until the cluster had recovered.
+   *
+   * @param endMicros when the faults were lifted
+   * @param requiresAvailability whether every query in this interval must succeed
+   */
+  record Episode(
+      long startMicros,
+      long endMicros,
+      long recoveredMicros,
+      String scenario,
+      List<String> faults,
+      boolean requiresAvailability)
+      implements HistoryEntry {}
+
+  /** A violation that is evident without the rest of the history. */
+  record Violation(long timeMicros, String description) implements HistoryEntry {}
+
+  /** A multiset of rows; only totals, overall or per load, are kept in full. */
+  record Digest(int rowCount, long checksum, List<String> rows) {
+    static Digest of(EventQuery query, List<String> rows) {
+      long checksum =
+          rows.stream()
+              .mapToLong(row -> Hashing.farmHashFingerprint64().hashString(row, UTF_8).asLong())
+              .sum();
+      boolean isKept =
+          query.shape() == EventQuery.Shape.TOTALS
+              || (query.shape() == EventQuery.Shape.BY_LOAD
+                  && query.selection() == EventQuery.Selection.ALL);
+      return new Digest(
+          rows.size(), checksum, isKept ? rows.stream().sorted().toList() : List.of());
+    }
+  }
+}

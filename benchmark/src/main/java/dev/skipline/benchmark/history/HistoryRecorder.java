@@ -1,0 +1,98 @@
+package dev.skipline.benchmark.history;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.skipline.benchmark.data.RandomBits;
+import dev.skipline.benchmark.driver.ConnectionPool;
+import dev.skipline.benchmark.driver.Workers;
+import dev.skipline.server.client.ConnectionUrl;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Runs reading and writing clients against a cluster and records every request and reply. */
+public final class HistoryRecorder {
+  private static final int READER_COUNT = 12;
+  private static final int WRITER_COUNT = 2;
+  private static final int MAX_WRITE_PAUSE_MILLIS = 1200;
+  private static final int SCHEMA_CHANGE_PAUSE_MILLIS = 8000;
+
+  private final ClientContext context;
+  private final int queriesPerSecond;
+
+  public HistoryRecorder(
+      List<ConnectionUrl> urls, EventTable table, HistoryFile history, int queriesPerSecond) {
+    checkArgument(queriesPerSecond > 0, "the query rate must be positive: %s", queriesPerSecond);
+    context = new ClientContext(urls, table, history, new AtomicInteger(), new CountDownLatch(1));
+    this.queriesPerSecond = queriesPerSecond;
+  }
+
+  /**
+   * Creates the table and records traffic until {@code foreground} returns. Then every broker must
+   * answer a full scan, which shows that every acknowledged load is still there.
+   */
+  public void recordDuring(Workers.Task foreground)
+      throws IOException, SQLException, InterruptedException {
+    try (var connection = context.openConnection(0)) {
+      for (String statement : context.table().renderDdl()) {
+        ConnectionPool.executeSql(connection, statement);
+      }
+    }
+    List<Workers.Task> tasks = new ArrayList<>(List.of(foreground, this::runSchemaChanges));
+    tasks.addAll(Collections.nCopies(WRITER_COUNT, this::runWrites));
+    tasks.addAll(Collections.nCopies(READER_COUNT, this::runReads));
+    Workers.runTasks(
+        tasks.size(),
+        tasks.size(),
+        index -> {
+          try {
+            tasks.get(index).run(index);
+          } finally {
+            context.stopSignal().countDown();
+          }
+        });
+    try (ReadingClient client = new ReadingClient(context)) {
+      for (int broker = 0; broker < context.urls().size(); broker++) {
+        if (!client.runQuery(
+            broker, ReadingClient.FULL_SCAN, EventQuery.ofRetainedRows(context.table()))) {
+          context.history().appendViolation("P1: the final full scan failed on broker " + broker);
+        }
+      }
+    }
+  }
+
+  private void runReads(int clientIndex) throws IOException, SQLException, InterruptedException {
+    SplittableRandom random = createRandom(clientIndex);
+    try (ReadingClient client = new ReadingClient(context)) {
+      while (context.continueAfter(random.nextInt(1 + 2000 * READER_COUNT / queriesPerSecond))) {
+        client.runRandomQuery(random);
+      }
+    }
+  }
+
+  private void runWrites(int clientIndex) throws IOException, InterruptedException {
+    SplittableRandom random = createRandom(clientIndex);
+    WritingClient client = new WritingClient(context, random);
+    while (context.continueAfter(random.nextInt(MAX_WRITE_PAUSE_MILLIS))) {
+      client.runRandomWrite();
+    }
+  }
+
+  private void runSchemaChanges(int clientIndex) throws IOException, InterruptedException {
+    WritingClient client = new WritingClient(context, createRandom(clientIndex));
+    List<String> statements = context.table().renderSchemaChanges();
+    for (int index = 0; context.continueAfter(SCHEMA_CHANGE_PAUSE_MILLIS); index++) {
+      String statement = statements.get(index % statements.size());
+      client.sendRequest(statement, connection -> ConnectionPool.executeSql(connection, statement));
+    }
+  }
+
+  private SplittableRandom createRandom(int clientIndex) {
+    return new SplittableRandom(RandomBits.mix(~context.table().seed(), clientIndex));
+  }
+}

@@ -1,0 +1,194 @@
+package dev.skipline.benchmark.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.benchmark.history.EventTable.Row;
+import dev.skipline.benchmark.history.HistoryEntry.Digest;
+import dev.skipline.benchmark.history.HistoryEntry.Read;
+import dev.skipline.benchmark.history.HistoryEntry.Write;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Appends planted faults to a correct history in which version N holds loads 1 to N. */
+class HistoryCheckerTest {
+  private static final EventTable TABLE = EventTable.create("events", 1);
+  private static final EventQuery BY_LOAD = EventQuery.ofRetainedRows(TABLE);
+  private static final EventQuery EXPIRED = EventQuery.ofExpiredRows(TABLE);
+  private static final EventQuery EXPORT =
+      new EventQuery(
+          BY_LOAD.fromSecond(),
+          BY_LOAD.toSecond(),
+          EventQuery.Selection.ALL,
+          0,
+          EventQuery.Shape.ALL_ROWS);
+
+  private final List<HistoryEntry> entries = new ArrayList<>();
+  @TempDir Path directory;
+
+  @BeforeEach
+  void recordCorrectHistory() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int load = 1; load <= 3; load++) {
+      entries.add(new Write(100L * load, 100L * load + 10, load, null));
+      for (int index = 0; index < 20; index++) {
+        addRead(
+            100L * load + 20 + index,
+            load,
+            EventQuery.sampleQuery(TABLE, load, random),
+            generateRows(IntStream.rangeClosed(1, load).toArray()));
+      }
+    }
+  }
+
+  @Test
+  void acceptsEitherOrderOfConcurrentWrites() throws IOException {
+    entries.add(new Write(400, 500, 4, null));
+    entries.add(new Write(410, 510, 5, 1));
+    entries.add(new Write(600, HistoryEntry.NEVER, null, 2));
+    addRead(420, 3, BY_LOAD, generateRows(1, 2, 3));
+    addRead(430, 4, EXPORT, generateRows(2, 3, 5));
+    addRead(440, 5, BY_LOAD, generateRows(2, 3, 4, 5));
+    addRead(700, 5, BY_LOAD, generateRows(2, 3, 4, 5));
+    addRead(800, 6, BY_LOAD, generateRows(3, 4, 5));
+    assertThat(findViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsVersionOlderThanOneSeen() throws IOException {
+    entries.add(new Write(400, 500, 4, null));
+    addRead(410, 4, BY_LOAD, generateRows(1, 2, 3, 4));
+    addRead(420, 3, BY_LOAD, generateRows(1, 2, 3));
+    assertViolation("P3");
+  }
+
+  @Test
+  void detectsStaleVersionAfterAcknowledgement() throws IOException {
+    entries.add(new Write(400, 410, 4, null));
+    addRead(420, 3, BY_LOAD, generateRows(1, 2, 3));
+    assertViolation("P1");
+  }
+
+  @Test
+  void detectsDroppedChunk() throws IOException {
+    List<Row> rows = generateRows(1, 2, 3);
+    addRead(400, 3, EXPORT, rows.subList(64, rows.size()));
+    assertViolation("P1/P2");
+  }
+
+  @Test
+  void detectsDuplicatedChunk() throws IOException {
+    List<Row> rows = generateRows(1, 2, 3);
+    addRead(400, 3, BY_LOAD, Stream.concat(rows.stream(), rows.stream().limit(64)).toList());
+    assertViolation("P1/P2");
+  }
+
+  @Test
+  void detectsChunkReadInPlaceOfAnother() throws IOException {
+    List<Row> rows = generateRows(1, 2, 3);
+    addRead(
+        400,
+        3,
+        EXPORT,
+        Stream.concat(rows.stream().skip(64), rows.stream().skip(64).limit(64)).toList());
+    assertViolation("P1/P2");
+  }
+
+  @Test
+  void detectsHalfVisibleLoad() throws IOException {
+    entries.add(new Write(400, 500, 4, null));
+    addRead(410, 4, EXPORT, generateRows(4, 1, 2, 3).stream().skip(100).toList());
+    assertViolation("P1/P2");
+  }
+
+  @Test
+  void detectsHalfVisibleReplacement() throws IOException {
+    entries.add(new Write(400, 500, 4, 1));
+    addRead(410, 4, EXPORT, generateRows(1, 2, 3, 4));
+    assertViolation("P1/P2");
+  }
+
+  @Test
+  void detectsLostLoad() throws IOException {
+    entries.add(new Write(400, 410, 4, null));
+    entries.add(new Write(420, 430, 5, null));
+    addRead(440, 4, BY_LOAD, generateRows(1, 2, 3, 5));
+    assertViolation("P1/P2");
+  }
+
+  @Test
+  void detectsUnacknowledgedLoadThatDisappears() throws IOException {
+    entries.add(new Write(400, HistoryEntry.NEVER, 4, null));
+    addRead(410, 4, BY_LOAD, generateRows(1, 2, 3, 4));
+    addRead(420, 5, BY_LOAD, generateRows(1, 2, 3));
+    assertViolation("P1/P2");
+  }
+
+  @Test
+  void detectsVisibleAbandonedLoad() throws IOException {
+    addRead(400, 4, BY_LOAD, generateRows(1, 2, 3, 4));
+    assertViolation("P1/P2");
+  }
+
+  @Test
+  void detectsWronglyEmptyResult() throws IOException {
+    addRead(400, 3, EXPORT, List.of());
+    assertViolation("P1/P2");
+  }
+
+  @Test
+  void detectsPartlyExpiredRows() throws IOException {
+    addRead(400, 4, EXPIRED, generateRows(3).stream().skip(5).toList());
+    assertViolation("P2");
+  }
+
+  @Test
+  void detectsFailureOnlyWhereAvailabilityIsRequired() throws IOException {
+    entries.add(new HistoryEntry.Episode(400, 450, 460, "kill_all", List.of("kill"), false));
+    entries.add(new HistoryEntry.FailedRead(410, 420, 0, "", BY_LOAD, "08006"));
+    assertThat(findViolations()).isEmpty();
+    entries.add(new HistoryEntry.Episode(500, 550, 560, "kill_leader", List.of("kill"), true));
+    entries.add(new HistoryEntry.FailedRead(510, 520, 0, "", BY_LOAD, "08006"));
+    assertViolation("availability");
+  }
+
+  private void addRead(long startMicros, long version, EventQuery query, List<Row> rows) {
+    Digest result = Digest.of(query, query.evaluateQuery(rows.stream()));
+    entries.add(
+        new Read(
+            startMicros,
+            startMicros + 5,
+            0,
+            "",
+            query,
+            result.rowCount() == 0 ? null : version,
+            result));
+  }
+
+  private static List<Row> generateRows(int... loads) {
+    return IntStream.of(loads).mapToObj(TABLE::generateRows).flatMap(List::stream).toList();
+  }
+
+  private void assertViolation(String guarantee) throws IOException {
+    assertThat(findViolations())
+        .isNotEmpty()
+        .allMatch(violation -> violation.startsWith(guarantee));
+  }
+
+  private List<String> findViolations() throws IOException {
+    Path file = directory.resolve("history.jsonl");
+    try (HistoryFile history = new HistoryFile(file, TABLE)) {
+      for (HistoryEntry entry : entries) {
+        history.appendEntry(entry);
+      }
+    }
+    return new HistoryChecker(HistoryFile.readEntries(file)).findViolations();
+  }
+}
