@@ -1,13 +1,12 @@
 package dev.skipline.cluster.broker;
 
-import dev.skipline.cluster.rewrite.CompactionPolicy;
-
 import dev.skipline.cluster.catalog.CatalogClient;
 import dev.skipline.cluster.catalog.NodeMetrics;
 import dev.skipline.cluster.catalog.NodeReport;
 import dev.skipline.cluster.catalog.ReplicationStatus;
 import dev.skipline.cluster.catalog.state.CatalogState;
 import dev.skipline.cluster.catalog.state.LoadRecord;
+import dev.skipline.cluster.rewrite.CompactionPolicy;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.DataType;
@@ -83,13 +82,21 @@ record SystemTables(CatalogClient catalog) {
 
   List<VirtualTable> listTables() {
     return List.of(
-        defineNodes(), defineReplication(), defineLoads(), defineParts(), defineSegments(), defineCompaction()); }
+        defineNodes(),
+        defineReplication(),
+        defineLoads(),
+        defineParts(),
+        defineSegments(),
+        defineCompaction());
+  }
 
-private static VirtualTable defineCompaction() {
-  return new TableBuilder<Table>().addColumn("table_name", DataType.TEXT, table -> table.schema().name())
-     .addColumn("pending_merges", DataType.BIGINT, table -> (long) CompactionPolicy.countPendingMerges(table))
-     .buildTable("compaction", state -> state.tables().values().stream());
-}
+  private static VirtualTable defineCompaction() {
+    return new TableBuilder<Table>()
+        .addColumn("table_name", DataType.TEXT, table -> table.schema().name())
+        .addColumn(
+            "pending_merges", DataType.BIGINT, table -> CompactionPolicy.countPendingMerges(table))
+        .buildTable("compaction", state -> state.tables().values().stream());
+  }
 
   private VirtualTable defineNodes() {
     return new TableBuilder<NodeRow>()
@@ -99,7 +106,7 @@ private static VirtualTable defineCompaction() {
             "storage_node_id",
             DataType.INTEGER,
             row ->
-                row.node().storageNodeId() instanceof Integer id ? (Object) id.longValue() : null)
+                row.node().storageNodeId() == null ? null : row.node().storageNodeId().longValue())
         .addColumn("address", DataType.TEXT, row -> row.node().address().toString())
         .addColumn("zone", DataType.TEXT, row -> row.node().zone())
         .addColumn("state", DataType.TEXT, row -> row.node().state())
@@ -120,9 +127,9 @@ private static VirtualTable defineCompaction() {
                     .map(node ->
                         new NodeRow(
                             node,
-                            node.storageNodeId() instanceof Integer id
-                                ? (Long) state.getNodeFiles(id).storedBytes()
-                                : null)));
+                            node.storageNodeId() == null
+                                ? null
+                                : state.getNodeFiles(node.storageNodeId()).storedBytes())));
   }
 
   private VirtualTable defineReplication() {

@@ -6,8 +6,8 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import java.time.Duration;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 final class AdmissionQueue {
   private final int permitCount;
   private final long burstToleranceNanos;
-  private final Set<CompletableFuture<Boolean>> waiters = new LinkedHashSet<>();
+  private final Map<QueryContext, CompletableFuture<Boolean>> waiters = new LinkedHashMap<>();
   private int runningCount;
   private long nonEmptySinceNanos;
 
@@ -49,13 +49,13 @@ final class AdmissionQueue {
             runningCount,
             waiters.size());
       }
-      waiters.add(admission);
+      waiters.put(context, admission);
     }
     try {
       context.awaitResult(admission);
     } catch (SqlException cancellation) {
       synchronized (this) {
-        if (!waiters.remove(admission)) {
+        if (waiters.remove(context) == null) {
           releasePermit();
         }
       }
@@ -64,7 +64,7 @@ final class AdmissionQueue {
   }
 
   synchronized void releasePermit() {
-    Iterator<CompletableFuture<Boolean>> oldest = waiters.iterator();
+    Iterator<CompletableFuture<Boolean>> oldest = waiters.values().iterator();
     if (oldest.hasNext()) {
       oldest.next().complete(true);
       oldest.remove();

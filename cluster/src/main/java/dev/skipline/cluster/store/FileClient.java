@@ -1,13 +1,12 @@
 package dev.skipline.cluster.store;
 
-import dev.skipline.storage.part.FileId;
-
 import com.google.common.util.concurrent.RateLimiter;
 import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.StoredFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -81,12 +80,15 @@ public final class FileClient {
     } while (offset < file.byteCount());
   }
 
-  /** Asks {@code node} to verify its copy, without waiting; the periodic scrub covers a lost request. */
+  /**
+   * Asks {@code node} to verify its copy, without waiting; the periodic scrub covers a lost
+   * request.
+   */
   public void reportSuspectedFile(NodeAddress node, FileId id) {
     var _ = client.call(node, FileService.SUSPECT, id, REQUEST_TIMEOUT);
   }
 
-/** Makes {@code source} upload its copy to {@code target}; fails if that copy is damaged. */
+  /** Makes {@code source} upload its copy to {@code target}; fails if that copy is damaged. */
   public CompletableFuture<Empty> copyFile(
       NodeAddress source, NodeAddress target, StoredFile file, long bytesPerSecond) {
     return client.call(

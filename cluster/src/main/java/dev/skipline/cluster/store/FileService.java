@@ -31,9 +31,10 @@ public final class FileService {
   static final RpcMethod<CopyRequest, Empty> COPY =
       new RpcMethod<>("file.copy", CopyRequest.class, Empty.class);
 
-  static final RpcMethod<FileId, Empty> SUSPECT = new RpcMethod<>("file.suspect", FileId.class, Empty.class);
+  static final RpcMethod<FileId, Empty> SUSPECT =
+      new RpcMethod<>("file.suspect", FileId.class, Empty.class);
 
-private static final Duration UPLOAD_IDLE_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration UPLOAD_IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   private final FileStore store;
   private final Scrubber scrubber;
@@ -57,10 +58,12 @@ private static final Duration UPLOAD_IDLE_TIMEOUT = Duration.ofMinutes(2);
     server.registerBlocking(WRITE, service::writePiece);
 
     server.registerBlocking(COPY, request -> service.copyFile(request, client));
-server.registerBlocking(SUSPECT, id -> {
-      scrubber.suspectFile(id);
-      return Empty.INSTANCE;
-    });
+    server.registerBlocking(
+        SUSPECT,
+        id -> {
+          scrubber.suspectFile(id);
+          return Empty.INSTANCE;
+        });
   }
 
   private Empty writePiece(WriteRequest request) throws IOException {
