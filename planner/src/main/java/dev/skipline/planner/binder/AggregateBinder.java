@@ -76,8 +76,8 @@ final class AggregateBinder {
     }
     List<Expression> keys =
         call.order().stream().map(item -> binder.bindValue(item.expression())).toList();
-    Expression descending =
-        call.order().getFirst().descending() ? Expression.TRUE : Expression.FALSE;
+    OrderItem first = call.order().getFirst();
+    Expression descending = first.descending() ? Expression.TRUE : Expression.FALSE;
     if (call.withinGroup()) {
       if (keys.size() != 1 || arguments.size() != 1) {
         throw BrokerCalls.createUndefinedFunctionError(
@@ -86,12 +86,13 @@ final class AggregateBinder {
       arguments.addFirst(keys.getFirst());
       arguments.add(descending);
     } else if (ORDER_SENSITIVE_FUNCTIONS.contains(call.name())) {
-      if (keys.size() == 1 && arguments.indexOf(keys.getFirst()) == 0) {
+      if (keys.size() == 1
+          && arguments.indexOf(keys.getFirst()) == 0
+          && first.nullsFirst() == first.descending()) {
         arguments.add(descending);
       } else if (call.distinct()) {
-        throw new SqlException(
-            SqlState.INVALID_COLUMN_REFERENCE,
-            "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+        throw SqlErrors.createUnsupportedError(
+            "an aggregate with DISTINCT and an order other than that of its argument");
       } else {
         calls.requireAggregateOrder(keys, OrderItem.toSortKeys(call.order()));
       }

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds calls of {@link BrokerFunction}s. */
 final class BrokerCalls {
+  private static final String DATA_EXCEPTION_CLASS = "22";
+
   private BrokerCalls() {}
 
   /** Returns the result if the arguments are constant, so that it can reach the storage nodes. */
@@ -26,9 +28,27 @@ final class BrokerCalls {
     } else if (context.executing && coerced.stream().allMatch(Constant.class::isInstance)) {
       List<@Nullable Object> values = new ArrayList<>();
       coerced.forEach(argument -> values.add(((Constant) argument).value()));
-      return new Constant(function.computeValue(values), function.resultType());
+      try {
+        return new Constant(function.computeValue(values), function.resultType());
+      } catch (SqlException failure) {
+        return deferFailure(name, failure, function.resultType(), context);
+      }
     }
     return context.plans.createBrokerCall(name, function, coerced);
+  }
+
+  /** Returns a call that raises a cardinality or data error only if a row reaches it. */
+  private static Expression deferFailure(
+      String name, SqlException failure, DataType type, BindContext context) {
+    if (failure.getState() != SqlState.CARDINALITY_VIOLATION
+        && !failure.getState().getCode().startsWith(DATA_EXCEPTION_CLASS)) {
+      throw failure;
+    }
+    BrokerFunction.Body body =
+        _ -> {
+          throw failure;
+        };
+    return context.plans.createBrokerCall(name, BrokerFunction.of(type, body), List.of());
   }
 
   static List<Expression> coerceArguments(

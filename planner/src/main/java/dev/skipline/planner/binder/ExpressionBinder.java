@@ -113,7 +113,8 @@ final class ExpressionBinder {
   /** Evaluates a bigint that reads no column. A checking pass returns 0. */
   @Nullable Long bindInteger(Node node) {
     Expression value = context.coerceToType(bindExpression(node), DataType.BIGINT);
-    if (PlanContext.requiresBroker(value) || !Expressions.collectColumns(value).isEmpty()) {
+    if ((context.executing && PlanContext.requiresBroker(value))
+        || !Expressions.collectColumns(value).isEmpty()) {
       throw SqlException.of(
           SqlState.INVALID_COLUMN_REFERENCE, "a row count in %s must be constant", clause);
     }
@@ -200,6 +201,12 @@ final class ExpressionBinder {
       // There are no OID alias types: such a cast converts an OID to its name or a name to its OID.
       return bindScalarFunction(
           target.name() + (operand.type().kind().isInteger() ? "out" : "in"), List.of(operand));
+    }
+    if (type.kind() == TypeKind.NUMERIC) {
+      // The modifiers apply to this conversion alone.
+      return context.createCast(
+          context.createCast(context.createCast(operand, DataType.NUMERIC), type),
+          DataType.NUMERIC);
     }
     return context.createCast(operand, type);
   }

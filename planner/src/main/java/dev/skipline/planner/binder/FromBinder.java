@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds FROM clauses. */
 final class FromBinder {
+  /** A function in PostgreSQL, and a catalog table here. */
+  private static final FromItem KEYWORD_FUNCTION =
+      new FromItem.TableFunction(Node.ofFunction("pg_get_keywords", List.of()), false);
+
   private final BindContext context;
   private final EnclosingScope enclosing;
 
@@ -107,6 +111,9 @@ final class FromBinder {
         new ExpressionBinder(context, Relation.SINGLE_ROW, enclosing, "functions in FROM");
     Node.FunctionCall call = function.call();
     RelationName relation = new RelationName(null, name);
+    if (function.equals(KEYWORD_FUNCTION)) {
+      return bindName(new RelationName(RelationName.CATALOG_SCHEMA, call.name()));
+    }
     if (!SetFunctions.isSetFunction(call)) {
       if (function.withOrdinality()) {
         throw SqlErrors.createUnsupportedError("WITH ORDINALITY on a scalar function");

@@ -15,7 +15,6 @@ import dev.skipline.planner.plan.PlanContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -85,8 +84,8 @@ public final class BatchEvaluator {
     if (function != null) {
       return input -> callPerRow(function, applyKernels(arguments, input));
     }
-    if (call.function().equals("case") || call.function().equals("coalesce")) {
-      return input -> evaluateConditional(call, arguments, input);
+    if (ConditionalEvaluator.isConditional(call)) {
+      return input -> ConditionalEvaluator.evaluateCall(call, arguments, input);
     }
     List<Expression> operands = new ArrayList<>();
     for (Expression argument : call.arguments()) {
@@ -107,28 +106,6 @@ public final class BatchEvaluator {
         values.add(argument.getValue(row));
       }
       results.appendValue(function.computeValue(values));
-    }
-    return results.build();
-  }
-
-  /** Evaluates CASE or COALESCE row by row, so that a branch not taken calls no broker function. */
-  private static Vector evaluateConditional(
-      Call call, List<Function<Batch, Vector>> arguments, Batch input) {
-    VectorBuilder results = new VectorBuilder(call.type(), input.rowCount());
-    boolean isCase = call.function().equals("case");
-    for (int row = 0; row < input.rowCount(); row++) {
-      Batch singleRow = input.selectRows(new int[] {row}, 1);
-      int index = 0;
-      Object value = arguments.getFirst().apply(singleRow).getValue(0);
-      while (index < arguments.size() - 1
-          && (isCase ? !Objects.equals(value, 1L) : value == null)) {
-        index += isCase ? 2 : 1;
-        value = arguments.get(index).apply(singleRow).getValue(0);
-      }
-      results.appendValue(
-          isCase && index < arguments.size() - 1
-              ? arguments.get(index + 1).apply(singleRow).getValue(0)
-              : value);
     }
     return results.build();
   }

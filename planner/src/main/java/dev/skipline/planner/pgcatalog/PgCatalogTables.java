@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.type.PostgresType;
+import dev.skipline.planner.sql.Identifiers;
 import dev.skipline.planner.sql.RelationKind;
 import dev.skipline.planner.sql.RelationName;
 import java.util.ArrayList;
@@ -195,6 +196,10 @@ public final class PgCatalogTables {
             datacl text[]
             """,
             _ -> Stream.of(createRow(RelationName.DATABASE, CatalogObjects.OWNER_OID))),
+        defineTable(
+            "pg_get_keywords",
+            "word text",
+            _ -> Identifiers.RESERVED_WORDS.stream().map(word -> createRow(word))),
         defineTable(
             "pg_tablespace",
             "spcname text, oid oid = 1663",

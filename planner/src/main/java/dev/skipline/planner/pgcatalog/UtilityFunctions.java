@@ -9,6 +9,7 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.planner.plan.BrokerFunction;
 import dev.skipline.planner.sql.Identifiers;
 import dev.skipline.planner.sql.SqlErrors;
+import dev.skipline.planner.sql.SqlParser;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -42,6 +43,11 @@ public final class UtilityFunctions {
       case "string_to_array" ->
           BrokerFunction.of(DataType.ofArray(TEXT), UtilityFunctions::splitText, TEXT, TEXT)
               .asNonStrict();
+      case "parse_ident" ->
+          BrokerFunction.of(
+              DataType.ofArray(TEXT),
+              arguments -> SqlParser.parseNames(arguments.getText(0), "."),
+              TEXT);
       case "quote_ident" ->
           BrokerFunction.of(
               TEXT, arguments -> Identifiers.quoteIdentifier(arguments.getText(0)), TEXT);

@@ -113,7 +113,7 @@ final class TableDefinitions {
   }
 
   private static List<Column> resolveOptionColumns(List<Column> columns, @Nullable String names) {
-    return names == null ? List.of() : resolveColumns(columns, SqlParser.parseNames(names));
+    return names == null ? List.of() : resolveColumns(columns, SqlParser.parseNames(names, ","));
   }
 
   private static int parseRetention(Map<String, String> options, @Nullable Integer timeColumnId) {

@@ -8,7 +8,7 @@ public final class Identifiers {
   private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
   /** The words of categories R and T in {@code pg_get_keywords()}, which cannot name a column. */
-  private static final Set<String> RESERVED_WORDS =
+  public static final Set<String> RESERVED_WORDS =
       Set.of(
           """
           all analyse analyze and any array as asc asymmetric authorization binary both case cast

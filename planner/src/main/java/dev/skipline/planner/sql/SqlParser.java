@@ -66,9 +66,8 @@ public final class SqlParser {
     return parseFully(sql, parser -> parser.tokens.readRelationName());
   }
 
-  /** Parses names separated by commas. */
-  public static List<String> parseNames(String sql) {
-    return parseFully(sql, parser -> parser.tokens.readList(parser.tokens::readLabel));
+  public static List<String> parseNames(String sql, String separator) {
+    return parseFully(sql, parser -> parser.tokens.readList(parser.tokens::readLabel, separator));
   }
 
   private static <T> T parseFully(String sql, Function<SqlParser, T> rule) {

@@ -156,10 +156,14 @@ final class TokenStream {
 
   /** Reads one or more elements separated by commas. */
   <T> List<T> readList(Supplier<T> elementReader) {
+    return readList(elementReader, ",");
+  }
+
+  <T> List<T> readList(Supplier<T> elementReader, String separator) {
     List<T> elements = new ArrayList<>();
     do {
       elements.add(elementReader.get());
-    } while (accept(","));
+    } while (accept(separator));
     return elements;
   }
 

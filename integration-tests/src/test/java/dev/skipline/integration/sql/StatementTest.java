@@ -1,0 +1,254 @@
+package dev.skipline.integration.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skipline.integration.TestCluster;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.postgresql.PGConnection;
+import tools.jackson.databind.JsonNode;
+
+/** Statements other than plain queries, and privileges. */
+@Timeout(180)
+class StatementTest extends SqlTestBase {
+  private static Connection connectAs(String user, String password) throws Exception {
+    return cluster.connect("broker-1", Map.of("user", user, "password", password));
+  }
+
+  private String copyOut(String sql) throws Exception {
+    StringWriter output = new StringWriter();
+    admin.unwrap(PGConnection.class).getCopyAPI().copyOut(sql, output);
+    return output.toString();
+  }
+
+  @Test
+  void createsAltersAndDropsRelations() throws Exception {
+    executeSql("CREATE TABLE t (at date, n int) WITH (time_column = at, cluster_by = 'n')");
+    cluster.copyCsv("t", "2999-01-01,1\n");
+    executeSql(
+        "CREATE TABLE IF NOT EXISTS t (other int); CREATE INDEX ON t (n); CREATE INDEX IF NOT EXISTS t_n_idx ON t (at)");
+    executeSql(
+        "ALTER TABLE t ADD COLUMN label text; ALTER TABLE t ADD IF NOT EXISTS label int; ALTER TABLE t SET (retention_days = 30)");
+    cluster.copyCsv("t", "2999-01-02,2,new\n");
+    assertThat(queryRows("SELECT n, label FROM t ORDER BY n")).containsExactly("1|null", "2|new");
+    assertThat(queryRows("SELECT reloptions FROM pg_class WHERE relname = 't'"))
+        .containsExactly("{time_column=at,cluster_by=n,retention_days=30}");
+    assertFails(admin, "42P07", "CREATE TABLE t (n int)", "CREATE TABLE t_n_idx (n int)");
+    assertFails(admin, "42701", "CREATE TABLE u (n int, n int)", "ALTER TABLE t ADD n int");
+    assertFails(
+        admin, "42703", "CREATE TABLE u (n int) WITH (cluster_by = 'm')", "CREATE INDEX ON t (m)");
+    assertFails(
+        admin,
+        "22023",
+        "CREATE TABLE u (n int) WITH (time_column = 'n')",
+        "CREATE TABLE u (n int) WITH (retention_days = 1)",
+        "ALTER TABLE t SET (cluster_by = 'at')");
+    assertFails(admin, "42809", "DROP INDEX t", "DROP TABLE pg_class");
+    assertFails(admin, "42P01", "DROP TABLE t, missing");
+    executeSql("DROP INDEX t_n_idx; DROP TABLE IF EXISTS t, missing");
+    assertFails(admin, "42P01", "TABLE t");
+  }
+
+  @Test
+  void refusesUnsupportedClauses() throws Exception {
+    executeSql("CREATE TABLE r (n int)");
+    assertFails(
+        admin,
+        "0A000",
+        "INSERT INTO r VALUES (1)",
+        "DELETE FROM r",
+        "CREATE VIEW v AS TABLE r",
+        "CREATE TEMP TABLE u (n int)",
+        "CREATE TABLE u AS TABLE r",
+        "CREATE TABLE u (n int NOT NULL)",
+        "CREATE TABLE u (n int DEFAULT 1)",
+        "CREATE TABLE u (n int, PRIMARY KEY (n))",
+        "CREATE TABLE u (n numeric)",
+        "CREATE UNIQUE INDEX ON r (n)",
+        "CREATE INDEX ON r (n) WHERE n > 0",
+        "CREATE INDEX ON r (abs(n))",
+        "ALTER TABLE r DROP COLUMN n",
+        "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM r WHERE n > 0",
+        "CREATE MATERIALIZED VIEW v AS SELECT count(DISTINCT n) FROM r",
+        "CREATE MATERIALIZED VIEW v AS SELECT sum(n + (SELECT 1)) FROM r",
+        "CREATE MATERIALIZED VIEW v AS SELECT n FROM r GROUP BY n LIMIT 1",
+        "TABLE r FOR UPDATE",
+        "SELECT n INTO u FROM r",
+        "SELECT n FROM r TABLESAMPLE system (1)",
+        "SELECT n FROM r GROUP BY ROLLUP (n)",
+        "TABLE r EXCEPT ALL TABLE r",
+        "TABLE r ORDER BY n FETCH FIRST ROW WITH TIES",
+        "WITH RECURSIVE w AS (TABLE r) TABLE w",
+        "SELECT * FROM r, LATERAL (SELECT n) s",
+        "SELECT * FROM r, generate_series(1, n)",
+        "SELECT (SELECT max(r.n)) FROM r",
+        "COPY r TO 'rows.csv'",
+        "COPY r FROM STDIN WHERE n > 0",
+        "COPY r TO STDOUT (FORMAT binary)",
+        "EXPLAIN (BUFFERS) TABLE r",
+        "SET ROLE other");
+  }
+
+  @Test
+  void readsMaterializedViewInItsOwnTimeZone() throws Exception {
+    executeSql("CREATE TABLE events (at timestamptz, n int) WITH (time_column = 'at')");
+    cluster.copyCsv(
+        "events", "2027-01-01 14:00Z,1\n2027-01-01 16:00Z,2\n2027-01-01 17:00Z,4\n".repeat(100));
+    executeSql(
+        "SET TIME ZONE 'Asia/Tokyo'; CREATE MATERIALIZED VIEW daily AS SELECT at::date AS day, sum(n) + 1 AS total FROM events GROUP BY 1; SET TIME ZONE 'UTC'");
+    assertThat(queryRows("SELECT day, total FROM daily ORDER BY 1"))
+        .containsExactly("2027-01-01|101", "2027-01-02|601");
+    assertThat(explainAnalyze("TABLE daily").get("projections")).hasToString("[\"daily\"]");
+  }
+
+  @Test
+  void replacesAndRemovesLoads() throws Exception {
+    executeSql("CREATE TABLE loaded (n int); SET skipline.load_id = 'first'");
+    TestCluster.copyCsv(admin, "loaded", "1\n");
+    TestCluster.copyCsv(admin, "loaded", "2\n");
+    executeSql("BEGIN; SET skipline.load_id = 'fixed'; SET skipline.replace_load_id = 'first'");
+    TestCluster.copyCsv(admin, "loaded", "3\n");
+    TestCluster.copyCsv(admin, "loaded", "4\n");
+    cluster.copyCsv("loaded", "5\n");
+    assertThat(queryRows("TABLE loaded ORDER BY n")).containsExactly("1", "2", "5");
+    executeSql("COMMIT");
+    assertThat(queryRows("TABLE loaded ORDER BY n")).containsExactly("2", "3", "4", "5");
+    long version = Long.parseLong(queryRows("SELECT load_version()").getFirst());
+    executeSql("ALTER TABLE loaded DROP LOAD 'fixed'");
+    assertThat(queryRows("SELECT load_version(), sum(n) FROM loaded"))
+        .containsExactly((version + 1) + "|7");
+  }
+
+  @Test
+  void explainsWithAndWithoutRunning() throws Exception {
+    executeSql("CREATE TABLE explained (n int)");
+    cluster.copyCsv("explained", "0\n1\n");
+    cluster.copyCsv("explained", "5\n6\n");
+    assertThat(queryRows("EXPLAIN SELECT 1 / n FROM explained"))
+        .startsWith("Storage scan of explained");
+    JsonNode figures = explainAnalyze("SELECT n FROM explained WHERE n > 5");
+    assertThat(
+            Stream.of("chunks_total", "chunks_read", "rows_total", "rows_read", "rows_returned")
+                .map(name -> figures.required(name).asInt()))
+        .containsExactly(2, 1, 4, 2, 1);
+    assertThat(figures.propertyNames())
+        .contains("bytes_read", "nodes_contacted", "planning_ms", "plan");
+  }
+
+  @Test
+  void copiesTextAndCsvToClient() throws Exception {
+    String copy = "COPY (VALUES (1, E'a\\t\"b\",\\n\\\\'), (2, ''), (NULL, '\\.')) TO STDOUT ";
+    assertThat(copyOut(copy)).isEqualTo("1\ta\\t\"b\",\\n\\\\\n2\t\n\\N\t\\\\.\n");
+    assertThat(copyOut(copy + "CSV HEADER"))
+        .isEqualTo("column1,column2\n1,\"a\t\"\"b\"\",\n\\\"\n2,\"\"\n,\"\\.\"\n");
+    assertThat(copyOut(copy + "(FORMAT csv, DELIMITER ';', NULL 'NA', FORCE_QUOTE (column1))"))
+        .endsWith("\"2\";\nNA;\"\\.\"\n");
+  }
+
+  @Test
+  void enforcesPrivilegesOnOpenSessions() throws Exception {
+    executeSql(
+        "CREATE TABLE private (n int); CREATE MATERIALIZED VIEW summary AS SELECT sum(n) FROM private; CREATE USER ann PASSWORD 'first'");
+    try (Connection ann = connectAs("ann", "first")) {
+      assertFails(
+          ann,
+          "42501",
+          "TABLE private",
+          "TABLE summary",
+          "EXPLAIN TABLE private",
+          "COPY private TO STDOUT",
+          "SELECT (SELECT max(n) FROM private)",
+          "WITH w AS MATERIALIZED (TABLE private) TABLE w",
+          "COPY private FROM STDIN");
+      executeSql("GRANT READ, LOAD TO ann");
+      TestCluster.copyCsv(ann, "private", "1\n");
+      assertThat(TestCluster.queryRows(ann, "TABLE summary")).containsExactly("1");
+      assertThat(TestCluster.queryRows(ann, "SELECT DISTINCT user_name FROM system.queries"))
+          .containsExactly("ann");
+      assertFails(
+          ann,
+          "42501",
+          "DROP TABLE private",
+          "CREATE INDEX ON private (n)",
+          "ALTER TABLE private DROP LOAD 'x'",
+          "GRANT ADMIN TO ann",
+          "CREATE USER bob PASSWORD 'x'",
+          "ALTER USER " + queryRows("SELECT current_user").getFirst() + " PASSWORD 'x'",
+          "SELECT pg_cancel_backend(" + queryRows("SELECT pg_backend_pid()").getFirst() + ")",
+          "SET skipline.replace_load_id = 'x'; COPY private FROM STDIN");
+      TestCluster.executeSql(ann, "ALTER USER ann PASSWORD 'second'");
+      assertThatThrownBy(() -> connectAs("ann", "first"))
+          .hasMessageContaining("authentication failed");
+      connectAs("ann", "second").close();
+      executeSql("REVOKE READ FROM ann");
+      assertFails(ann, "42501", "TABLE private");
+      executeSql("DROP USER ann");
+      assertFails(ann, "28000", "SELECT 1");
+    }
+  }
+
+  @Test
+  void logsStatementsAndParametersWithoutPasswords() throws Exception {
+    executeSql("CREATE USER logged PASSWORD 'not-in-the-log'");
+    assertFails(admin, "42704", "ALTER USER missing PASSWORD $$not-in-the-log$$");
+    try (PreparedStatement statement = admin.prepareStatement("SELECT ?")) {
+      statement.setString(1, "logged-parameter");
+      statement.execute();
+    }
+    assertThat(queryRows("SELECT sqlstate, query FROM system.queries"))
+        .contains(
+            "00000|CREATE USER logged PASSWORD '<redacted>'",
+            "42704|ALTER USER missing PASSWORD '<redacted>'");
+    Path log = cluster.getDataDirectory("broker-1").resolve("query-log/queries.jsonl");
+    while (!Files.readString(log, StandardCharsets.ISO_8859_1).contains("logged-parameter")) {
+      Thread.sleep(50);
+    }
+    assertThat(log).content().contains("CREATE USER logged").doesNotContain("not-in-the-log");
+  }
+
+  @Test
+  void cancelsAnotherSession() throws Exception {
+    try (Connection other = cluster.connect();
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> failure =
+          executor.submit(() -> assertFails(other, "57014", "SELECT pg_sleep(170)"));
+      while (queryRows(
+              "SELECT pg_cancel_backend(pid) FROM system.queries WHERE state = 'running' AND query = 'SELECT pg_sleep(170)'")
+          .isEmpty()) {
+        Thread.sleep(20);
+      }
+      failure.get();
+      assertThat(TestCluster.queryRows(other, "SELECT 1")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void refusesResultsBeyondMemoryLimit() throws Exception {
+    String rows = " FROM generate_series(1, 2000000000) n";
+    for (String sql :
+        List.of(
+            "SELECT n" + rows + " ORDER BY n DESC",
+            "SELECT DISTINCT n" + rows,
+            "SELECT sum(n) OVER ()" + rows,
+            "SELECT array_agg(n) OVER (ORDER BY n) FROM generate_series(1, 200000) n",
+            "SELECT count(*) FROM generate_series(1, 1000000) n WHERE EXISTS (SELECT 1 WHERE false) OR n = ANY (ARRAY(SELECT generate_series(n, n + 99999)))")) {
+      assertThatThrownBy(() -> executeSql(sql), "%s", sql)
+          .hasMessageContaining("query memory limit");
+    }
+    assertThat(queryRows("SELECT n FROM generate_series(1, 1000000) n ORDER BY n OFFSET 999999"))
+        .containsExactly("1000000");
+  }
+}

@@ -1,0 +1,44 @@
+"""Run by CatalogClientTest against its tables on the cluster in SKIPLINE_URL."""
+
+import os
+import unittest
+
+import pandas
+import sqlalchemy
+
+
+class ReflectionTest(unittest.TestCase):
+    def setUp(self):
+        url = sqlalchemy.make_url(os.environ["SKIPLINE_URL"])
+        self.engine = sqlalchemy.create_engine(url.set(drivername="postgresql+psycopg"))
+        self.addCleanup(self.engine.dispose)
+
+    def test_inspects_relations(self):
+        inspector = sqlalchemy.inspect(self.engine)
+        self.assertIn("public", inspector.get_schema_names())
+        self.assertCountEqual(inspector.get_table_names(), ["calls", "Tower List"])
+        self.assertEqual(inspector.get_materialized_view_names(), ["hourly"])
+        self.assertIn("count(*)", inspector.get_view_definition("hourly"))
+        self.assertFalse(inspector.has_table("missing"))
+        (index,) = inspector.get_indexes("calls")
+        self.assertEqual(index["column_names"], ["subscriber"])
+        self.assertEqual(index["dialect_options"]["postgresql_include"], ["charge"])
+
+    def test_reflects_column_types(self):
+        calls = sqlalchemy.Table("calls", sqlalchemy.MetaData(), autoload_with=self.engine)
+        self.assertEqual(
+            [column.type.compile(self.engine.dialect) for column in calls.columns],
+            ["TIMESTAMP WITH TIME ZONE", "INTEGER", "BIGINT", "NUMERIC(8, 2)", "VARCHAR(20)"],
+        )
+
+    def test_reads_data_frames(self):
+        frame = pandas.read_sql_table("calls", self.engine)
+        self.assertEqual(sorted(frame["charge"]), [1.5, 2.25])
+        self.assertEqual(frame["start_time"].min(), pandas.Timestamp("2027-01-01 09:02Z"))
+        query = sqlalchemy.text("SELECT model FROM calls WHERE tower = :tower")
+        frame = pandas.read_sql(query, self.engine, params={"tower": 2})
+        self.assertEqual(list(frame["model"]), ["b"])
+
+
+if __name__ == "__main__":
+    unittest.main()

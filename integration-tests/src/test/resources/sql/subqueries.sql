@@ -1,0 +1,50 @@
+VALUES (1, 'a'), (2.5::float8, NULL) ORDER BY column1 DESC
+VALUES (1), (1, 2)
+SELECT * FROM (VALUES (1, 'a'), (2, 'b')) v(n) WHERE n > 1
+SELECT * FROM (SELECT 1) v(a, b)
+SELECT NULL UNION SELECT 1 UNION ALL SELECT 1.5 UNION ALL SELECT '2'
+SELECT 1 UNION SELECT 1, 2
+SELECT 1 UNION SELECT true
+SELECT tower FROM calls UNION SELECT tower FROM towers ORDER BY tower DESC LIMIT 5
+SELECT tower FROM calls EXCEPT SELECT tower FROM towers EXCEPT SELECT 0
+SELECT tower FROM calls INTERSECT SELECT tower FROM towers INTERSECT SELECT tower FROM repairs UNION SELECT 99
+(SELECT id FROM calls ORDER BY id LIMIT 2) UNION ALL (SELECT id FROM calls ORDER BY id DESC LIMIT 2) ORDER BY 1
+SELECT ((SELECT 1) UNION SELECT 1), ((SELECT 1) + 1), 1 IN ((SELECT 1) UNION SELECT 2) FROM ((SELECT 1) UNION (SELECT 2)) s
+SELECT source, count(*), avg(tower), min(tower) FROM (SELECT 'c' AS source, tower FROM calls UNION ALL SELECT 't', tower FROM towers) u WHERE tower > 20 GROUP BY 1
+SELECT 'k', count(*) FROM (SELECT tower FROM calls UNION ALL SELECT tower FROM towers) u WHERE tower > 999 GROUP BY 1
+SELECT count(*), sum(tower) FROM (SELECT tower FROM calls UNION ALL SELECT tower FROM towers) u WHERE tower > 999
+SELECT count(DISTINCT tower) FROM (SELECT tower FROM calls UNION ALL SELECT tower FROM towers) u
+SELECT count(*) FROM (SELECT id FROM calls UNION ALL SELECT id FROM calls LIMIT 700) u
+SELECT n, count(*) FROM (SELECT tower, count(*) n FROM calls GROUP BY 1) s WHERE tower > 3 AND n > 2 GROUP BY 1
+SELECT count(*) FROM (SELECT count(*) FROM calls WHERE false) s
+SELECT * FROM (SELECT count(*) n FROM calls) s WHERE false
+SELECT * FROM (SELECT id FROM calls ORDER BY id LIMIT 10 OFFSET 2) s WHERE id > 5 ORDER BY 1 DESC LIMIT 3
+SELECT sum(id) FROM (SELECT id FROM calls ORDER BY seconds, id LIMIT 10) s
+SELECT kind, count(*) FROM (SELECT * FROM calls ORDER BY id) s GROUP BY 1
+SELECT array_agg(id) FROM (SELECT id FROM calls WHERE id < 9 ORDER BY id DESC) s
+SELECT count(*) FROM (SELECT * FROM calls WHERE seconds <> 0) s WHERE 100 / seconds > 1
+WITH calls AS (SELECT * FROM calls WHERE dropped), b(k, n) AS (SELECT kind, count(*) FROM calls GROUP BY 1) SELECT * FROM b WHERE n = (SELECT max(n) FROM b)
+WITH a AS (SELECT 1 x) SELECT * FROM (WITH b AS (TABLE a), a AS (SELECT 2 x) SELECT a.x, b.x y FROM a, b) s, a
+WITH a AS MATERIALIZED (SELECT id FROM calls), b AS NOT MATERIALIZED (SELECT max(id) FROM a) SELECT count(*) FROM a, b WHERE id < max
+WITH unused AS (SELECT nothing) SELECT 1
+WITH a AS (SELECT 1), a AS (SELECT 2) SELECT 1
+SELECT count(*) FROM calls WHERE tower IN (SELECT tower FROM towers WHERE region = 'r1')
+SELECT count(*) FROM calls WHERE tower NOT IN (SELECT tower FROM towers)
+SELECT count(*) FROM calls WHERE tower NOT IN (SELECT tower FROM towers WHERE tower > 9)
+SELECT id, tower NOT IN (SELECT tower FROM towers WHERE false), tower IN (SELECT tower FROM repairs), charge IN (SELECT tower FROM towers) FROM calls
+SELECT count(*) FROM calls WHERE seconds > ALL (SELECT tower FROM towers WHERE tower > 0) OR id < ANY (SELECT tower FROM repairs)
+SELECT (SELECT id FROM calls WHERE false), EXISTS (SELECT * FROM calls WHERE id = 5), ARRAY(SELECT tower FROM towers ORDER BY 1 DESC)
+SELECT (SELECT id FROM calls)
+SELECT (SELECT 1, 2)
+SELECT CASE WHEN tower > 999 THEN (SELECT id FROM calls) END FROM towers
+SELECT id FROM calls ORDER BY 1 LIMIT (SELECT min(tower) FROM towers)
+SELECT tower, (SELECT count(*) FROM calls c WHERE c.tower = t.tower), (SELECT sum(charge) * t.tower FROM calls) FROM towers t
+SELECT tower FROM towers t WHERE NOT EXISTS (SELECT 1 FROM calls c WHERE c.tower = t.tower)
+SELECT tower FROM towers t WHERE EXISTS (SELECT 1 FROM repairs r WHERE r.cost > (SELECT avg(cost) FROM repairs WHERE tower = t.tower AND tower = r.tower))
+SELECT region, (SELECT count(*) FROM towers u WHERE u.region = t.region) - count(*) FROM towers t GROUP BY 1
+SELECT region, (SELECT t.tower) FROM towers t GROUP BY 1
+SELECT (SELECT region FROM towers t WHERE t.tower = c.tower), sum((SELECT max(cost) FROM repairs WHERE tower = c.tower)) FROM calls c GROUP BY 1
+SELECT id, CASE WHEN seconds > 0 THEN (SELECT 100 / c.seconds) ELSE -1 END, coalesce(id, (SELECT 1 / (c.id - c.id))) FROM calls c
+SELECT id, seconds = 0 OR (SELECT 100 / c.seconds) > 2, NOT (seconds <> 0 AND (SELECT 100 / c.seconds) > 2) FROM calls c
+SELECT tower, (WITH r AS (SELECT max(cost) m FROM repairs WHERE tower = t.tower) SELECT a.m + (SELECT m FROM r) FROM r a) FROM towers t
+SELECT id FROM calls c WHERE seconds IN (SELECT cost FROM repairs WHERE tower = c.tower)
