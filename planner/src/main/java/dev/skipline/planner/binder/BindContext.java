@@ -34,6 +34,7 @@ public final class BindContext {
     int depth;
     int placeholderCount;
     int unrepeatableCount;
+    int volatileCount;
   }
 
   /** Starts an executing pass if {@code parameters} has values, and otherwise a checking pass. */
@@ -94,6 +95,15 @@ public final class BindContext {
    */
   void markUnrepeatable() {
     counters.unrepeatableCount++;
+  }
+
+  void markVolatile() {
+    counters.volatileCount++;
+    markUnrepeatable();
+  }
+
+  int getVolatileCount() {
+    return counters.volatileCount;
   }
 
   int getUnrepeatableCount() {

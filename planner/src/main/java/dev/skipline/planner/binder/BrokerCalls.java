@@ -24,7 +24,7 @@ final class BrokerCalls {
       String name, BrokerFunction function, List<Expression> arguments, BindContext context) {
     List<Expression> coerced = coerceArguments(name, function, arguments, context);
     if (function.isVolatile()) {
-      context.markUnrepeatable();
+      context.markVolatile();
     } else if (context.executing && coerced.stream().allMatch(Constant.class::isInstance)) {
       List<@Nullable Object> values = new ArrayList<>();
       coerced.forEach(argument -> values.add(((Constant) argument).value()));

@@ -8,7 +8,8 @@ import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expression.Parameter;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
-import java.util.ArrayList;
+import dev.skipline.planner.plan.PlanExpressions;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +28,14 @@ public final class Parameters {
   }
 
   /** The types that are UNKNOWN or missing in {@code declaredTypes} are inferred by binding. */
-  public static Parameters ofTypes(List<DataType> declaredTypes) {
-    return new Parameters(null, new ArrayList<>(declaredTypes));
+  public static Parameters ofTypes(List<DataType> declaredTypes, int parameterCount) {
+    List<DataType> missing =
+        Collections.nCopies(Math.max(0, parameterCount - declaredTypes.size()), DataType.UNKNOWN);
+    return new Parameters(null, PlanExpressions.concatenate(declaredTypes, missing));
+  }
+
+  public boolean hasUnknownTypes() {
+    return types.contains(DataType.UNKNOWN);
   }
 
   /** Returns the declared and inferred types, with text where nothing decided one. */
@@ -43,16 +50,10 @@ public final class Parameters {
   }
 
   Expression bindParameter(int number) {
-    if (values == null) {
-      while (types.size() < number) {
-        types.add(DataType.UNKNOWN);
-      }
-      return new Parameter(number, types.get(number - 1));
-    }
-    if (number > values.size()) {
+    if (number > (values == null ? types : values).size()) {
       throw SqlException.of(SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", number);
     }
-    return values.get(number - 1);
+    return values == null ? new Parameter(number, types.get(number - 1)) : values.get(number - 1);
   }
 
   /** Records the types that coercion gave to parameters in {@code expression}, and returns it. */

@@ -130,12 +130,8 @@ final class QueryBinder {
       if (comparesOperands) {
         values.add(new Constant((long) branches.size(), DataType.BIGINT));
       }
-      branches.add(
-          context.plans.createProject(
-              operator == QueryBody.SetOperator.UNION_ALL
-                  ? operand.plan()
-                  : Plan.Aggregate.removeDuplicates(operand.plan()),
-              values));
+      Plan branch = context.plans.createProject(operand.plan(), values);
+      branches.add(comparesOperands ? Plan.Aggregate.removeDuplicates(branch) : branch);
     }
     Plan plan =
         new Plan.Union(branches, context.plans.allocateColumns(branches.getFirst().outputs()));

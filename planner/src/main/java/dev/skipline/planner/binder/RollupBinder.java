@@ -31,7 +31,7 @@ public final class RollupBinder {
   public static SchemaChange bindDefinition(
       SqlStatement.CreateView view, BindingEnvironment environment) {
     BoundQuery query =
-        new BindContext(environment, Parameters.ofTypes(List.of())).bindQuery(view.query());
+        new BindContext(environment, Parameters.ofTypes(List.of(), 0)).bindQuery(view.query());
     if (!(query.plan() instanceof Plan.Project project
         && project.input() instanceof Plan.Aggregate aggregate
         && aggregate.input() instanceof Plan.Scan scan
@@ -45,7 +45,7 @@ public final class RollupBinder {
         .stream()
         .allMatch(RollupBinder::dependsOnRowAlone)) {
       throw SqlErrors.createUnsupportedError(
-          "a parameter, subquery or session function in a materialized view");
+          "a subquery or session function in a materialized view");
     }
     ScanOutput.Groups groups = shiftColumnIds(aggregate.groups(), -scan.idOffset());
     for (AggregateCall call : groups.aggregates()) {

@@ -15,7 +15,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,9 @@ final class SubqueryBinder {
   private final ExpressionBinder outer;
   private final Node.Subquery subquery;
   private final Map<Node.ColumnName, Expression> outerColumns = new LinkedHashMap<>();
-  private final Map<List<@Nullable Object>, Optional<Object>> results = new HashMap<>();
+  private final Map<List<@Nullable Object>, Result> results = new HashMap<>();
+
+  private record Result(@Nullable Object value) {}
 
   SubqueryBinder(ExpressionBinder outer, Node.Subquery subquery) {
     this.outer = outer;
@@ -38,6 +39,7 @@ final class SubqueryBinder {
 
   Expression bindSubquery() {
     BindContext context = outer.context;
+    int volatileCount = context.getVolatileCount();
     Map<Expression, Expression> placeholders = new HashMap<>();
     EnclosingScope.ColumnResolver resolver =
         name -> {
@@ -58,16 +60,23 @@ final class SubqueryBinder {
           case ARRAY, SET -> DataType.ofArray(types.getFirst());
         };
     List<Expression> arguments = List.copyOf(outerColumns.values());
+    boolean isVolatile = !arguments.isEmpty() && context.getVolatileCount() > volatileCount;
     BrokerFunction.Body body =
         values ->
-            results.computeIfAbsent(values.values(), key -> computeResult(key, types)).orElse(null);
+            results.compute(
+                    values.values(),
+                    (key, cached) ->
+                        cached == null || isVolatile
+                            ? new Result(computeResult(key, types))
+                            : cached)
+                .value;
     var function =
         new BrokerFunction(
-            Vectors.getTypes(arguments), arguments.size(), resultType, false, false, body);
+            Vectors.getTypes(arguments), arguments.size(), resultType, false, isVolatile, body);
     return BrokerCalls.bindCall("subquery", function, arguments, context);
   }
 
-  private Optional<Object> computeResult(List<@Nullable Object> values, List<DataType> types) {
+  private @Nullable Object computeResult(List<@Nullable Object> values, List<DataType> types) {
     Map<Node.ColumnName, Expression> constants = new HashMap<>();
     outerColumns.forEach((name, column) ->
         constants.put(name, new Constant(values.get(constants.size()), column.type())));
@@ -95,17 +104,15 @@ final class SubqueryBinder {
             rows.estimateBytes()
                 + (long) BYTES_PER_CACHED_VALUE * (values.size() + rows.rowCount()));
     return switch (subquery.kind()) {
-      case EXISTS -> Optional.of(rows.rowCount() > 0);
-      case ARRAY, SET -> Optional.of(Vectors.boxValues(rows.getColumn(0)));
+      case EXISTS -> rows.rowCount() > 0;
+      case ARRAY, SET -> Vectors.boxValues(rows.getColumn(0));
       case SCALAR -> {
         if (rows.rowCount() > 1) {
           throw new SqlException(
               SqlState.CARDINALITY_VIOLATION,
               "more than one row returned by a subquery used as an expression");
         }
-        yield rows.rowCount() == 0
-            ? Optional.empty()
-            : Optional.ofNullable(rows.getColumn(0).getValue(0));
+        yield rows.rowCount() == 0 ? null : rows.getColumn(0).getValue(0);
       }
     };
   }

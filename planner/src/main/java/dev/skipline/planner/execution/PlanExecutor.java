@@ -83,11 +83,7 @@ public final class PlanExecutor {
       case Plan.Limit(Plan input, long offset, long count) ->
           new LimitCursor(openCursor(input), offset, count);
       case Plan.DistinctOn distinct -> selectFirstRows(distinct);
-      case Plan.Window window ->
-          BatchCursor.of(
-              List.of(
-                  new WindowOperator(window, collectRows(window.input()), context, query, memory)
-                      .computeRows()));
+      case Plan.Window window -> BatchCursor.of(List.of(computeWindow(window)));
       case Plan.HashJoin join ->
           new HashJoinCursor(openCursor(join.input()), join, context, memory);
       case Plan.Union union ->
@@ -130,6 +126,20 @@ public final class PlanExecutor {
     Sorter sorter = new Sorter(Vectors.getTypes(sort.outputs()), order, sort.limit(), memory);
     consumeRows(sort.input(), sorter::addBatch);
     return BatchCursor.of(sorter.buildBatches());
+  }
+
+  private Batch computeWindow(Plan.Window window) {
+    Batch input =
+        window.input() instanceof Plan.Window inner
+            ? computeWindow(inner)
+            : collectRows(window.input());
+    query.checkCancellation();
+    Batch rows;
+    try (MemoryBudget working = new MemoryBudget("window", Long.MAX_VALUE, memory)) {
+      rows = new WindowOperator(window, input, context, query, working).computeRows();
+    }
+    memory.reserveBytes(rows.columns().getLast().estimateBytes());
+    return rows;
   }
 
   private BatchCursor selectFirstRows(Plan.DistinctOn distinct) {

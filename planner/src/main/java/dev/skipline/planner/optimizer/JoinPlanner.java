@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * input, which is filtered by the small inputs' keys so that they prune its chunks.
  */
 final class JoinPlanner {
+  /** A wider input could exhaust the statement's memory before it proves to be too large. */
+  private static final int MAX_UNCOUNTED_COLUMNS = 4;
+
   private final PlanContext context;
   private final PlanExecutor executor;
   private final BiFunction<Plan, BitSet, Plan> optimizer;
@@ -142,6 +145,9 @@ final class JoinPlanner {
       JoinKind kind, Plan probe, Plan build, List<Expression> conditions, BitSet required) {
     List<ColumnReference> buildColumns =
         ScanFolding.retainRequired(build.outputs(), build.outputs(), required);
+    if (buildColumns.size() > MAX_UNCOUNTED_COLUMNS && hasTooManyRows(build)) {
+      return null;
+    }
     Plan buildPlan = Plan.Project.selectColumns(optimizer.apply(build, required), buildColumns);
     Batch rows = executor.tryCollectRows(buildPlan, SqlLimits.MAX_SMALL_INPUT_ROWS);
     if (rows == null) {
@@ -162,6 +168,15 @@ final class JoinPlanner {
             : PredicatePushdown.pushPredicates(probe, createKeyFilters(probeKeys, buildSide));
     return new Plan.HashJoin(
         kind, resolveJoins(filtered, required), probeKeys, buildSide, remaining);
+  }
+
+  /** Counts rows without transferring any column. */
+  private boolean hasTooManyRows(Plan plan) {
+    return RowEstimates.findLargestTableSize(plan) > SqlLimits.MAX_SMALL_INPUT_ROWS
+        && executor.tryCollectRows(
+                Plan.Project.selectColumns(optimizer.apply(plan, new BitSet()), List.of()),
+                SqlLimits.MAX_SMALL_INPUT_ROWS)
+            == null;
   }
 
   /** Adds the operands of equalities to the key lists, and returns the other conditions. */

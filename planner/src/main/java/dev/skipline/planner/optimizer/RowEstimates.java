@@ -36,6 +36,12 @@ final class RowEstimates {
     };
   }
 
+  static long findLargestTableSize(Plan plan) {
+    return plan instanceof Plan.Scan scan
+        ? scan.table().getParts(Projection.BASE_ID).getRowCount()
+        : plan.getInputs().stream().mapToLong(RowEstimates::findLargestTableSize).max().orElse(0);
+  }
+
   private static boolean isEquality(Expression predicate) {
     return predicate instanceof Call call && Set.of("=", "in", "any").contains(call.function());
   }

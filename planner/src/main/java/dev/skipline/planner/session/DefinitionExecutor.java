@@ -9,23 +9,27 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.planner.binder.RollupBinder;
 import dev.skipline.planner.database.Database;
+import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.pgcatalog.CatalogRelation;
 import dev.skipline.planner.sql.RelationKind;
 import dev.skipline.planner.sql.RelationName;
 import dev.skipline.planner.sql.SqlErrors;
 import dev.skipline.planner.sql.SqlLimits;
 import dev.skipline.planner.sql.SqlStatement;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Executes statements that define tables, projections and users. */
+/** Resolves a statement that defines tables, projections or users, and then commits it. */
 final class DefinitionExecutor {
   private final RunningStatement statement;
   private final QueryProcessor processor;
   private final Database database;
+  private final List<Consumer<QueryContext>> commits = new ArrayList<>();
 
   DefinitionExecutor(RunningStatement statement, QueryProcessor processor) {
     this.statement = statement;
@@ -33,8 +37,12 @@ final class DefinitionExecutor {
     this.database = statement.session.manager.database;
   }
 
-  /** Returns the command tag. */
-  String executeDefinition(SqlStatement.Definition definition) {
+  void commitChanges(QueryContext context) {
+    commits.forEach(commit -> commit.accept(context));
+  }
+
+  /** Checks the statement, collects its changes and returns its command tag. */
+  String resolveDefinition(SqlStatement.Definition definition) {
     String userName = statement.session.userName;
     if (!(definition instanceof SqlStatement.AlterPassword alter
         && (alter.name() == null || userName.equals(alter.name())))) {
@@ -77,12 +85,11 @@ final class DefinitionExecutor {
         yield "ALTER TABLE";
       }
       case SqlStatement.CreateUser(String name, String password) -> {
-        commitChange(
-            new SchemaChange.CreateUser(new User(name, createVerifier(password), Set.of())));
+        addChange(new SchemaChange.CreateUser(new User(name, createVerifier(password), Set.of())));
         yield "CREATE ROLE";
       }
       case SqlStatement.AlterPassword alter -> {
-        commitChange(
+        addChange(
             new SchemaChange.AlterUser(
                 Objects.requireNonNullElse(alter.name(), userName),
                 createVerifier(alter.password()),
@@ -92,13 +99,11 @@ final class DefinitionExecutor {
       }
       case SqlStatement.AlterPrivileges(var names, var granted, var revoked) -> {
         resolveUsers(names, false)
-            .forEach(
-                name -> commitChange(new SchemaChange.AlterUser(name, null, granted, revoked)));
+            .forEach(name -> addChange(new SchemaChange.AlterUser(name, null, granted, revoked)));
         yield granted.isEmpty() ? "REVOKE" : "GRANT";
       }
       case SqlStatement.DropUsers(boolean ifExists, var names) -> {
-        resolveUsers(names, ifExists)
-            .forEach(name -> commitChange(new SchemaChange.DropUser(name)));
+        resolveUsers(names, ifExists).forEach(name -> addChange(new SchemaChange.DropUser(name)));
         yield "DROP ROLE";
       }
     };
@@ -113,8 +118,10 @@ final class DefinitionExecutor {
       throw SqlException.of(
           SqlState.RESERVED_NAME, "relation name \"%s\" has the reserved prefix pg_", name.name());
     }
-    if (!ifNotExists || processor.getCatalog().findRelation(name) == null) {
-      commitCreation(binder.get(), ifNotExists);
+    if (processor.getCatalog().findRelation(name) == null) {
+      addCreation(binder.get(), ifNotExists);
+    } else if (!ifNotExists) {
+      throw SqlException.of(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists", name);
     }
   }
 
@@ -159,19 +166,17 @@ final class DefinitionExecutor {
                 : new SchemaChange.DropProjection(tableId, relation.projection().id()));
       }
     }
-    changes.forEach(this::commitChange);
+    changes.forEach(this::addChange);
   }
 
   private void alterTable(TableSchema table, SqlStatement.TableAction action) {
     switch (action) {
       case SqlStatement.AddColumn add ->
-          commitCreation(TableDefinitions.bindAddColumn(table, add.column()), add.ifNotExists());
+          addCreation(TableDefinitions.bindAddColumn(table, add.column()), add.ifNotExists());
       case SqlStatement.SetOptions(var options) ->
-          commitChange(TableDefinitions.bindSetOptions(table, options));
-      case SqlStatement.DropLoad(String loadId) -> {
-        statement.releaseSnapshot();
-        database.removeLoad(table, loadId, statement.context);
-      }
+          addChange(TableDefinitions.bindSetOptions(table, options));
+      case SqlStatement.DropLoad(String loadId) ->
+          commits.add(context -> database.removeLoad(table, loadId, context));
     }
   }
 
@@ -196,20 +201,21 @@ final class DefinitionExecutor {
   }
 
   /** The catalog decides IF NOT EXISTS, because another session may create the object first. */
-  private void commitCreation(SchemaChange change, boolean ifNotExists) {
-    try {
-      commitChange(change);
-    } catch (SqlException failure) {
-      if (!ifNotExists
-          || (failure.getState() != SqlState.DUPLICATE_TABLE
-              && failure.getState() != SqlState.DUPLICATE_COLUMN)) {
-        throw failure;
+  private void addCreation(SchemaChange change, boolean ifNotExists) {
+    commits.add(context -> {
+      try {
+        database.changeSchema(change, context);
+      } catch (SqlException failure) {
+        if (!ifNotExists
+            || (failure.getState() != SqlState.DUPLICATE_TABLE
+                && failure.getState() != SqlState.DUPLICATE_COLUMN)) {
+          throw failure;
+        }
       }
-    }
+    });
   }
 
-  private void commitChange(SchemaChange change) {
-    statement.releaseSnapshot();
-    database.changeSchema(change, statement.context);
+  private void addChange(SchemaChange change) {
+    addCreation(change, false);
   }
 }

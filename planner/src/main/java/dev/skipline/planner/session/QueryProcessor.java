@@ -75,7 +75,12 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
   }
 
   List<Column> describeQuery(Query query, Parameters parameters) {
-    return new BindContext(this, parameters).bindQuery(query).listColumns();
+    boolean infersTypes = parameters.hasUnknownTypes();
+    List<Column> columns = new BindContext(this, parameters).bindQuery(query).listColumns();
+    // A parameter's first use may precede the one that decides its type.
+    return infersTypes
+        ? describeQuery(query, Parameters.ofTypes(parameters.listTypes(), 0))
+        : columns;
   }
 
   @Override
@@ -153,7 +158,7 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
               statement.session.manager.computedTables.values(),
               rollup ->
                   describeQuery(
-                      SqlParser.parseQuery(rollup.definition()), Parameters.ofTypes(List.of())));
+                      SqlParser.parseQuery(rollup.definition()), Parameters.ofTypes(List.of(), 0)));
     }
     return catalog;
   }

@@ -49,7 +49,7 @@ final class SqlSession implements Session {
   public StatementDescription describeStatement(
       ParsedStatement parsed, List<DataType> declaredTypes) {
     checkRunnable(parsed.statement());
-    Parameters parameters = Parameters.ofTypes(declaredTypes);
+    Parameters parameters = Parameters.ofTypes(declaredTypes, parsed.parameterCount());
     List<Column> columns = null;
     switch (parsed.statement()) {
       case Query query -> columns = describeQuery(parsed, query, parameters);
@@ -87,7 +87,7 @@ final class SqlSession implements Session {
     if (!(tree instanceof SqlStatement.Commit
         || tree instanceof SqlStatement.Rollback
         || tree instanceof SqlStatement.RollbackToSavepoint)) {
-      transaction.checkNotFailed();
+      transaction.checkAcceptsStatements();
     }
   }
 
@@ -114,8 +114,10 @@ final class SqlSession implements Session {
       case SqlStatement.CopyFrom copy -> new CopyFromResult(copy, statement, transaction);
       case SqlStatement.Definition definition -> {
         transaction.checkWritable();
-        transaction.checkOutsideBlock();
-        String tag = new DefinitionExecutor(statement, processor).executeDefinition(definition);
+        DefinitionExecutor executor = new DefinitionExecutor(statement, processor);
+        String tag = executor.resolveDefinition(definition);
+        statement.releaseSnapshot();
+        transaction.addDefinition(executor::commitChanges, statement.context);
         statement.close();
         yield new StatementResult.Command(tag);
       }
@@ -193,10 +195,11 @@ final class SqlSession implements Session {
   private void commitTransaction() {
     boolean succeeded = false;
     try {
-      if (transaction.hasPendingLoad()) {
+      if (transaction.hasPendingChange()) {
         try (RunningStatement statement = startStatement("COMMIT", List.of())) {
-          statement.setLoadVersion(
-              statement.runStep(() -> transaction.commitLoad(statement.context)));
+          statement
+              .runStep(() -> transaction.commitChange(statement.context))
+              .ifPresent(statement::setLoadVersion);
         }
       }
       succeeded = true;

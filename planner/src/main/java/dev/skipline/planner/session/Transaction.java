@@ -16,9 +16,14 @@ import dev.skipline.planner.sql.SqlLimits;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The transactional state of a session: its settings, savepoints and unpublished load. */
+/**
+ * The transactional state of a session: its settings, savepoints and one uncommitted load or
+ * definition.
+ */
 final class Transaction {
   private static final int MAX_SAVEPOINTS = 1000;
 
@@ -36,6 +41,7 @@ final class Transaction {
   private Settings committed;
   private SettingState settings;
   private @Nullable PendingLoad pending;
+  private @Nullable Consumer<QueryContext> pendingDefinition;
   private int inputCount;
   private @Nullable Instant startTime;
 
@@ -61,11 +67,14 @@ final class Transaction {
     return startTime;
   }
 
-  boolean hasPendingLoad() {
-    return pending != null;
+  boolean hasPendingChange() {
+    return pending != null || pendingDefinition != null;
   }
 
-  void checkNotFailed() {
+  void checkAcceptsStatements() {
+    if (pendingDefinition != null) {
+      throw createDefinitionError();
+    }
     if (status == TransactionStatus.FAILED) {
       throw new SqlException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
@@ -81,13 +90,29 @@ final class Transaction {
     }
   }
 
-  /** Refuses a statement that ROLLBACK could not undo. */
   void checkOutsideBlock() {
-    if (status != TransactionStatus.IDLE || pending != null) {
+    if (status != TransactionStatus.IDLE) {
       throw new SqlException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "this statement cannot be rolled back, so it cannot run inside a transaction block or after an uncommitted COPY; use autocommit");
+          SqlState.ACTIVE_SQL_TRANSACTION, "this statement cannot run inside a transaction block");
     }
+  }
+
+  /** Commits a definition at once, or in a block at COMMIT, because it cannot be undone. */
+  void addDefinition(Consumer<QueryContext> commit, QueryContext context) {
+    if (pending != null) {
+      throw createDefinitionError();
+    }
+    if (status == TransactionStatus.IDLE) {
+      commit.accept(context);
+    } else {
+      pendingDefinition = commit;
+    }
+  }
+
+  private static SqlException createDefinitionError() {
+    return new SqlException(
+        SqlState.ACTIVE_SQL_TRANSACTION,
+        "a DDL statement must be the only change in its transaction and be followed by COMMIT; commit after each one or use autocommit");
   }
 
   /** Changes a setting; a null {@code value} restores its value at the start of the session. */
@@ -137,13 +162,17 @@ final class Transaction {
     return pending.load;
   }
 
-  /** Publishes the pending load, which uses up its load IDs, and returns its load version. */
-  long commitLoad(QueryContext context) {
+  /** Commits the pending change. A load uses up its load IDs and returns its load version. */
+  OptionalLong commitChange(QueryContext context) {
+    if (pendingDefinition != null) {
+      pendingDefinition.accept(context);
+      return OptionalLong.empty();
+    }
     PendingLoad current = requireNonNull(pending);
     long loadVersion = current.load.commit(context);
     clearIfEqual(Setting.LOAD_ID, current.loadId);
     clearIfEqual(Setting.REPLACE_LOAD_ID, current.replacedLoadId);
-    return loadVersion;
+    return OptionalLong.of(loadVersion);
   }
 
   private void clearIfEqual(Setting setting, String usedValue) {
@@ -152,7 +181,7 @@ final class Transaction {
     }
   }
 
-  /** Ends the transaction, aborting its load unless {@link #commitLoad} succeeded. */
+  /** Ends the transaction, aborting its load unless {@link #commitChange} succeeded. */
   void end(boolean keepsSettings) {
     if (keepsSettings) {
       committed = settings.lasting;
@@ -161,7 +190,7 @@ final class Transaction {
     status = TransactionStatus.IDLE;
     startTime = null;
     savepoints.clear();
-    closeLoad();
+    discardChange();
   }
 
   void fail() {
@@ -170,8 +199,8 @@ final class Transaction {
       return;
     }
     status = TransactionStatus.FAILED;
-    if (savepoints.isEmpty()) {
-      closeLoad();
+    if (savepoints.isEmpty() || pendingDefinition != null) {
+      discardChange();
     }
   }
 
@@ -192,7 +221,7 @@ final class Transaction {
     int index = findSavepoint(name);
     Savepoint savepoint = savepoints.get(index);
     if (savepoint.inputCount == 0) {
-      closeLoad();
+      discardChange();
     } else if (savepoint.inputCount != inputCount) {
       throw SqlErrors.createUnsupportedError("rolling back only some of a load's COPY statements");
     }
@@ -210,9 +239,10 @@ final class Transaction {
     return index;
   }
 
-  private void closeLoad() {
+  private void discardChange() {
     PendingLoad closing = pending;
     pending = null;
+    pendingDefinition = null;
     inputCount = 0;
     if (closing != null) {
       closing.load.close();

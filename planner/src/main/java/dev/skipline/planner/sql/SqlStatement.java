@@ -21,7 +21,7 @@ public sealed interface SqlStatement
 
   record CopyTo(Query query, Map<String, String> options) implements SqlStatement {}
 
-  /** A statement that changes the catalog at once and cannot be rolled back. */
+  /** A statement that changes tables, projections, users or committed loads. */
   sealed interface Definition extends SqlStatement {}
 
   record ColumnDefinition(String name, TypeName typeName) {}

@@ -95,10 +95,18 @@ class SessionTest extends SessionFixture {
   }
 
   @Test
-  void refusesWhatRollbackCannotUndo() {
-    assertFails("BEGIN; DROP TABLE towers", SqlState.ACTIVE_SQL_TRANSACTION);
-    assertFails(
-        "ROLLBACK; BEGIN READ ONLY; COPY towers FROM STDIN", SqlState.READ_ONLY_SQL_TRANSACTION);
+  void defersDefinitionInBlockUntilCommit() {
+    runSql("BEGIN; CREATE TABLE t (n int); ROLLBACK");
+    assertFails("BEGIN; CREATE TABLE t (n int); TABLE t", SqlState.ACTIVE_SQL_TRANSACTION);
+    assertThat(runSql("COMMIT")).containsExactly("ROLLBACK");
+    assertFails("COPY towers FROM STDIN; CREATE TABLE t (n int)", SqlState.ACTIVE_SQL_TRANSACTION);
+    assertFails("TABLE t", SqlState.UNDEFINED_TABLE);
+    assertThat(runSql("BEGIN; CREATE TABLE t (n int); COMMIT; TABLE t")).isEmpty();
+  }
+
+  @Test
+  void refusesLoadInReadOnlyTransaction() {
+    assertFails("BEGIN READ ONLY; COPY towers FROM STDIN", SqlState.READ_ONLY_SQL_TRANSACTION);
   }
 
   @Test

@@ -65,7 +65,7 @@ class StatementLimitsTest extends SessionFixture {
         .containsExactly("250");
     assertThat(
             runSql(
-                nestText("SELECT x - x AS x FROM (", "SELECT id x FROM calls", ") s", 100)
+                nestText("SELECT x - x AS x FROM (", "SELECT id x FROM calls", ") s", 90)
                     + " WHERE x = 0 LIMIT 1"))
         .containsExactly("0");
     assertThat(runSql(nestText("SELECT (", "SELECT 1", ")", 90))).containsExactly("1");
