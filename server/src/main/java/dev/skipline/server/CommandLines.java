@@ -20,6 +20,7 @@ public final class CommandLines {
     return new CommandLine(command)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setOverwrittenOptionsAllowed(true)
         .setUsageHelpWidth(100)
         .setExecutionExceptionHandler((failure, commandLine, _) -> {
           commandLine.getErr().println("error: " + describeFailure(failure));

@@ -16,6 +16,11 @@ record ClusterLayout(List<LocalNode> nodes, List<String> jvmOptions, List<String
     return nodes.stream().filter(node -> node.role() == role).toList();
   }
 
+  /** The catalog uses the value that it gets at its first start. */
+  int getReplicaCount() {
+    return Math.min(ZONE_COUNT, listNodes(Role.STORAGE).size());
+  }
+
   /** Returns this layout with the nodes and settings that {@code options} adds. */
   ClusterLayout applyOptions(ClusterOptions options) throws IOException {
     PortAllocator ports = new PortAllocator(options.firstNodePort(), nodes);
@@ -75,10 +80,7 @@ record ClusterLayout(List<LocalNode> nodes, List<String> jvmOptions, List<String
       int defaultCount = role == Role.STORAGE ? DEFAULT_STORAGE_NODE_COUNT : 1;
       return existingCount > 0 ? existingCount : defaultCount;
     }
-    if (role == Role.STORAGE && requestedCount < ZONE_COUNT) {
-      throw new IllegalArgumentException(
-          "three replicas need at least 3 storage nodes, not " + requestedCount);
-    }
+
     if (requestedCount < existingCount) {
       throw new IllegalArgumentException(
           "the cluster has "
@@ -98,8 +100,8 @@ record ClusterLayout(List<LocalNode> nodes, List<String> jvmOptions, List<String
         role,
         "zone-" + (index % ZONE_COUNT + 1),
         port,
-        port + 2,
-        role == Role.BROKER ? port + 1 : 0);
+        port + 1,
+        role == Role.BROKER ? port + 2 : 0);
   }
 
   private static LocalNode replaceSqlPort(LocalNode node, int sqlPort) throws IOException {

@@ -282,7 +282,11 @@ public final class LocalCluster {
         "--metrics-token-file=" + directory.resolve("metrics-token"),
         "--ready-file=" + getRunFile(node, "ready"));
     switch (node.role()) {
-      case CATALOG -> command.add("--admin-password-file=" + directory.resolve("password"));
+      case CATALOG ->
+          Collections.addAll(
+              command,
+              "--admin-password-file=" + directory.resolve("password"),
+              "--replicas=" + layout.getReplicaCount());
       case BROKER -> command.add("--sql-port=" + node.sqlPort());
       case STORAGE -> {}
     }

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /** Finds loopback ports that are neither in use nor assigned to a node of the cluster. */
 final class PortAllocator {
-  /** RPC, then Raft or SQL, then HTTP. */
+  /** RPC, HTTP and, for a broker, SQL. */
   static final int PORTS_PER_NODE = 3;
 
   private final Set<Integer> assignedPorts = new HashSet<>();

@@ -1,7 +1,22 @@
 package dev.skipline.server.node;
 
 import dev.skipline.cluster.NodeConfig;
+import dev.skipline.cluster.StorageNode;
+import dev.skipline.cluster.broker.Broker;
+import dev.skipline.cluster.catalog.CatalogNode;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.planner.session.SessionManager;
+import dev.skipline.server.http.ConsoleEndpoint;
+import dev.skipline.server.http.HttpService;
+import dev.skipline.server.http.MetricsEndpoint;
+import dev.skipline.server.http.QueryEndpoint;
+import dev.skipline.server.pgwire.PostgresServer;
+import dev.skipline.server.session.Authenticator;
+import dev.skipline.server.session.BrokerServices;
+import dev.skipline.server.session.StatementMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
@@ -9,6 +24,8 @@ import java.time.Duration;
 import java.util.Deque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -32,12 +49,68 @@ public final class ServerCommand implements Callable<Integer> {
     NodeConfig config = options.createNodeConfig();
     lockDataDirectory();
     Runtime.getRuntime().addShutdownHook(new Thread(this::closeServices, "shutdown"));
+    SSLContext tlsContext = options.loadClientTlsContext();
+    HttpService http =
+        HttpService.start(options.getHttpAddress(), tlsContext, options.getLoginTimeout());
+    MetricsEndpoint.register(http, options.readMetricsToken(), null);
+    if (options.role == Role.BROKER) {
+      startBroker(config, http, tlsContext);
+    } else {
+      services.push(
+          options.role == Role.STORAGE
+              ? StorageNode.start(config)
+              : CatalogNode.start(config, options.createAdminUser(), options.replicaCount));
+      http.setReadinessCheck(() -> {});
+    }
+    services.push(() -> http.markUnavailable("the node is shutting down"));
     if (options.readyFile != null) {
       Files.writeString(options.readyFile, "");
     }
     getLogger().info("{} node {} is ready", options.role, config.address());
     Thread.currentThread().join();
     return 0;
+  }
+
+  private void startBroker(NodeConfig config, HttpService http, @Nullable SSLContext tlsContext)
+      throws IOException, InterruptedException {
+    Broker broker = Broker.start(config);
+    services.push(broker);
+    SessionManager sessions =
+        new SessionManager(
+            broker, broker.getSystemTables(), config.dataDirectory().resolve("query-log"));
+    services.push(sessions);
+    Authenticator authenticator = new Authenticator(broker);
+    BrokerServices brokerServices =
+        new BrokerServices(
+            sessions, authenticator, new StatementMetrics(PrometheusRegistry.defaultRegistry));
+    Runnable readCatalog = () -> Authenticator.openSnapshot(broker).close();
+    retryUntilAvailable(readCatalog);
+
+    InetSocketAddress sqlAddress = new InetSocketAddress(options.bindHost, options.sqlPort);
+    PostgresServer postgres =
+        PostgresServer.start(
+            new PostgresServer.Config(
+                sqlAddress, tlsContext, options.maxConnections, options.getLoginTimeout()),
+            brokerServices);
+    services.push(http);
+    services.push(postgres);
+    PrometheusRegistry.defaultRegistry.register(new BrokerMetrics(broker, postgres));
+    MetricsEndpoint.register(http, options.readMetricsToken(), authenticator);
+    QueryEndpoint.register(http, brokerServices);
+    ConsoleEndpoint.register(http);
+    http.setReadinessCheck(readCatalog);
+  }
+
+  private static void retryUntilAvailable(Runnable readCatalog) throws InterruptedException {
+    while (true) {
+      try {
+        readCatalog.run();
+        return;
+      } catch (SqlException unavailable) {
+        getLogger().info("Waiting for the catalog: {}", unavailable.getMessage());
+        Thread.sleep(100);
+      }
+    }
   }
 
   /** Waits briefly, because a killed predecessor holds the lock until the kernel has removed it. */

@@ -2,9 +2,7 @@ package dev.skipline.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.net.HostAndPort;
 import dev.skipline.cluster.NodeConfig;
-import dev.skipline.cluster.rpc.ClusterSecret;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.core.auth.ScramVerifier;
 import dev.skipline.core.schema.User;
@@ -13,7 +11,6 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,12 +18,11 @@ import java.util.Objects;
 import java.util.Set;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of the {@code server} command. Secrets come from files or the environment. */
 final class ServerOptions {
-  private static final int DEFAULT_PORT = 7400;
-  private static final int MIN_SECRET_LENGTH = 24;
 
   @Option(
       names = "--role",
@@ -42,13 +38,7 @@ final class ServerOptions {
       description = "This node's own directory.")
   Path dataDirectory;
 
-  @Option(
-      names = "--catalog",
-      required = true,
-      split = ",",
-      paramLabel = "HOST[:PORT]",
-      description = "The advertised addresses of all catalog members.")
-  List<String> catalogMembers;
+  @Mixin CatalogAccess catalogAccess;
 
   @Option(
       names = "--bind-host",
@@ -65,15 +55,20 @@ final class ServerOptions {
   @Option(
       names = "--port",
       paramLabel = "P",
-      description =
-          "The node-to-node port; a catalog member also uses P + 1. Default: ${DEFAULT-VALUE}.")
-  int port = DEFAULT_PORT;
+      description = "The node-to-node port. Default: ${DEFAULT-VALUE}.")
+  int port = CatalogAccess.DEFAULT_PORT;
+
+  @Option(
+      names = "--advertised-port",
+      paramLabel = "P",
+      description = "The port that other nodes connect to. Default: --port.")
+  int advertisedPort;
 
   @Option(
       names = "--http-port",
       paramLabel = "P",
       description =
-          "Health and metrics; on a broker also the query API and the console. Default: --port + 2.")
+          "Health and metrics; on a broker also the query API and the console. Default: --port + 1.")
   int httpPort;
 
   @Option(
@@ -90,11 +85,11 @@ final class ServerOptions {
   String zone = "default";
 
   @Option(
-      names = "--secret-file",
-      paramLabel = "FILE",
+      names = "--replicas",
+      paramLabel = "N",
       description =
-          "The secret shared by all nodes. Default: the SKIPLINE_SECRET environment variable.")
-  @Nullable Path secretFile;
+          "For catalog members, the copies kept of each file; fixed when the cluster first starts. Default: ${DEFAULT-VALUE}.")
+  int replicaCount = 3;
 
   @Option(
       names = "--admin-password-file",
@@ -142,6 +137,7 @@ final class ServerOptions {
   @Nullable Path readyFile;
 
   NodeConfig createNodeConfig() throws IOException {
+    checkArgument(replicaCount > 0, "--replicas must be positive, not %s", replicaCount);
     checkArgument(maxConnections > 0, "--max-connections must be positive, not %s", maxConnections);
     checkArgument(
         loginTimeoutSeconds > 0, "--login-timeout must be positive, not %s", loginTimeoutSeconds);
@@ -149,29 +145,23 @@ final class ServerOptions {
         advertisedHost != null || !Set.of("0.0.0.0", "::").contains(bindHost),
         "--bind-host %s needs --advertised-host",
         bindHost);
-    String secret = readSecret(secretFile, "SKIPLINE_SECRET");
-    checkArgument(
-        secret.length() >= MIN_SECRET_LENGTH,
-        "--secret-file or SKIPLINE_SECRET must hold at least %s characters, such as the output of: openssl rand -hex 32",
-        MIN_SECRET_LENGTH);
+
     NodeAddress address =
-        new NodeAddress(Objects.requireNonNullElse(advertisedHost, bindHost), port);
-    List<NodeAddress> members =
-        catalogMembers.stream()
-            .map(HostAndPort::fromString)
-            .map(member -> new NodeAddress(member.getHost(), member.getPortOrDefault(DEFAULT_PORT)))
-            .toList();
+        new NodeAddress(
+            Objects.requireNonNullElse(advertisedHost, bindHost),
+            advertisedPort != 0 ? advertisedPort : port);
+    List<NodeAddress> members = catalogAccess.listMembers();
     checkArgument(
         role != Role.CATALOG || members.contains(address),
         "--catalog %s must include this member's address %s",
         members,
         address);
     return new NodeConfig(
-        dataDirectory, bindHost, port, address, members, zone, new ClusterSecret(secret));
+        dataDirectory, bindHost, port, address, members, zone, catalogAccess.readClusterSecret());
   }
 
   User createAdminUser() throws IOException {
-    String password = readSecret(adminPasswordFile, "SKIPLINE_ADMIN_PASSWORD");
+    String password = CatalogAccess.readSecret(adminPasswordFile, "SKIPLINE_ADMIN_PASSWORD");
     checkArgument(
         !password.isEmpty(),
         "a catalog member needs --admin-password-file or SKIPLINE_ADMIN_PASSWORD");
@@ -183,11 +173,11 @@ final class ServerOptions {
 
   /** Returns an empty string if no token is configured. */
   String readMetricsToken() throws IOException {
-    return readSecret(metricsTokenFile, "SKIPLINE_METRICS_TOKEN");
+    return CatalogAccess.readSecret(metricsTokenFile, "SKIPLINE_METRICS_TOKEN");
   }
 
   InetSocketAddress getHttpAddress() {
-    return new InetSocketAddress(bindHost, httpPort != 0 ? httpPort : port + 2);
+    return new InetSocketAddress(bindHost, httpPort != 0 ? httpPort : port + 1);
   }
 
   Duration getLoginTimeout() {
@@ -205,10 +195,5 @@ final class ServerOptions {
     SslContextBuilder builder =
         SslContextBuilder.forServer(tlsCertificateFile.toFile(), tlsKeyFile.toFile());
     return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
-  }
-
-  private static String readSecret(@Nullable Path file, String variableName) throws IOException {
-    return (file != null ? Files.readString(file) : System.getenv().getOrDefault(variableName, ""))
-        .strip();
   }
 }

@@ -1,0 +1,154 @@
+package dev.skipline.integration.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import dev.skipline.integration.CommandResult;
+import dev.skipline.integration.TestCluster;
+import dev.skipline.server.client.ConnectionUrl;
+import dev.skipline.server.local.LocalNode;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster with TLS, a low connection limit and, on its second broker, a short login timeout. */
+class SecuredClusterTest {
+  private static final int MAX_CONNECTIONS = 10;
+
+  @TempDir private static Path directory;
+  private static Path certificateFile;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    certificateFile = directory.resolve("certificate.pem");
+    Path keyFile = directory.resolve("key.pem");
+    CommandResult.run(
+            "openssl",
+            "req",
+            "-x509",
+            "-newkey=rsa:2048",
+            "-nodes",
+            "-subj=/CN=skipline",
+            "-addext=subjectAltName=IP:127.0.0.1",
+            "-keyout=" + keyFile,
+            "-out=" + certificateFile)
+        .assertSuccess();
+    cluster =
+        TestCluster.start(
+            3,
+            2,
+            List.of(),
+            List.of(
+                "--tls-certificate-file=" + certificateFile,
+                "--tls-key-file=" + keyFile,
+                "broker:--max-connections=" + MAX_CONNECTIONS,
+                "broker-2:--login-timeout=1"));
+    SharedCluster.createNumbersTable(cluster);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void servesPostgresClientsOnlyOverTls() throws Exception {
+    String url = cluster.getUrl() + "?sslmode=verify-full&sslrootcert=" + certificateFile;
+    assertThat(
+            CommandResult.run("psql", "-XAt", url, "-c", "SELECT count(*) FROM numbers")
+                .assertSuccess())
+        .isEqualTo("200000\n");
+    try (Connection connection = ConnectionUrl.parse(url).connect();
+        Statement statement = connection.createStatement()) {
+      statement.setQueryTimeout(2);
+      JdbcTest.assertSqlState("57014", () -> statement.execute(SharedCluster.SLOW_QUERY));
+      assertThat(TestCluster.queryRows(connection, "SELECT * FROM numbers"))
+          .hasSize(SharedCluster.ROW_COUNT);
+    }
+    JdbcTest.assertSqlState(
+        "28000", () -> cluster.connect("broker-1", Map.of("sslmode", "disable")));
+  }
+
+  @Test
+  void servesHttpClientsOnlyOverTls() throws Exception {
+    JdkSslContext trust =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(certificateFile.toFile())
+                .build();
+    String location =
+        "://127.0.0.1:"
+            + cluster.getLocalCluster().getNode("broker-1").httpPort()
+            + "/health/ready";
+    try (HttpClient client = HttpClient.newBuilder().sslContext(trust.context()).build()) {
+      assertThat(fetchStatus(client, "https" + location)).isEqualTo(200);
+      assertThatThrownBy(() -> fetchStatus(client, "http" + location))
+          .isInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void refusesSessionsBeyondTheLimit() throws Exception {
+    List<Connection> connections = new ArrayList<>();
+    try {
+      for (int index = 0; index < MAX_CONNECTIONS; index++) {
+        connections.add(awaitConnection());
+      }
+      JdbcTest.assertSqlState("53300", cluster::connect);
+    } finally {
+      for (Connection connection : connections) {
+        connection.close();
+      }
+    }
+    awaitConnection().close();
+  }
+
+  @Test
+  void closesConnectionsThatDoNotLogIn() throws Exception {
+    LocalNode broker = cluster.getLocalCluster().getNode("broker-2");
+    try (WireClient sqlClient = new WireClient(broker.sqlPort());
+        WireClient httpClient = new WireClient(broker.httpPort())) {
+      sqlClient.sendBytes(100, WireClient.PROTOCOL_3_0);
+      // The first byte of a TLS handshake record.
+      httpClient.sendBytes((char) 22);
+      assertThat(sqlClient.readResponse()).isEqualTo(WireClient.CLOSED);
+      assertThat(httpClient.readResponse()).endsWith(WireClient.CLOSED);
+    }
+  }
+
+  /** The broker frees a session's slot shortly after its client has closed it. */
+  private static Connection awaitConnection() {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(cluster::connect, Objects::nonNull);
+  }
+
+  private static int fetchStatus(HttpClient client, String url)
+      throws IOException, InterruptedException {
+    return client
+        .send(
+            HttpRequest.newBuilder(URI.create(url)).build(), HttpResponse.BodyHandlers.discarding())
+        .statusCode();
+  }
+}

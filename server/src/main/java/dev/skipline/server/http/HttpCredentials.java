@@ -1,0 +1,54 @@
+package dev.skipline.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.server.session.Authenticator;
+import java.security.MessageDigest;
+import java.util.Base64;
+
+/** Checks the Authorization header. */
+final class HttpCredentials {
+  private HttpCredentials() {}
+
+  /** Returns the name of the user that Basic authentication proves, or throws. */
+  static String authenticateUser(HttpExchange exchange, Authenticator authenticator) {
+    String credentials;
+    try {
+      credentials =
+          new String(Base64.getDecoder().decode(getCredentials(exchange, "Basic ")), UTF_8);
+    } catch (IllegalArgumentException malformed) {
+      credentials = "";
+    }
+    int separator = credentials.indexOf(':');
+    if (separator < 0) {
+      throw createMissingCredentialsError();
+    }
+    String userName = credentials.substring(0, separator);
+    if (!authenticator.matchesPassword(userName, credentials.substring(separator + 1))) {
+      throw Authenticator.createLoginFailure(userName);
+    }
+    return userName;
+  }
+
+  /** An empty {@code token} matches nothing. */
+  static boolean hasBearerToken(HttpExchange exchange, String token) {
+    return !token.isEmpty()
+        && MessageDigest.isEqual(
+            getCredentials(exchange, "Bearer ").getBytes(UTF_8), token.getBytes(UTF_8));
+  }
+
+  static SqlException createMissingCredentialsError() {
+    return new SqlException(
+        SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the request has no valid credentials");
+  }
+
+  private static String getCredentials(HttpExchange exchange, String scheme) {
+    String header = exchange.getRequestHeaders().getFirst("Authorization");
+    return header != null && header.regionMatches(true, 0, scheme, 0, scheme.length())
+        ? header.substring(scheme.length()).strip()
+        : "";
+  }
+}

@@ -1,0 +1,152 @@
+package dev.skipline.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.sun.net.httpserver.HttpExchange;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TextFormat;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.session.ParsedStatement;
+import dev.skipline.planner.session.Session;
+import dev.skipline.planner.session.StatementResult;
+import dev.skipline.server.session.BrokerServices;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.io.IOException;
+import java.util.List;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** {@code POST /v1/query}: runs one statement in a session of its own and streams the result. */
+public final class QueryEndpoint {
+  private final BrokerServices services;
+
+  private QueryEndpoint(BrokerServices services) {
+    this.services = services;
+  }
+
+  public static void register(HttpService http, BrokerServices services) {
+    http.addRoute("POST", "/v1/query", new QueryEndpoint(services)::handleRequest);
+  }
+
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    try {
+      String userName = HttpCredentials.authenticateUser(exchange, services.authenticator());
+      QueryRequest request = QueryRequest.read(exchange);
+      try (Session session = services.sessions().openSession(userName, request.getSettings())) {
+        DeferredResponse response = new DeferredResponse(exchange);
+        // Closed only on success, because closing a generator completes the open JSON structures.
+        JsonGenerator json = JsonMapper.shared().createGenerator(response);
+        runStatement(session, request, json);
+        json.writeRaw('\n').close();
+        response.finishResponse();
+      }
+    } catch (JacksonIOException disconnect) {
+      throw requireNonNull(disconnect.getCause());
+    } catch (RuntimeException | AssertionError | VirtualMachineError failure) {
+      throw services.metrics().recordFailure(failure);
+    }
+  }
+
+  private void runStatement(Session session, QueryRequest request, JsonGenerator json) {
+    long startNanos = System.nanoTime();
+    List<ParsedStatement> statements = session.parseStatements(requireNonNull(request.sql()));
+    if (statements.size() != 1) {
+      throw SqlException.of(
+          SqlState.SYNTAX_ERROR, "\"sql\" must hold one statement, not %d", statements.size());
+    }
+    ParsedStatement statement = statements.getFirst();
+    List<Expression.Constant> parameters = request.getConstants();
+    if (parameters.size() != statement.parameterCount()) {
+      throw SqlException.of(
+          SqlState.PROTOCOL_VIOLATION,
+          "the request supplies %d parameters, but the statement requires %d",
+          parameters.size(),
+          statement.parameterCount());
+    }
+    json.writeStartObject();
+    try (StatementResult result = session.executeStatement(statement, parameters)) {
+      switch (result) {
+        case StatementResult.Command command -> json.writeStringProperty("command", command.tag());
+        case StatementResult.Rows rows ->
+            writeRows(rows, request.getMaxRows(), new TextFormat(session.getTimeZone()), json);
+        case StatementResult.CopyIn _, StatementResult.CopyOut _ ->
+            throw new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED, "COPY needs the PostgreSQL protocol");
+      }
+    }
+    session.commitImplicitTransaction();
+    json.writeNumberProperty("load_version", session.getLastLoadVersion());
+    json.writeNumberProperty(
+        "elapsed_ms", QueryStatistics.toMillis(System.nanoTime() - startNanos));
+    json.writePOJOProperty("statistics", session.getLastStatistics().listFigures());
+    json.writeEndObject();
+    services.metrics().recordSuccess(startNanos);
+  }
+
+  private static void writeRows(
+      StatementResult.Rows rows, long maxRows, TextFormat textFormat, JsonGenerator json) {
+    List<Column> columns = rows.columns();
+    json.writeArrayPropertyStart("columns");
+    for (Column column : columns) {
+      json.writeStartObject()
+          .writeStringProperty("name", column.name())
+          .writeStringProperty("type", column.type().toString())
+          .writeEndObject();
+    }
+    json.writeEndArray().writeArrayPropertyStart("rows");
+    long rowCount = 0;
+    boolean isTruncated = false;
+    while (!isTruncated) {
+      Batch batch = rows.cursor().readBatch();
+      if (batch == null) {
+        break;
+      }
+      int count = (int) Math.min(batch.rowCount(), maxRows - rowCount);
+      writeBatch(batch, count, columns, textFormat, json);
+      rowCount += count;
+      isTruncated = count < batch.rowCount();
+    }
+    json.writeEndArray().writeNumberProperty("row_count", rowCount);
+    json.writeBooleanProperty("truncated", isTruncated);
+  }
+
+  private static void writeBatch(
+      Batch batch, int rowCount, List<Column> columns, TextFormat textFormat, JsonGenerator json) {
+    ByteArrayList text = new ByteArrayList();
+    for (int row = 0; row < rowCount; row++) {
+      json.writeStartArray();
+      for (int column = 0; column < columns.size(); column++) {
+        Vector vector = batch.getColumn(column);
+        DataType type = columns.get(column).type();
+        if (vector.isNull(row)) {
+          json.writeNull();
+        } else {
+          text.clear();
+          textFormat.formatRow(type, vector, row, text);
+          writeValue(type.kind(), text, json);
+        }
+      }
+      json.writeEndArray();
+    }
+  }
+
+  private static void writeValue(TypeKind kind, ByteArrayList text, JsonGenerator json) {
+    if (kind == TypeKind.BOOLEAN) {
+      json.writeBoolean(text.getByte(0) == 't');
+    } else if (kind.isNumeric() && Character.isDigit(text.getByte(text.size() - 1))) {
+      json.writeNumber(new String(text.elements(), 0, text.size(), UTF_8));
+    } else {
+      // Also NaN and the infinities, for which JSON has no number.
+      json.writeUTF8String(text.elements(), 0, text.size());
+    }
+  }
+}

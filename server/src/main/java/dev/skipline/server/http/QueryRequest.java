@@ -1,0 +1,92 @@
+package dev.skipline.server.http;
+
+import com.sun.net.httpserver.HttpExchange;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.type.DataType;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The body of {@code POST /v1/query}.
+ *
+ * @param parameters the values of $1, $2 and so on; each acts as a quoted literal
+ * @param settings session settings, as for SET
+ * @param maxRows the number of rows after which the result is truncated
+ */
+record QueryRequest(
+    @Nullable String sql,
+    @Nullable List<@Nullable String> parameters,
+    @Nullable Map<String, String> settings,
+    @Nullable Long maxRows) {
+  private static final int MAX_BODY_BYTES = 8 << 20;
+  private static final int MAX_TOKEN_COUNT = 100_000;
+  private static final JsonMapper JSON =
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxTokenCount(MAX_TOKEN_COUNT).build())
+                  .build())
+          .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build();
+
+  static QueryRequest read(HttpExchange exchange) throws IOException {
+    // A page of another origin cannot send this content type, which prevents request forgery.
+    String contentType = exchange.getRequestHeaders().getFirst("Content-Type");
+    if (contentType == null
+        || !contentType.toLowerCase(Locale.ROOT).startsWith(HttpService.JSON_TYPE)) {
+      throw new HttpError(
+          415, SqlState.PROTOCOL_VIOLATION, "Content-Type must be application/json");
+    }
+    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
+    if (body.length > MAX_BODY_BYTES) {
+      throw new HttpError(
+          413,
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the request body exceeds " + MAX_BODY_BYTES + " bytes");
+    }
+    QueryRequest request;
+    try {
+      request = JSON.readValue(body, QueryRequest.class);
+    } catch (JacksonException malformed) {
+      request = null;
+    }
+    if (request == null
+        || request.sql == null
+        || request.getMaxRows() < 0
+        || request.getSettings().values().stream().anyMatch(Objects::isNull)) {
+      throw new SqlException(
+          SqlState.PROTOCOL_VIOLATION,
+          "the request body must be a JSON object with a string \"sql\" and optionally a non-negative integer \"max_rows\", an array of scalars \"parameters\" and an object of scalars \"settings\"");
+    }
+    return request;
+  }
+
+  Map<String, String> getSettings() {
+    return settings == null ? Map.of() : settings;
+  }
+
+  long getMaxRows() {
+    return maxRows == null ? Long.MAX_VALUE : maxRows;
+  }
+
+  List<Expression.Constant> getConstants() {
+    return parameters == null
+        ? List.of()
+        : parameters.stream().map(text -> new Expression.Constant(text, DataType.UNKNOWN)).toList();
+  }
+}

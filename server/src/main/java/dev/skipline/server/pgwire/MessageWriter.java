@@ -1,0 +1,218 @@
+package dev.skipline.server.pgwire;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.PostgresType;
+import dev.skipline.core.type.TextFormat;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.planner.session.Session;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Buffers backend messages, so that a small response takes one write. A large one is written in
+ * pieces, and a client that reads slowly thereby blocks the thread that produces its rows.
+ */
+final class MessageWriter {
+  static final char PARSE_COMPLETE = '1';
+  static final char BIND_COMPLETE = '2';
+  static final char CLOSE_COMPLETE = '3';
+  static final char COPY_DONE = 'c';
+  static final char COPY_IN_RESPONSE = 'G';
+  static final char COPY_OUT_RESPONSE = 'H';
+  static final char EMPTY_QUERY_RESPONSE = 'I';
+  static final char NO_DATA = 'n';
+  static final char PORTAL_SUSPENDED = 's';
+
+  private static final int FLUSH_THRESHOLD_BYTES = 60 << 10;
+  private static final int MAX_IDLE_BUFFER_BYTES = 16 << 10;
+
+  private final OutputStream output;
+  private final OutputBuffer buffer = new OutputBuffer();
+
+  /** Bytes past this offset belong to an unfinished message, which the next message overwrites. */
+  private int completeBytes;
+
+  MessageWriter(OutputStream output) {
+    this.output = output;
+  }
+
+  void writeEmptyMessage(char type) throws IOException {
+    beginMessage(type);
+    endMessage();
+  }
+
+  void writeAuthentication(int code, String data) throws IOException {
+    beginMessage('R');
+    buffer.appendInt(code);
+    buffer.appendText(data);
+    endMessage();
+  }
+
+  void writeNegotiateProtocolVersion(int version, List<String> unknownOptions) throws IOException {
+    beginMessage('v');
+    buffer.appendInt(version);
+    buffer.appendInt(unknownOptions.size());
+    unknownOptions.forEach(buffer::appendString);
+    endMessage();
+  }
+
+  void writeBackendKeyData(int processId, int secretKey) throws IOException {
+    beginMessage('K');
+    buffer.appendInt(processId);
+    buffer.appendInt(secretKey);
+    endMessage();
+  }
+
+  void writeParameterStatus(String name, String value) throws IOException {
+    beginMessage('S');
+    buffer.appendString(name);
+    buffer.appendString(value);
+    endMessage();
+  }
+
+  /** Ends a response and flushes it. */
+  void writeReadyForQuery(Session.TransactionStatus status) throws IOException {
+    beginMessage('Z');
+    buffer.appendByte(
+        switch (status) {
+          case IDLE -> 'I';
+          case IN_BLOCK -> 'T';
+          case FAILED -> 'E';
+        });
+    endMessage();
+    flush();
+    buffer.trim(MAX_IDLE_BUFFER_BYTES);
+  }
+
+  void writeParameterDescription(int[] typeOids) throws IOException {
+    beginMessage('t');
+    buffer.appendShort(typeOids.length);
+    for (int oid : typeOids) {
+      buffer.appendInt(oid);
+    }
+    endMessage();
+  }
+
+  /** Writes RowDescription, or NoData if {@code columns} is null. */
+  void writeRowDescription(@Nullable List<Column> columns, FormatCodes formats) throws IOException {
+    if (columns == null) {
+      writeEmptyMessage(NO_DATA);
+      return;
+    }
+    boolean[] isBinary = formats.expand(columns.size());
+    beginMessage('T');
+    buffer.appendShort(columns.size());
+    for (int index = 0; index < columns.size(); index++) {
+      DataType type = columns.get(index).type();
+      buffer.appendString(columns.get(index).name());
+      buffer.appendInt(0); // Table OID.
+      buffer.appendShort(0); // Attribute number.
+      buffer.appendInt(PostgresType.getOid(type));
+      buffer.appendShort(PostgresType.getLength(type));
+      buffer.appendInt(PostgresType.getModifier(type));
+      buffer.appendShort(isBinary[index] ? 1 : 0);
+    }
+    endMessage();
+  }
+
+  /** Writes the rows {@code [startRow, endRow)} of {@code batch}. */
+  void writeDataRows(
+      Batch batch,
+      int startRow,
+      int endRow,
+      DataType[] types,
+      boolean[] isBinary,
+      TextFormat textFormat)
+      throws IOException {
+    Vector[] vectors = batch.columns().toArray(Vector[]::new);
+    for (int row = startRow; row < endRow; row++) {
+      beginMessage('D');
+      buffer.appendShort(types.length);
+      for (int column = 0; column < types.length; column++) {
+        Vector vector = vectors[column];
+        if (vector.isNull(row)) {
+          buffer.appendInt(-1);
+          continue;
+        }
+        int lengthOffset = buffer.extend(4);
+        if (isBinary[column]) {
+          BinaryEncoder.appendValue(types[column], vector, row, buffer);
+        } else {
+          textFormat.formatRow(types[column], vector, row, buffer);
+        }
+        buffer.setInt(lengthOffset, buffer.size() - lengthOffset - 4);
+      }
+      endMessage();
+    }
+  }
+
+  void writeCommandComplete(String tag) throws IOException {
+    beginMessage('C');
+    buffer.appendString(tag);
+    endMessage();
+  }
+
+  void writeCopyResponse(char type, boolean isBinary, int columnCount) throws IOException {
+    int format = isBinary ? 1 : 0;
+    beginMessage(type);
+    buffer.appendByte(format);
+    buffer.appendShort(columnCount);
+    for (int column = 0; column < columnCount; column++) {
+      buffer.appendShort(format);
+    }
+    endMessage();
+  }
+
+  void writeCopyData(byte[] bytes, int offset, int length) throws IOException {
+    beginMessage('d');
+    buffer.appendBytes(bytes, offset, length);
+    endMessage();
+  }
+
+  /** Writes an ErrorResponse and flushes it. {@code severity} is ERROR or FATAL. */
+  void writeError(String severity, SqlException error) throws IOException {
+    beginMessage('E');
+    appendField('S', severity);
+    appendField('V', severity);
+    appendField('C', error.getState().getCode());
+    appendField('M', error.getMessage());
+    if (error instanceof PreparedStatement.ResultTypeChangedException) {
+      // pgjdbc and asyncpg prepare the statement again when they see this routine name.
+      appendField('R', "RevalidateCachedQuery");
+    }
+    buffer.appendByte(0);
+    endMessage();
+    flush();
+  }
+
+  void flush() throws IOException {
+    int length = completeBytes;
+    completeBytes = 0;
+    output.write(buffer.elements(), 0, length);
+    buffer.clear();
+  }
+
+  private void appendField(char code, String value) {
+    buffer.appendByte(code);
+    buffer.appendString(value);
+  }
+
+  private void beginMessage(char type) {
+    buffer.size(completeBytes);
+    buffer.appendByte(type);
+    buffer.extend(4);
+  }
+
+  private void endMessage() throws IOException {
+    buffer.setInt(completeBytes + 1, buffer.size() - completeBytes - 1);
+    completeBytes = buffer.size();
+    if (completeBytes >= FLUSH_THRESHOLD_BYTES) {
+      flush();
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package dev.skipline.server.pgwire;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.type.BinaryFormat;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Interval;
+import dev.skipline.core.type.PostgresType;
+import dev.skipline.core.type.TextFormat;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.vector.VectorBuilder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the parameter values of a Bind message to boxed values. */
+final class ParameterDecoder {
+  private ParameterDecoder() {}
+
+  static Object decodeText(DataType type, byte[] bytes, TextFormat textFormat) {
+    VectorBuilder builder = new VectorBuilder(type, 1);
+    textFormat.parseInto(type, bytes, 0, bytes.length, builder);
+    return requireNonNull(builder.build().getValue(0));
+  }
+
+  static Object decodeBinary(DataType type, byte[] bytes) {
+    if (type.kind() != TypeKind.INTERVAL && type.kind() != TypeKind.ARRAY) {
+      VectorBuilder builder = new VectorBuilder(type, 1);
+      BinaryFormat.parseInto(type, bytes, 0, bytes.length, builder);
+      return requireNonNull(builder.build().getValue(0));
+    }
+    MessageBody body = new MessageBody(bytes);
+    DataType elementType = type.elementType();
+    Object value = elementType == null ? readInterval(body) : readArray(elementType, body);
+    body.checkEnd();
+    return value;
+  }
+
+  private static Interval readInterval(MessageBody body) {
+    long microseconds = body.readLong();
+    int days = body.readInt();
+    return new Interval(body.readInt(), days, microseconds);
+  }
+
+  private static List<@Nullable Object> readArray(DataType elementType, MessageBody body) {
+    int dimensionCount = body.readInt();
+    body.readInt(); // The NULL flag, which the elements' lengths make redundant.
+    int elementOid = body.readInt();
+    if (PostgresType.toDataType(elementOid).kind() != elementType.kind()) {
+      throw SqlException.of(
+          SqlState.DATATYPE_MISMATCH,
+          "binary array has element OID %d, expected type %s",
+          elementOid,
+          elementType);
+    }
+    List<@Nullable Object> elements = new ArrayList<>();
+    if (dimensionCount == 0) {
+      return elements;
+    }
+    int elementCount = body.readInt();
+    if (dimensionCount != 1 || body.readInt() != 1 || elementCount < 0) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "an array must have one dimension with lower bound 1");
+    }
+    for (int index = 0; index < elementCount; index++) {
+      byte[] element = body.readValue();
+      elements.add(element == null ? null : decodeBinary(elementType, element));
+    }
+    return elements;
+  }
+}

@@ -1,0 +1,176 @@
+package dev.skipline.server.pgwire;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TextFormat;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.planner.session.ParsedStatement;
+import dev.skipline.planner.session.Session;
+import dev.skipline.planner.session.StatementResult;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with bound parameters, and the position reached in its result. */
+final class Portal implements AutoCloseable {
+  private final Session session;
+  private final PreparedStatement statement;
+  private final List<Expression.Constant> parameters;
+  private final FormatCodes resultFormats;
+  private final int size;
+
+  private @Nullable StatementResult result;
+  private @Nullable Batch batch;
+  private int nextRow;
+  private long startNanos;
+  private boolean isClosed;
+
+  /** {@code size} is what counts against the session's limit. */
+  Portal(
+      Session session,
+      PreparedStatement statement,
+      List<Expression.Constant> parameters,
+      FormatCodes resultFormats,
+      int size) {
+    this.session = session;
+    this.statement = statement;
+    this.parameters = parameters;
+    this.resultFormats = resultFormats;
+    this.size = size;
+  }
+
+  int getSize() {
+    return size;
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  /** Returns null for an empty query. */
+  @Nullable ParsedStatement getParsed() {
+    return statement.getParsed();
+  }
+
+  /**
+   * Writes the result's RowDescription or NoData.
+   *
+   * @param mayStart whether to take the columns from the execution, which saves an analysis
+   */
+  void describeResult(MessageWriter writer, boolean mayStart) throws IOException {
+    boolean usesResult = result != null || (mayStart && getParsed() != null);
+    writer.writeRowDescription(
+        usesResult ? getResultColumns() : statement.inferTypes(session), resultFormats);
+  }
+
+  /** Starts the statement if needed, and returns null if it has no rows. */
+  @Nullable List<Column> getResultColumns() {
+    return startStatement() instanceof StatementResult.Rows rows ? rows.columns() : null;
+  }
+
+  /** Runs the statement and returns its command tag, or null if {@code maxRows} suspended it. */
+  @Nullable String execute(MessageReader reader, MessageWriter writer, long maxRows)
+      throws IOException {
+    StatementResult started = startStatement();
+    if (isClosed && !(started instanceof StatementResult.Rows)) {
+      throw new SqlException(SqlState.INVALID_CURSOR_NAME, "the portal has already been executed");
+    }
+    String tag =
+        switch (started) {
+          case StatementResult.Command command -> command.tag();
+          case StatementResult.Rows rows -> sendRows(rows, writer, maxRows);
+          case StatementResult.CopyIn copy -> "COPY " + receiveCopy(copy, reader, writer);
+          case StatementResult.CopyOut copy -> "COPY " + sendCopy(copy, writer);
+        };
+    if (tag != null) {
+      close();
+    }
+    return tag;
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed && result != null) {
+      result.close();
+    }
+    isClosed = true;
+    batch = null;
+  }
+
+  private StatementResult startStatement() {
+    if (result == null) {
+      startNanos = System.nanoTime();
+      result = session.executeStatement(requireNonNull(statement.getParsed()), parameters);
+      if (result instanceof StatementResult.Rows rows) {
+        statement.checkResultColumns(rows.columns());
+      }
+    }
+    return result;
+  }
+
+  private @Nullable String sendRows(StatementResult.Rows rows, MessageWriter writer, long maxRows)
+      throws IOException {
+    DataType[] types = new DataType[rows.columns().size()];
+    Arrays.setAll(types, index -> rows.columns().get(index).type());
+    boolean[] isBinary = resultFormats.expand(types.length);
+    TextFormat textFormat = new TextFormat(session.getTimeZone());
+    long rowCount = 0;
+    while (rowCount < maxRows) {
+      if (batch == null || nextRow == batch.rowCount()) {
+        batch = isClosed ? null : rows.cursor().readBatch();
+        nextRow = 0;
+        if (batch == null) {
+          return rows.formatTag(rowCount);
+        }
+      }
+      int count = (int) Math.min(batch.rowCount() - nextRow, maxRows - rowCount);
+      writer.writeDataRows(batch, nextRow, nextRow + count, types, isBinary, textFormat);
+      nextRow += count;
+      rowCount += count;
+    }
+    return null;
+  }
+
+  private static long receiveCopy(
+      StatementResult.CopyIn copy, MessageReader reader, MessageWriter writer) throws IOException {
+    writer.writeCopyResponse(
+        MessageWriter.COPY_IN_RESPONSE, copy.isBinary(), copy.getColumnCount());
+    writer.flush();
+    CopyInputStream input = new CopyInputStream(reader);
+    try {
+      long rowCount = copy.loadInput(input);
+      input.skipToEnd();
+      return rowCount;
+    } catch (SqlException failure) {
+      input.checkConnection();
+      throw failure;
+    }
+  }
+
+  private static long sendCopy(StatementResult.CopyOut copy, MessageWriter writer)
+      throws IOException {
+    writer.writeCopyResponse(MessageWriter.COPY_OUT_RESPONSE, false, copy.getColumnCount());
+    long rowCount =
+        copy.writeRows(
+            new OutputStream() {
+              @Override
+              public void write(int value) throws IOException {
+                write(new byte[] {(byte) value}, 0, 1);
+              }
+
+              @Override
+              public void write(byte[] bytes, int offset, int length) throws IOException {
+                writer.writeCopyData(bytes, offset, length);
+              }
+            });
+    writer.writeEmptyMessage(MessageWriter.COPY_DONE);
+    return rowCount;
+  }
+}

@@ -1,0 +1,123 @@
+package dev.skipline.server.pgwire;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.PostgresType;
+import dev.skipline.core.type.TextFormat;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.planner.session.ParsedStatement;
+import dev.skipline.planner.session.Session;
+import dev.skipline.planner.session.StatementDescription;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The result of a Parse message. It is analyzed only if the client needs the inferred types. */
+final class PreparedStatement {
+  /** The client would decode rows with the column types that it was told earlier. */
+  static final class ResultTypeChangedException extends SqlException {
+    ResultTypeChangedException() {
+      super(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+    }
+  }
+
+  private final @Nullable ParsedStatement parsed;
+  private final int[] parameterOids;
+  private final DataType[] parameterTypes;
+  private @Nullable List<Column> firstColumns;
+
+  /** {@code parsed} is null for an empty query. */
+  PreparedStatement(@Nullable ParsedStatement parsed, int[] declaredOids) {
+    this.parsed = parsed;
+    parameterOids =
+        Arrays.copyOf(
+            declaredOids,
+            Math.max(declaredOids.length, parsed == null ? 0 : parsed.parameterCount()));
+    parameterTypes = new DataType[parameterOids.length];
+    Arrays.setAll(parameterTypes, index -> PostgresType.toDataType(parameterOids[index]));
+  }
+
+  @Nullable ParsedStatement getParsed() {
+    return parsed;
+  }
+
+  /** Returns the size that counts against the session's limit. */
+  int getSize() {
+    return 8 * parameterOids.length + (parsed == null ? 0 : parsed.text().length());
+  }
+
+  /** Complete only after {@link #inferTypes}. */
+  int[] getParameterOids() {
+    return parameterOids;
+  }
+
+  /** Fixes the types of undeclared parameters and returns the result columns, if any. */
+  @Nullable List<Column> inferTypes(Session session) {
+    if (parsed == null) {
+      return null;
+    }
+    StatementDescription description = session.describeStatement(parsed, List.of(parameterTypes));
+    for (int index = 0; index < description.parameterTypes().size(); index++) {
+      if (parameterTypes[index].kind() == TypeKind.UNKNOWN) {
+        parameterOids[index] = PostgresType.getOid(description.parameterTypes().get(index));
+        // Going through the OID drops any precision, which would round or truncate the value.
+        parameterTypes[index] = PostgresType.toDataType(parameterOids[index]);
+      }
+    }
+    checkResultColumns(description.columns());
+    return description.columns();
+  }
+
+  /** Checks that {@code columns} have the names and types that the statement first had. */
+  void checkResultColumns(@Nullable List<Column> columns) {
+    if (firstColumns == null || columns == null) {
+      firstColumns = columns;
+      return;
+    }
+    boolean isSame = firstColumns.size() == columns.size();
+    for (int index = 0; isSame && index < columns.size(); index++) {
+      Column first = firstColumns.get(index);
+      Column current = columns.get(index);
+      isSame =
+          first.name().equals(current.name())
+              && PostgresType.getOid(first.type()) == PostgresType.getOid(current.type());
+    }
+    if (!isSame) {
+      throw new ResultTypeChangedException();
+    }
+  }
+
+  /** Reads the parameter formats and values of a Bind message. */
+  List<Expression.Constant> readParameters(MessageBody body, Session session) {
+    FormatCodes formats = FormatCodes.read(body);
+    int count = body.readUnsignedShort();
+    if (count != parameterTypes.length) {
+      throw SqlException.of(
+          SqlState.PROTOCOL_VIOLATION,
+          "bind message supplies %d parameters, but the prepared statement requires %d",
+          count,
+          parameterTypes.length);
+    }
+    boolean[] isBinary = formats.expand(count);
+    TextFormat textFormat = new TextFormat(session.getTimeZone());
+    List<Expression.Constant> parameters = new ArrayList<>(count);
+    for (int index = 0; index < count; index++) {
+      byte[] bytes = body.readValue();
+      Object value = null;
+      if (bytes != null && isBinary[index]) {
+        if (parameterTypes[index].kind() == TypeKind.UNKNOWN) {
+          inferTypes(session);
+        }
+        value = ParameterDecoder.decodeBinary(parameterTypes[index], bytes);
+      } else if (bytes != null) {
+        value = ParameterDecoder.decodeText(parameterTypes[index], bytes, textFormat);
+      }
+      parameters.add(new Expression.Constant(value, parameterTypes[index]));
+    }
+    return parameters;
+  }
+}

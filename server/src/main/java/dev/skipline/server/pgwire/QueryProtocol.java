@@ -1,0 +1,250 @@
+package dev.skipline.server.pgwire;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.schema.Column;
+import dev.skipline.planner.session.ParsedStatement;
+import dev.skipline.planner.session.Session;
+import dev.skipline.planner.sql.SqlStatement;
+import dev.skipline.server.session.StatementMetrics;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The message flow of an authenticated connection.
+ *
+ * <pre>
+ * Simple:    Query    → ([RowDescription DataRow*] CommandComplete)* ReadyForQuery
+ * Extended:  Parse    → ParseComplete
+ *            Bind     → BindComplete
+ *            Describe → [ParameterDescription] (RowDescription | NoData)
+ *            Execute  → DataRow* (CommandComplete | PortalSuspended)
+ *            Sync     → ReadyForQuery
+ * </pre>
+ *
+ * An ErrorResponse may take the place of any reply, also after some DataRow messages. In the
+ * extended flow, messages are then discarded until Sync.
+ */
+final class QueryProtocol implements AutoCloseable {
+  private static final int[] NO_OIDS = {};
+
+  private final Session session;
+  private final MessageReader reader;
+  private final MessageWriter writer;
+  private final StatementMetrics metrics;
+  private final NamedObjects<PreparedStatement> statements = NamedObjects.forStatements();
+  private final NamedObjects<Portal> portals = NamedObjects.forPortals();
+
+  private Map<String, String> reportedSettings = Map.of();
+  private boolean isSkippingToSync;
+
+  /** A Describe that is answered when the next message shows whether the portal is to be run. */
+  private @Nullable Portal portalToDescribe;
+
+  QueryProtocol(
+      Session session, MessageReader reader, MessageWriter writer, StatementMetrics metrics) {
+    this.session = session;
+    this.reader = reader;
+    this.writer = writer;
+    this.metrics = metrics;
+  }
+
+  /** Handles the message whose header has been read. Returns whether ReadyForQuery is due. */
+  boolean handleMessage(int type) throws IOException {
+    if (isSkippingToSync && type != 'S') {
+      return false;
+    }
+    boolean endsRequest = type == 'Q' || type == 'S' || type == 'F';
+    isSkippingToSync = false;
+    try {
+      if (type != 'E') {
+        answerDeferredDescribe(null);
+      }
+      dispatchMessage(type);
+    } catch (RuntimeException | AssertionError | VirtualMachineError failure) {
+      isSkippingToSync = !endsRequest;
+      portalToDescribe = null;
+      portals.clear();
+      session.failTransaction();
+      writer.writeError("ERROR", metrics.recordFailure(failure));
+    }
+    return endsRequest;
+  }
+
+  void sendReadyForQuery() throws IOException {
+    Session.TransactionStatus status = session.getTransactionStatus();
+    if (status == Session.TransactionStatus.IDLE) {
+      portals.clear();
+    }
+    Map<String, String> settings = session.getReportedSettings();
+    if (!settings.equals(reportedSettings)) {
+      for (Map.Entry<String, String> setting : settings.entrySet()) {
+        if (!setting.getValue().equals(reportedSettings.get(setting.getKey()))) {
+          writer.writeParameterStatus(setting.getKey(), setting.getValue());
+        }
+      }
+    }
+    reportedSettings = settings;
+    writer.writeReadyForQuery(status);
+  }
+
+  @Override
+  public void close() {
+    portals.clear();
+  }
+
+  private void dispatchMessage(int type) throws IOException {
+    switch (type) {
+      case 'Q' -> handleQuery(reader.readBody());
+      case 'P' -> handleParse(reader.readBody());
+      case 'B' -> handleBind(reader.readBody());
+      case 'D' -> handleDescribe(reader.readBody());
+      case 'E' -> handleExecute(reader.readBody());
+      case 'C' -> handleClose(reader.readBody());
+      case 'H' -> writer.flush();
+      case 'S' -> session.commitImplicitTransaction();
+      // The rest of a COPY that has already failed.
+      case 'd', 'c', 'f' -> {}
+      case 'F' ->
+          throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED, "FunctionCall messages are not supported");
+      default -> throw new ProtocolException("invalid frontend message type " + type);
+    }
+  }
+
+  private void handleQuery(MessageBody body) throws IOException {
+    String sql = body.readString();
+    body.checkEnd();
+    statements.remove("");
+    portals.remove("");
+    List<ParsedStatement> parsed = session.parseStatements(sql);
+    if (parsed.isEmpty()) {
+      session.commitImplicitTransaction();
+      writer.writeEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
+    }
+    for (int index = 0; index < parsed.size(); index++) {
+      PreparedStatement statement = new PreparedStatement(parsed.get(index), NO_OIDS);
+      try (Portal portal = new Portal(session, statement, List.of(), FormatCodes.ALL_TEXT, 0)) {
+        if (portal.getResultColumns() != null) {
+          portal.describeResult(writer, true);
+        }
+        String tag = requireNonNull(portal.execute(reader, writer, Long.MAX_VALUE));
+        if (index == parsed.size() - 1) {
+          session.commitImplicitTransaction();
+        }
+        completeCommand(portal, tag);
+      }
+    }
+  }
+
+  private void handleParse(MessageBody body) throws IOException {
+    String name = body.readString();
+    String sql = body.readString();
+    int[] parameterOids = new int[body.readUnsignedShort()];
+    Arrays.setAll(parameterOids, _ -> body.readInt());
+    body.checkEnd();
+    if (name.isEmpty()) {
+      // Also if parsing fails, so that a later Bind cannot run the previous statement.
+      statements.remove(name);
+    }
+    List<ParsedStatement> parsed = session.parseStatements(sql);
+    if (parsed.size() > 1) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+    }
+    statements.put(
+        name, new PreparedStatement(parsed.isEmpty() ? null : parsed.getFirst(), parameterOids));
+    writer.writeEmptyMessage(MessageWriter.PARSE_COMPLETE);
+  }
+
+  private void handleBind(MessageBody body) throws IOException {
+    String portalName = body.readString();
+    PreparedStatement statement = statements.get(body.readString());
+    List<Expression.Constant> parameters = statement.readParameters(body, session);
+    FormatCodes resultFormats = FormatCodes.read(body);
+    body.checkEnd();
+    portals.put(
+        portalName,
+        new Portal(
+            session, statement, parameters, resultFormats, body.getLength() + statement.getSize()));
+    writer.writeEmptyMessage(MessageWriter.BIND_COMPLETE);
+  }
+
+  private void handleDescribe(MessageBody body) throws IOException {
+    boolean isPortal = readIsPortal(body);
+    String name = body.readString();
+    body.checkEnd();
+    if (isPortal) {
+      portalToDescribe = portals.get(name);
+      return;
+    }
+    PreparedStatement statement = statements.get(name);
+    List<Column> columns = statement.inferTypes(session);
+    writer.writeParameterDescription(statement.getParameterOids());
+    writer.writeRowDescription(columns, FormatCodes.ALL_TEXT);
+  }
+
+  private void answerDeferredDescribe(@Nullable Portal portalToExecute) throws IOException {
+    Portal portal = portalToDescribe;
+    if (portal != null) {
+      portalToDescribe = null;
+      portal.describeResult(writer, portal.equals(portalToExecute));
+    }
+  }
+
+  private void handleExecute(MessageBody body) throws IOException {
+    Portal portal = portals.get(body.readString());
+    int maxRows = body.readInt();
+    body.checkEnd();
+    Session.TransactionStatus previousStatus = session.getTransactionStatus();
+    answerDeferredDescribe(portal);
+    if (portal.getParsed() == null) {
+      writer.writeEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
+      return;
+    }
+    String tag = portal.execute(reader, writer, maxRows > 0 ? maxRows : Long.MAX_VALUE);
+    if (tag == null) {
+      writer.writeEmptyMessage(MessageWriter.PORTAL_SUSPENDED);
+      return;
+    }
+    completeCommand(portal, tag);
+    Session.TransactionStatus status = session.getTransactionStatus();
+    if (status != previousStatus && status == Session.TransactionStatus.IDLE) {
+      portals.clear();
+    }
+  }
+
+  private void handleClose(MessageBody body) throws IOException {
+    NamedObjects<?> objects = readIsPortal(body) ? portals : statements;
+    objects.remove(body.readString());
+    body.checkEnd();
+    writer.writeEmptyMessage(MessageWriter.CLOSE_COMPLETE);
+  }
+
+  private void completeCommand(Portal portal, String tag) throws IOException {
+    switch (requireNonNull(portal.getParsed()).statement()) {
+      case SqlStatement.Deallocate(String name) when name != null -> {
+        statements.get(name);
+        statements.remove(name);
+      }
+      case SqlStatement.Deallocate _, SqlStatement.DiscardAll _ -> statements.clear();
+      default -> {}
+    }
+    metrics.recordSuccess(portal.getStartNanos());
+    writer.writeCommandComplete(tag);
+  }
+
+  private static boolean readIsPortal(MessageBody body) {
+    int kind = body.readByte();
+    if (kind != 'P' && kind != 'S') {
+      throw SqlException.of(SqlState.PROTOCOL_VIOLATION, "invalid message subtype %d", kind);
+    }
+    return kind == 'P';
+  }
+}
