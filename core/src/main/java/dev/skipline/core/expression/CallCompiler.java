@@ -2,10 +2,12 @@ package dev.skipline.core.expression;
 
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.function.FloorQuotient;
 import dev.skipline.core.function.FunctionDefinition;
 import dev.skipline.core.function.FunctionRegistry;
 import dev.skipline.core.function.Kernel;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -21,6 +23,16 @@ final class CallCompiler {
   private CallCompiler() {}
 
   static ExpressionEvaluator compileCall(Call call) {
+    FloorQuotient quotient = FloorQuotient.matchCall(call);
+    if (quotient != null && call.type().kind() == TypeKind.DECIMAL) {
+      ExpressionEvaluator dividend = ExpressionEvaluator.compile(quotient.dividend());
+      return (columns, rowCount) ->
+          quotient.divideVector(dividend.evaluate(columns, rowCount), rowCount);
+    }
+    ExpressionEvaluator branchFree = BranchFreeConditionals.compileCall(call);
+    if (branchFree != null) {
+      return branchFree;
+    }
     return switch (call.function()) {
       case "and" -> compileLogical(compileAll(call.arguments()), 0);
       case "or" -> compileLogical(compileAll(call.arguments()), 1);
@@ -30,7 +42,7 @@ final class CallCompiler {
     };
   }
 
-  private static ExpressionEvaluator[] compileAll(List<Expression> expressions) {
+  static ExpressionEvaluator[] compileAll(List<Expression> expressions) {
     ExpressionEvaluator[] evaluators = new ExpressionEvaluator[expressions.size()];
     Arrays.setAll(evaluators, i -> ExpressionEvaluator.compile(expressions.get(i)));
     return evaluators;

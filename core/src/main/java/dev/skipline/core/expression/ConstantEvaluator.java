@@ -1,7 +1,7 @@
 package dev.skipline.core.expression;
 
 import dev.skipline.core.expression.Expression.Constant;
-import dev.skipline.core.function.Kernel;
+import dev.skipline.core.function.Kernels;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import java.util.function.IntFunction;
@@ -25,6 +25,6 @@ final class ConstantEvaluator implements ExpressionEvaluator {
     }
     return vector.size() == rowCount
         ? vector
-        : Kernel.shareValues(vector, rowCount, vector.nulls());
+        : Kernels.shareValues(vector, rowCount, vector.nulls());
   }
 }

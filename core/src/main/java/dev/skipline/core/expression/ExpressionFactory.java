@@ -49,6 +49,7 @@ public final class ExpressionFactory {
           entry("current_timestamp", "now"),
           entry("log10", "log"),
           entry("mod", "%"),
+          entry("position", "strpos"),
           entry("pow", "power"),
           entry("statement_timestamp", "now"),
           entry("substr", "substring"),

@@ -3,6 +3,7 @@ package dev.skipline.core.function;
 import static dev.skipline.core.function.Kernels.getArgumentType;
 import static dev.skipline.core.function.Kernels.getLongs;
 import static dev.skipline.core.function.Kernels.getZoneId;
+import static dev.skipline.core.function.Kernels.isPresent;
 import static dev.skipline.core.function.Kernels.mapDoubles;
 import static dev.skipline.core.function.Kernels.mapLongs;
 import static dev.skipline.core.function.Kernels.mapRows;
@@ -26,6 +27,7 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
@@ -93,14 +95,26 @@ final class CastKernels {
   }
 
   private static Kernel createPrinter(DataType source, TextFormat format) {
-    return source.getRepresentation() == Representation.TEXT
-        ? IDENTITY
-        : mapRows(
-            DataType.TEXT,
-            row ->
-                source.kind() == BOOLEAN
-                    ? Boolean.toString(row.getLong(0) != 0)
-                    : format.formatValue(source, row.getValue(0)));
+    if (source.getRepresentation() == Representation.TEXT) {
+      return IDENTITY;
+    }
+    if (source.kind() == BOOLEAN) {
+      return mapRows(DataType.TEXT, row -> Boolean.toString(row.getLong(0) != 0));
+    }
+    return (arguments, rowCount) -> {
+      boolean[] nulls = arguments[0].nulls();
+      ByteArrayList bytes = new ByteArrayList(8 * rowCount);
+      int[] starts = new int[rowCount];
+      int[] ends = new int[rowCount];
+      for (int row = 0; row < rowCount; row++) {
+        if (isPresent(nulls, row)) {
+          starts[row] = bytes.size();
+          format.formatRow(source, arguments[0], row, bytes);
+          ends[row] = Kernels.checkTextLength(bytes.size());
+        }
+      }
+      return new TextVector(rowCount, bytes.elements(), starts, ends, nulls);
+    };
   }
 
   private static Kernel createParser(DataType target, TextFormat format) {
@@ -261,7 +275,7 @@ final class CastKernels {
 
   private static Object convertNumeric(BigDecimal value, DataType target) {
     return switch (target.kind()) {
-      case NUMERIC -> value;
+      case NUMERIC -> target.precision() == 0 ? value : Decimals.roundToType(value, target);
       case DECIMAL -> Decimals.toUnscaled(value, target);
       case REAL -> checkFloatRange(value.floatValue(), value.signum() == 0);
       case DOUBLE -> checkFloatRange(value.doubleValue(), value.signum() == 0);

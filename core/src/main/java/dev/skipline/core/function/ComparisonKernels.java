@@ -167,7 +167,7 @@ final class ComparisonKernels {
     for (int row = 0; row < rowCount; row++) {
       nulls[row] = distinct[row] == 0 || !isPresent(inputNulls, row);
     }
-    return Kernel.shareValues(arguments[0], rowCount, nulls);
+    return Kernels.shareValues(arguments[0], rowCount, nulls);
   }
 
   private static Kernel createExtremum(DataType type, int direction) {

@@ -11,6 +11,8 @@ import dev.skipline.core.type.TimeZones;
 import dev.skipline.core.type.ZoneOffsets;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ObjectVector;
+import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import java.time.ZoneId;
@@ -21,7 +23,7 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Building blocks of kernels. Hot kernels have loops of their own, which the JIT can vectorize. */
-final class Kernels {
+public final class Kernels {
   /** The most text that a function may produce for one batch. */
   private static final int MAX_TEXT_LENGTH = 64 << 20;
 
@@ -72,7 +74,7 @@ final class Kernels {
   }
 
   /** Returns the flags of the rows in which any argument is NULL. */
-  static boolean @Nullable [] mergeNulls(Vector[] arguments, int rowCount) {
+  public static boolean @Nullable [] mergeNulls(Vector[] arguments, int rowCount) {
     boolean[] merged = null;
     for (Vector argument : arguments) {
       boolean[] nulls = argument.nulls();
@@ -86,6 +88,16 @@ final class Kernels {
       }
     }
     return merged;
+  }
+
+  /** Returns a vector over the arrays of {@code source}, with another size and other NULL flags. */
+  public static Vector shareValues(Vector source, int size, boolean @Nullable [] nulls) {
+    return switch (source) {
+      case LongVector longs -> new LongVector(size, longs.values(), nulls);
+      case DoubleVector doubles -> new DoubleVector(size, doubles.values(), nulls);
+      case TextVector text -> new TextVector(size, text.bytes(), text.starts(), text.ends(), nulls);
+      case ObjectVector objects -> new ObjectVector(size, objects.values(), nulls);
+    };
   }
 
   /** Returns a kernel that applies {@code operator} to the non-NULL rows of one argument. */

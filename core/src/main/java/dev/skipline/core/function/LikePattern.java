@@ -2,6 +2,7 @@ package dev.skipline.core.function;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.TextDomain;
@@ -10,6 +11,8 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * A LIKE pattern with backslash as its escape, matched against UTF-8 bytes. The segments between
@@ -20,7 +23,13 @@ public final class LikePattern {
   /** Stands for {@code _} in a segment; it is no byte of UTF-8 text. */
   private static final byte ANY_CHARACTER = (byte) 0xFF;
 
+  private static final VectorSpecies<Byte> SPECIES = ByteVector.SPECIES_PREFERRED;
+
   private final byte[][] segments;
+
+  /** The bytes of each segment before its first {@code _}. */
+  private final int[] literalLengths;
+
   private final boolean ignoresCase;
   private final int lastSegmentLength;
 
@@ -45,6 +54,7 @@ public final class LikePattern {
     }
     parsed.add(segment.toByteArray());
     segments = parsed.toArray(byte[][]::new);
+    literalLengths = parsed.stream().mapToInt(LikePattern::countLiteralBytes).toArray();
     lastSegmentLength = Utf8Text.countCharacters(parsed.getLast(), 0, segment.size());
   }
 
@@ -73,7 +83,7 @@ public final class LikePattern {
 
   /** Returns a superset of the strings that a case-sensitive pattern matches. */
   public TextDomain getDomain() {
-    byte[] prefix = Arrays.copyOf(segments[0], getPrefixLength());
+    byte[] prefix = Arrays.copyOf(segments[0], literalLengths[0]);
     return segments.length == 1 && isDomainExact()
         ? TextDomain.ofStrings(List.of(prefix))
         : TextDomain.ofPrefix(prefix);
@@ -81,7 +91,7 @@ public final class LikePattern {
 
   /** Whether the pattern matches every string of {@link #getDomain}. */
   public boolean isDomainExact() {
-    return getPrefixLength() == Arrays.stream(segments).mapToInt(segment -> segment.length).sum();
+    return literalLengths[0] == Arrays.stream(segments).mapToInt(segment -> segment.length).sum();
   }
 
   public boolean matches(byte[] text, int start, int end) {
@@ -90,7 +100,7 @@ public final class LikePattern {
       return position == end;
     }
     for (int i = 1; i < segments.length - 1 && position >= 0; i++) {
-      position = findSegment(segments[i], text, position, end);
+      position = findSegment(i, text, position, end);
     }
     int suffixStart = end;
     for (int remaining = lastSegmentLength; remaining > 0 && position >= 0; ) {
@@ -103,31 +113,58 @@ public final class LikePattern {
         && matchSegment(segments[segments.length - 1], text, suffixStart, end) == end;
   }
 
-  private int getPrefixLength() {
-    int length = 0;
-    while (length < segments[0].length && segments[0][length] != ANY_CHARACTER) {
-      length++;
-    }
-    return length;
+  private static int countLiteralBytes(byte[] segment) {
+    int index = Bytes.indexOf(segment, ANY_CHARACTER);
+    return index < 0 ? segment.length : index;
   }
 
-  /** Returns the end of the leftmost match of {@code segment}, or -1. */
-  private int findSegment(byte[] segment, byte[] text, int start, int end) {
+  /** Returns the end of the leftmost match of segment {@code index}, or -1. */
+  private int findSegment(int index, byte[] text, int start, int end) {
+    byte[] segment = segments[index];
     if (segment.length == 0) {
       return start;
     }
-    byte first = segment[0];
-    for (int position = start; position <= end - segment.length; position++) {
-      if (first == ANY_CHARACTER
-          ? !Utf8Text.isContinuationByte(text[position])
-          : foldCase(text[position]) == first) {
-        int matchEnd = matchSegment(segment, text, position, end);
+    int lastStart = end - segment.length;
+    int lastIndex = literalLengths[index] - 1;
+    int position = start;
+    // Tests the two ends of the segment's leading literal at a whole vector of positions at once.
+    for (;
+        lastIndex >= 0
+            && position <= lastStart
+            && position + lastIndex <= text.length - SPECIES.length();
+        position += SPECIES.length()) {
+      long candidates =
+          findCandidates(text, position, segment[0])
+              & findCandidates(text, position + lastIndex, segment[lastIndex])
+              & (-1L >>> Math.max(0, 63 - (lastStart - position)));
+      for (; candidates != 0; candidates &= candidates - 1) {
+        int matchEnd =
+            matchSegment(segment, text, position + Long.numberOfTrailingZeros(candidates), end);
         if (matchEnd >= 0) {
           return matchEnd;
         }
       }
     }
+    for (; position <= lastStart; position++) {
+      int matchEnd =
+          Utf8Text.isContinuationByte(text[position])
+              ? -1
+              : matchSegment(segment, text, position, end);
+      if (matchEnd >= 0) {
+        return matchEnd;
+      }
+    }
     return -1;
+  }
+
+  /**
+   * Returns a bit per byte from {@code offset} that equals {@code expected} except in the case bit.
+   */
+  private static long findCandidates(byte[] text, int offset, byte expected) {
+    return ByteVector.fromArray(SPECIES, text, offset)
+        .or((byte) 0x20)
+        .eq((byte) (expected | 0x20))
+        .toLong();
   }
 
   /** Returns the end of the match of {@code segment} at {@code start}, or -1. */

@@ -68,15 +68,10 @@ final class TextKernels {
     return new TextVector(rowCount, input.bytes(), input.starts(), ends, input.nulls());
   }
 
-  /** Flips the case of the 26 letters that start at {@code firstLetter}. */
   private static Kernel createCaseConversion(char firstLetter) {
     return (arguments, rowCount) -> {
       TextVector output = concatenateRows(arguments, rowCount, arguments[0].nulls());
-      byte[] bytes = output.bytes();
-      for (int i = 0; i < bytes.length; i++) {
-        int index = bytes[i] - firstLetter;
-        bytes[i] = (byte) (bytes[i] ^ ((~(index | (25 - index)) >> 31) & 0x20));
-      }
+      Utf8Text.flipCase(output.bytes(), firstLetter);
       return output;
     };
   }

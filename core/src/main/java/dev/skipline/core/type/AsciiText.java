@@ -2,9 +2,11 @@ package dev.skipline.core.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.math.LongMath;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 
@@ -41,22 +43,27 @@ final class AsciiText {
 
   /** Appends the magnitude of {@code value}, padded with zeros to {@code minDigits}. */
   static void appendDigits(ByteArrayList output, long value, int minDigits) {
-    long negated = value > 0 ? -value : value;
-    int digitCount = minDigits;
-    while (digitCount < 19 && negated <= -Decimals.getPowerOfTen(digitCount)) {
-      digitCount++;
+    long leading = value / 100_000_000;
+    long trailing = Math.abs(value % 100_000_000);
+    int digitCount = Long.BYTES;
+    if (leading != 0 || minDigits > Long.BYTES) {
+      appendDigits(output, leading, minDigits - Long.BYTES);
+    } else {
+      digitCount = Math.max(minDigits, LongMath.log10(trailing | 1, RoundingMode.FLOOR) + 1);
     }
     int start = output.size();
-    if (start + digitCount > output.elements().length) {
-      output.ensureCapacity(start + start / 2 + 32);
+    ByteWords.writeDigits(extendOutput(output, Long.BYTES), start, trailing, digitCount);
+    output.removeElements(start + digitCount, start + Long.BYTES);
+  }
+
+  /** Adds {@code length} bytes to {@code output} and returns its array. */
+  static byte[] extendOutput(ByteArrayList output, int length) {
+    int size = output.size() + length;
+    if (size > output.elements().length) {
+      output.ensureCapacity(size + size / 2);
     }
-    output.size(start + digitCount);
-    byte[] bytes = output.elements();
-    for (int i = start + digitCount - 1; i >= start; i--) {
-      long quotient = negated / 10;
-      bytes[i] = (byte) ('0' + (quotient * 10 - negated));
-      negated = quotient;
-    }
+    output.size(size);
+    return output.elements();
   }
 
   /** Returns the input in double quotes for an error message, shortened if it is long. */

@@ -62,7 +62,7 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
     if (elementType != null) {
       return elementType + "[]";
     }
-    if (kind == TypeKind.DECIMAL) {
+    if (kind.isNumeric() && precision > 0) {
       return "numeric(" + precision + "," + scale + ")";
     }
     return precision > 0 ? "character varying(" + precision + ")" : kind.getSqlName();

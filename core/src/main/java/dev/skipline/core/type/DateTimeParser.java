@@ -53,9 +53,11 @@ final class DateTimeParser {
   }
 
   private long readValue() {
-    readDate();
-    if (skipCharacter('T') || skipCharacter('t') || (skipSpaces() && isDigit(peekCharacter()))) {
-      readTime();
+    if (!readIsoTimestamp()) {
+      readDate();
+      if (skipCharacter('T') || skipCharacter('t') || (skipSpaces() && isDigit(peekCharacter()))) {
+        readTime();
+      }
     }
     while (position < end) {
       readSuffix();
@@ -68,6 +70,39 @@ final class DateTimeParser {
       default ->
           Timestamps.checkTimestamp(offset == NO_OFFSET ? zone.toInstant(local) : local - offset);
     };
+  }
+
+  /** Reads the usual {@code YYYY-MM-DD HH:MM:SS} at fixed offsets, or returns false. */
+  private boolean readIsoTimestamp() {
+    if (end - start < 19
+        || bytes[start + 4] != '-'
+        || bytes[start + 7] != '-'
+        || (bytes[start + 10] != ' ' && bytes[start + 10] != 'T')
+        || bytes[start + 13] != ':'
+        || bytes[start + 16] != ':'
+        || (end - start > 19 && isDigit(bytes[start + 19]))) {
+      return false;
+    }
+    year = parseTwoDigits(0) * 100 + parseTwoDigits(2);
+    month = parseTwoDigits(5);
+    day = parseTwoDigits(8);
+    hour = parseTwoDigits(11);
+    minute = parseTwoDigits(14);
+    int second = parseTwoDigits(17);
+    if (year <= 0 || (month | day | hour | minute | second) < 0) {
+      return false;
+    }
+
+    position = start + 19;
+    microOfMinute = second * MICROS_PER_SECOND + readFraction();
+    return true;
+  }
+
+  /** Returns the number at {@code index} of the input, or -10,000 if either byte is not a digit. */
+  private int parseTwoDigits(int index) {
+    int tens = bytes[start + index] - '0';
+    int ones = bytes[start + index + 1] - '0';
+    return (tens | ones | (9 - tens) | (9 - ones)) < 0 ? -10_000 : tens * 10 + ones;
   }
 
   private void readDate() {

@@ -86,8 +86,10 @@ final class DateTimePrinter {
   /** Appends {@code prefix} and the two digits of {@code value}. */
   private static void appendField(ByteArrayList output, char prefix, long value) {
     int magnitude = (int) Math.abs(value);
-    appendCharacter(output, prefix);
-    output.add((byte) ('0' + magnitude / 10));
-    output.add((byte) ('0' + magnitude % 10));
+    int start = output.size();
+    byte[] bytes = AsciiText.extendOutput(output, 3);
+    bytes[start] = (byte) prefix;
+    bytes[start + 1] = (byte) ('0' + magnitude / 10);
+    bytes[start + 2] = (byte) ('0' + magnitude % 10);
   }
 }

@@ -32,11 +32,16 @@ public final class Decimals {
 
   /** Rounds {@code value} half away from zero to the DECIMAL {@code type}. */
   public static long toUnscaled(BigDecimal value, DataType type) {
+    return roundToType(value, type).scaleByPowerOfTen(type.scale()).longValue();
+  }
+
+  /** Rounds {@code value} to the scale of {@code type}, or throws if it exceeds the precision. */
+  public static BigDecimal roundToType(BigDecimal value, DataType type) {
     BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
     if (rounded.precision() > type.precision()) {
       throw createOverflowError(type);
     }
-    return rounded.scaleByPowerOfTen(type.scale()).longValue();
+    return rounded;
   }
 
   public static SqlException createOverflowError(DataType type) {

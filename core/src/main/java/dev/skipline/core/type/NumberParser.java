@@ -12,6 +12,10 @@ final class NumberParser {
 
   static long parseBoolean(byte[] bytes, int start, int end) {
     int length = end - start;
+    // The product tests for both letters without a branch on which one it is.
+    if (length == 1 && (bytes[start] - 't') * (bytes[start] - 'f') == 0) {
+      return ((long) bytes[start] - 'f') / ('t' - 'f');
+    }
     String word =
         switch (length == 0 ? 0 : bytes[start]) {
           case 't', 'T' -> "true";
@@ -38,6 +42,11 @@ final class NumberParser {
 
   static long parseInteger(TypeKind kind, byte[] bytes, int start, int end) {
     int position = skipSign(bytes, start, end);
+    long magnitude = ByteWords.parseDigits(bytes, position, end);
+    long max = Integers.getMaxValue(kind);
+    if (magnitude >= 0 && magnitude <= max) {
+      return bytes[start] == '-' ? -magnitude : magnitude;
+    }
     if (position == end) {
       throw AsciiText.createSyntaxError(kind, bytes, start, end);
     }
@@ -54,7 +63,6 @@ final class NumberParser {
       negated = negated * 10 - digit;
     }
     boolean negative = bytes[start] == '-';
-    long max = Integers.getMaxValue(kind);
     if (negated < (negative ? ~max : -max)) {
       throw createRangeError(kind, bytes, start, end);
     }

@@ -62,11 +62,7 @@ public final class TextFormat {
    * @return the end of the value, which omits trailing spaces beyond the limit of a VARCHAR(n)
    */
   public static int checkText(DataType type, byte[] bytes, int start, int end) {
-    int signBits = 0;
-    for (int i = start; i < end; i++) {
-      signBits |= bytes[i] - 1;
-    }
-    if (signBits < 0) {
+    if (!Utf8Text.isPlainAscii(bytes, start, end)) {
       checkEncoding(bytes, start, end);
     }
     if (type.precision() == 0) {

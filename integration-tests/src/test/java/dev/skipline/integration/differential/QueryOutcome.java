@@ -62,6 +62,9 @@ record QueryOutcome(
           ? Optional.empty()
           : describeDifference("outcome", expected.summarize(), summarize());
     }
+    if (!names.equals(expected.names)) {
+      return describeDifference("column names", expected.names, names);
+    }
     if (!typeOids.equals(expected.typeOids)) {
       return describeDifference("type OIDs", expected.typeOids, typeOids);
     }

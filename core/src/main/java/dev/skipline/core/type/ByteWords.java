@@ -1,0 +1,64 @@
+package dev.skipline.core.type;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Processes eight bytes of text at once in a little-endian long, avoiding a branch per byte. */
+final class ByteWords {
+  static final long LOW_BITS = 0x0101010101010101L;
+  static final long HIGH_BITS = 0x8080808080808080L;
+
+  private static final long ZEROS = '0' * LOW_BITS;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private ByteWords() {}
+
+  static long readWord(byte[] bytes, int offset) {
+    return (long) WORDS.get(bytes, offset);
+  }
+
+  /**
+   * Returns the value of the 1 to 18 decimal digits {@code bytes[start..end)}. The result is
+   * negative for any other input, and may be for input within eight bytes of the array's end.
+   */
+  static long parseDigits(byte[] bytes, int start, int end) {
+    int length = end - start;
+    if (length < 1 || length > 18 || start > bytes.length - Long.BYTES) {
+      return -1;
+    }
+    int headLength = (length - 1) % Long.BYTES + 1;
+    long value =
+        combineDigits((readWord(bytes, start) ^ ZEROS) << (Long.SIZE - headLength * Byte.SIZE));
+    for (int position = start + headLength; position < end && value >= 0; position += Long.BYTES) {
+      long group = combineDigits(readWord(bytes, position) ^ ZEROS);
+      value = group < 0 ? -1 : value * 100_000_000 + group;
+    }
+    return value;
+  }
+
+  /**
+   * Writes the last {@code digitCount} digits of a {@code value} below 10^8, then filler up to
+   * eight bytes.
+   */
+  static void writeDigits(byte[] bytes, int offset, long value, int digitCount) {
+    // Splits into two lanes of four digits, four of two and eight of one, dividing by reciprocals.
+    long fours = (value / 10_000) | ((value % 10_000) << 32);
+    long hundreds = ((fours * 10_486) >>> 20) & 0x0000007F0000007FL;
+    long twos = hundreds | ((fours - hundreds * 100) << 16);
+    long tens = ((twos * 103) >>> 10) & 0x000F000F000F000FL;
+    long digits = tens | ((twos - tens * 10) << 8);
+    WORDS.set(bytes, offset, (digits | ZEROS) >>> (Long.SIZE - digitCount * Byte.SIZE));
+  }
+
+  /** Returns the number whose digits are the bytes of {@code digits}, or -1 if one exceeds 9. */
+  private static long combineDigits(long digits) {
+    if (((digits | (digits + (0x80 - 10) * LOW_BITS)) & HIGH_BITS) != 0) {
+      return -1;
+    }
+    long twos = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
+    long fours = (twos * 100 + (twos >>> 16)) & 0x0000FFFF0000FFFFL;
+    return (fours * 10_000 + (fours >>> 32)) & 0xFFFFFFFFL;
+  }
+}
