@@ -114,11 +114,37 @@ final class ScanFolding {
   static Plan createSort(Plan input, List<SortKey> order, long limit) {
     RowScan scan = RowScan.matchUnlimited(input);
     return scan == null || limit == ScanOutput.NO_LIMIT
-        ? new Plan.Sort(input, order, limit)
+        ? new Plan.Sort(
+            limit == ScanOutput.NO_LIMIT ? input : hintTopGroups(input, order, limit), order, limit)
         : scan.withOutput(
             new ScanOutput.Rows(
                 scan.rows.columns(), new RowLayout(scan.outputs).resolveOrder(order), limit),
             scan.outputs);
+  }
+
+  /** Tells a grouping scan which groups are needed, if the sort keys are its output columns. */
+  private static Plan hintTopGroups(Plan plan, List<SortKey> order, long limit) {
+    List<SortKey> byIndex = new RowLayout(plan.outputs()).resolveOrder(order);
+    if (plan instanceof Plan.RemoteScan(TableQuery query, var outputs)
+        && query.output() instanceof ScanOutput.Groups) {
+      return new Plan.RemoteScan(
+          new TableQuery(query.table(), query.predicate(), query.output(), byIndex, limit),
+          outputs);
+    }
+    if (!(plan instanceof Plan.Project project)) {
+      return plan;
+    }
+    List<SortKey> inputOrder = new ArrayList<>();
+    for (SortKey key : byIndex) {
+      if (!(project.expressions().get(key.column()) instanceof ColumnReference column)) {
+        return plan;
+      }
+      inputOrder.add(new SortKey(column.column(), key.descending(), key.nullsFirst()));
+    }
+    return new Plan.Project(
+        hintTopGroups(project.input(), inputOrder, limit),
+        project.expressions(),
+        project.outputs());
   }
 
   /** Lets a scan stop after {@code limit} rows; other plans are returned as they are. */

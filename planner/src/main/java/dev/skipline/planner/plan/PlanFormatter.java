@@ -98,6 +98,11 @@ public final class PlanFormatter {
     List<String> details = new ArrayList<>();
     if (query.output() instanceof ScanOutput.Groups groups) {
       details.add(describeGroups(groups, scan.outputs(), names));
+      if (!query.groupOrder().isEmpty()) {
+        details.add(
+            describeOrder(
+                query.groupOrder(), query.groupLimit(), index -> String.valueOf(index + 1)));
+      }
     } else if (query.output() instanceof ScanOutput.Rows rows) {
       List<String> columns = formatExpressions(rows.columns(), names);
       details.add("Output: " + nameColumns(scan.outputs(), columns));

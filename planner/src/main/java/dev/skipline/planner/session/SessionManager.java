@@ -33,8 +33,6 @@ public final class SessionManager implements AutoCloseable {
   /** The heap that all running statements together may use; one may use half of it. */
   private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 2;
 
-  private static final long QUERY_LOG_BYTES = 1L << 30;
-
   final Database database;
   final QueryHistory history = new QueryHistory();
   final QueryLog log;
@@ -50,9 +48,12 @@ public final class SessionManager implements AutoCloseable {
           2, Thread.ofPlatform().name("session-timer-", 0).daemon().factory());
 
   public SessionManager(
-      Database database, List<VirtualTable> systemTables, Path queryLogDirectory) {
+      Database database,
+      List<VirtualTable> systemTables,
+      Path queryLogDirectory,
+      long queryLogBytes) {
     this.database = database;
-    log = new QueryLog(queryLogDirectory, QUERY_LOG_BYTES);
+    log = new QueryLog(queryLogDirectory, queryLogBytes);
     List<ComputedTable> tables = new ArrayList<>(PgCatalogTables.listTables());
     tables.addAll(InformationSchemaTables.listTables());
     tables.addAll(List.of(history.defineTable(), defineUserTable(), defineSettingTable()));

@@ -135,4 +135,14 @@ class PushdownTest extends SessionFixture {
     assertThat(runSql("SELECT count(*) FROM (SELECT random() x FROM calls) s WHERE x <> x"))
         .containsExactly("0");
   }
+
+  @Test
+  void hintsTopGroupsUnlessBrokerFiltersOrComputesThem() {
+    String groups = "SELECT count(*) AS n, tower + 1 FROM calls GROUP BY tower ";
+    assertThat(describeScan(groups + "ORDER BY n DESC, tower LIMIT 2 OFFSET 1"))
+        .endsWith("; Top 3: 2 DESC, 1");
+    assertThat(describeScan(groups + "ORDER BY n, 2 LIMIT 2")).doesNotContain("Top");
+    assertThat(describeScan(groups + "HAVING max(id) > 0 ORDER BY n LIMIT 2"))
+        .doesNotContain("Top");
+  }
 }

@@ -31,7 +31,7 @@ abstract class SessionFixture {
 
   @BeforeEach
   void openSession() {
-    manager = new SessionManager(database, List.of(), logDirectory);
+    manager = new SessionManager(database, List.of(), logDirectory, 1 << 20);
     session = manager.openSession(InMemoryDatabase.ADMIN, Map.of());
     runSql("CREATE TABLE calls (id int, tower int, seconds int, charge numeric(6, 2))");
     runSql("CREATE TABLE towers (tower int, region text)");

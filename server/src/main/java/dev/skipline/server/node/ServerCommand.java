@@ -77,7 +77,10 @@ public final class ServerCommand implements Callable<Integer> {
     services.push(broker);
     SessionManager sessions =
         new SessionManager(
-            broker, broker.getSystemTables(), config.dataDirectory().resolve("query-log"));
+            broker,
+            broker.getSystemTables(),
+            config.dataDirectory().resolve("query-log"),
+            (long) options.queryLogMebibytes << 20);
     services.push(sessions);
     Authenticator authenticator = new Authenticator(broker);
     BrokerServices brokerServices =

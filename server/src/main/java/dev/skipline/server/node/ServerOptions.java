@@ -124,6 +124,12 @@ final class ServerOptions {
   int maxConnections = 5000;
 
   @Option(
+      names = "--query-log-mib",
+      paramLabel = "N",
+      description = "A broker's disk space for its query log. Default: ${DEFAULT-VALUE}.")
+  int queryLogMebibytes = 1024;
+
+  @Option(
       names = "--login-timeout",
       paramLabel = "SECONDS",
       description =
@@ -139,6 +145,8 @@ final class ServerOptions {
   NodeConfig createNodeConfig() throws IOException {
     checkArgument(replicaCount > 0, "--replicas must be positive, not %s", replicaCount);
     checkArgument(maxConnections > 0, "--max-connections must be positive, not %s", maxConnections);
+    checkArgument(
+        queryLogMebibytes > 0, "--query-log-mib must be positive, not %s", queryLogMebibytes);
     checkArgument(
         loginTimeoutSeconds > 0, "--login-timeout must be positive, not %s", loginTimeoutSeconds);
     checkArgument(
