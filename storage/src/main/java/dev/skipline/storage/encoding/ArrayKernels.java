@@ -1,20 +1,14 @@
 package dev.skipline.storage.encoding;
 
-import static dev.skipline.storage.encoding.Species.BYTES;
-import static dev.skipline.storage.encoding.Species.BYTE_LANES;
-import static dev.skipline.storage.encoding.Species.DOUBLES;
 import static dev.skipline.storage.encoding.Species.INTS;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 import static dev.skipline.storage.encoding.Species.LONGS;
 import static dev.skipline.storage.encoding.Species.LONG_LANES;
 
 import java.util.Arrays;
-import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
-import org.jspecify.annotations.Nullable;
 
 /** SIMD loops over decoded arrays that the JIT compiler does not vectorize by itself. */
 final class ArrayKernels {
@@ -57,40 +51,6 @@ final class ArrayKernels {
       runCount += values[i] != values[i - 1] ? 1 : 0;
     }
     return runCount;
-  }
-
-  static int countNulls(boolean @Nullable [] nulls, int from, int to) {
-    if (nulls == null) {
-      return 0;
-    }
-    int nullCount = 0;
-    int i = from;
-    for (; i <= to - BYTE_LANES; i += BYTE_LANES) {
-      nullCount += VectorMask.fromArray(BYTES, nulls, i).trueCount();
-    }
-    for (; i < to; i++) {
-      nullCount += nulls[i] ? 1 : 0;
-    }
-    return nullCount;
-  }
-
-  /**
-   * Sets each of {@code values[0..count)} whose flag in {@code nulls} is true to {@code
-   * replacement}.
-   */
-  static void replaceNulls(long[] values, boolean @Nullable [] nulls, int count, long replacement) {
-    if (nulls == null) {
-      return;
-    }
-    int i = 0;
-    for (; i <= count - LONG_LANES; i += LONG_LANES) {
-      LongVector.fromArray(LONGS, values, i)
-          .blend(replacement, VectorMask.fromArray(LONGS, nulls, i))
-          .intoArray(values, i);
-    }
-    for (; i < count; i++) {
-      values[i] = nulls[i] ? replacement : values[i];
-    }
   }
 
   /**
@@ -157,43 +117,15 @@ final class ArrayKernels {
     }
   }
 
-  static void copyZeroingNulls(double[] values, boolean[] nulls, int count, double[] output) {
-    int i = 0;
-    for (; i <= count - LONG_LANES; i += LONG_LANES) {
-      DoubleVector.fromArray(DOUBLES, values, i)
-          .blend(0.0, VectorMask.fromArray(DOUBLES, nulls, i))
-          .intoArray(output, i);
+  /** Returns the first index of {@code expected} in {@code values[from..to)}, or {@code to}. */
+  static int findValue(long[] values, int from, int to, long expected) {
+    int i = from;
+    while (i <= to - LONG_LANES && !LongVector.fromArray(LONGS, values, i).eq(expected).anyTrue()) {
+      i += LONG_LANES;
     }
-    for (; i < count; i++) {
-      output[i] = nulls[i] ? 0 : values[i];
+    while (i < to && values[i] != expected) {
+      i++;
     }
-  }
-
-  /**
-   * Writes the rows below {@code rowCount} that are not NULL to {@code rows} and returns their
-   * count.
-   */
-  static int findValueRows(boolean @Nullable [] nulls, int rowCount, int[] rows) {
-    if (nulls == null) {
-      for (int row = 0; row < rowCount; row++) {
-        rows[row] = row;
-      }
-      return rowCount;
-    }
-    int count = 0;
-    int row = 0;
-    for (; row <= rowCount - BYTE_LANES; row += BYTE_LANES) {
-      for (long rest = VectorMask.fromArray(BYTES, nulls, row).not().toLong();
-          rest != 0;
-          rest &= rest - 1) {
-        rows[count++] = row + Long.numberOfTrailingZeros(rest);
-      }
-    }
-    for (; row < rowCount; row++) {
-      if (!nulls[row]) {
-        rows[count++] = row;
-      }
-    }
-    return count;
+    return i;
   }
 }

@@ -31,12 +31,16 @@ final class BlockedSequence extends LongSequence {
   }
 
   @Override
-  void readLongs(int from, int to, long[] output, int offset) {
+  void readLongs(int from, int to, long addend, long[] output, int offset) {
     for (int start = from & -BLOCK_LENGTH; start < to; start += BLOCK_LENGTH) {
       int first = Math.max(from, start);
       openBlock(start)
           .readLongs(
-              first - start, Math.min(BLOCK_LENGTH, to - start), output, offset + first - from);
+              first - start,
+              Math.min(BLOCK_LENGTH, to - start),
+              addend,
+              output,
+              offset + first - from);
     }
   }
 

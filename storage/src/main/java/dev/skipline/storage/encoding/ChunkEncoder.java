@@ -11,6 +11,7 @@ import java.util.function.Consumer;
  * descriptor, which names the encoding and locates the data, for {@link ChunkDecoder}.
  */
 public final class ChunkEncoder {
+  private final NullRemover nullRemover = new NullRemover();
   private final ChunkOutput output;
   private final NumberEncoder numbers;
   private final TextEncoder texts;
@@ -28,16 +29,17 @@ public final class ChunkEncoder {
 
   /** Encodes the next chunk of the current column. The vector is not retained. */
   public ChunkStatistics writeChunk(Vector vector) {
-    int nullCount = ArrayKernels.countNulls(vector.nulls(), 0, vector.size());
-    if (nullCount == vector.size()) {
+    ValueRows rows = nullRemover.findValueRows(vector);
+    Vector values = nullRemover.selectValues(vector, rows.valueCount());
+    if (rows.valueCount() == 0) {
       texts.flushDictionary();
       output.beginChunk(ChunkDecoder.NULL_TAG);
       output.endChunk(0);
-      return new ChunkStatistics(Synopsis.ofNulls(nullCount), 0);
+      return new ChunkStatistics(Synopsis.ofNulls(rows.rowCount()), values, 0);
     }
-    return vector instanceof TextVector text
-        ? texts.writeChunk(text, nullCount)
-        : numbers.writeChunk(vector, nullCount);
+    return values instanceof TextVector text
+        ? texts.writeChunk(text, rows)
+        : numbers.writeChunk(values, rows);
   }
 
   public void finishColumn() {

@@ -1,10 +1,12 @@
 package dev.skipline.storage.encoding;
 
+import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.Synopsis;
 
 /**
  * What encoding found out about a column chunk.
  *
- * @param distinctCount an upper bound of the number of distinct non-NULL values
+ * @param values the values that are not NULL, valid until the next chunk is encoded
+ * @param distinctCount an upper bound of the number of distinct values
  */
-public record ChunkStatistics(Synopsis synopsis, int distinctCount) {}
+public record ChunkStatistics(Synopsis synopsis, Vector values, int distinctCount) {}

@@ -14,6 +14,12 @@ final class CodeSynopses implements Synopses {
   /** The bounds of each unit, or null if all units have the chunk's bounds. */
   private final long @Nullable [] bounds;
 
+  // The outcome for the latest code set, because a scan asks about each predicate several times.
+  private @Nullable CodeSet classifiedCodes;
+  private long classifiedUnits;
+  private long possibleUnits;
+  private long fullUnits;
+
   private CodeSynopses(CodedChunk chunk, long nullUnits, long @Nullable [] bounds) {
     this.chunk = chunk;
     this.codes = chunk.codes;
@@ -48,25 +54,42 @@ final class CodeSynopses implements Synopses {
   }
 
   long findPossibleUnits(CodeSet matching, long candidates) {
-    long possible = matching.contains(codes.nullCode()) ? candidates & nullUnits : 0;
-    for (long rest = candidates & ~possible; rest != 0; rest &= rest - 1) {
-      int unit = Long.numberOfTrailingZeros(rest);
-      if (matching.intersects(getLow(unit), getHigh(unit)) && hasValues(unit)) {
-        possible |= 1L << unit;
-      }
-    }
-    return possible;
+    classifyUnits(matching, candidates);
+    return candidates & possibleUnits;
   }
 
   long findFullUnits(CodeSet matching, long candidates) {
-    long full = matching.contains(codes.nullCode()) ? candidates : candidates & ~nullUnits;
-    for (long rest = full; rest != 0; rest &= rest - 1) {
+    classifyUnits(matching, candidates);
+    return candidates & fullUnits;
+  }
+
+  private void classifyUnits(CodeSet matching, long candidates) {
+    if (!matching.equals(classifiedCodes)) {
+      classifiedCodes = matching;
+      classifiedUnits = 0;
+      possibleUnits = 0;
+      fullUnits = 0;
+    }
+    long units = candidates & ~classifiedUnits;
+    classifiedUnits |= units;
+    long someValuesMatch = 0;
+    long allValuesMatch = 0;
+    for (long rest = units; rest != 0; rest &= rest - 1) {
       int unit = Long.numberOfTrailingZeros(rest);
-      if (hasValues(unit) && !matching.containsAll(getLow(unit), getHigh(unit))) {
-        full ^= 1L << unit;
+      long equalUnits = bounds == null ? units : 1L << unit;
+      if (!hasValues(unit)) {
+        allValuesMatch |= equalUnits;
+      } else if (matching.intersects(getLow(unit), getHigh(unit))) {
+        someValuesMatch |= equalUnits;
+        allValuesMatch |= matching.containsAll(getLow(unit), getHigh(unit)) ? equalUnits : 0;
+      }
+      if (bounds == null) {
+        break;
       }
     }
-    return full;
+    boolean matchesNull = matching.contains(codes.nullCode());
+    possibleUnits |= matchesNull ? someValuesMatch | (units & nullUnits) : someValuesMatch;
+    fullUnits |= matchesNull ? allValuesMatch : allValuesMatch & ~nullUnits;
   }
 
   @Override

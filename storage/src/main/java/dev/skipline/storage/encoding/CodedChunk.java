@@ -104,37 +104,40 @@ abstract sealed class CodedChunk implements ColumnChunk
     long possiblePages = getPageSynopses().findPossibleUnits(matching, pages);
     long fullPages = getPageSynopses().findFullUnits(matching, possiblePages);
     long remainingPages = 0;
+    long densePages = 0;
     for (long rest = pages; rest != 0; rest &= rest - 1) {
       int page = Long.numberOfTrailingZeros(rest);
-      if ((possiblePages & (1L << page)) == 0) {
+      long pageBit = 1L << page;
+      if ((possiblePages & pageBit) == 0) {
         Arrays.fill(bitmap, page * PAGE_WORDS, (page + 1) * PAGE_WORDS, 0);
-        continue;
-      }
-      int selectedCount = 0;
-      for (int word = 0; word < PAGE_WORDS; word++) {
-        selectedCount += Long.bitCount(bitmap[page * PAGE_WORDS + word]);
-      }
-      boolean hasRows;
-      if (selectedCount == 0 || (fullPages & (1L << page)) != 0) {
-        hasRows = selectedCount > 0;
-      } else if (selectedCount <= MAX_RANDOM_ACCESS_ROWS) {
-        hasRows = filterRows(matching, page, bitmap);
+      } else if ((fullPages & pageBit) != 0) {
+        remainingPages |= hasMoreRows(bitmap, page, 0) ? pageBit : 0;
+      } else if (hasMoreRows(bitmap, page, MAX_RANDOM_ACCESS_ROWS)) {
+        densePages |= pageBit;
       } else {
-        hasRows = filterPage(matching, page, bitmap);
+        remainingPages |= filterRows(matching, page, bitmap) ? pageBit : 0;
       }
-      remainingPages |= hasRows ? 1L << page : 0;
     }
-    return remainingPages;
+    return remainingPages | filterPages(matching, densePages, bitmap);
   }
 
-  private boolean filterPage(CodeSet matching, int page, long[] bitmap) {
-    long[] matches = findPageMatches(matching, page);
-    long remaining = 0;
-    for (int word = 0; word < PAGE_WORDS; word++) {
-      bitmap[page * PAGE_WORDS + word] &= matches[word];
-      remaining |= bitmap[page * PAGE_WORDS + word];
+  private static boolean hasMoreRows(long[] bitmap, int page, int limit) {
+    return Long.bitCount(bitmap[page * PAGE_WORDS]) > limit
+        || BitmapKernels.countPageRows(bitmap, page) > limit;
+  }
+
+  /** Filters the pages in runs of consecutive ones, and returns those that keep a row. */
+  private long filterPages(CodeSet matching, long pages, long[] bitmap) {
+    long remainingPages = 0;
+    for (long rest = pages; rest != 0; rest &= rest + Long.lowestOneBit(rest)) {
+      int firstPage = Long.numberOfTrailingZeros(rest);
+      int endPage = firstPage + Long.numberOfTrailingZeros(~(rest >>> firstPage));
+      long[] matches = findPageMatches(matching, firstPage, endPage);
+      for (int page = firstPage; page < endPage; page++) {
+        remainingPages |= BitmapKernels.intersectPage(bitmap, matches, page) ? 1L << page : 0;
+      }
     }
-    return remaining != 0;
+    return remainingPages;
   }
 
   private boolean filterRows(CodeSet matching, int page, long[] bitmap) {
@@ -151,13 +154,16 @@ abstract sealed class CodedChunk implements ColumnChunk
     return remaining != 0;
   }
 
-  /** Returns a temporary bitmap of the rows of {@code page} whose code is in {@code matching}. */
-  final long[] findPageMatches(CodeSet matching, int page) {
-    long[] matches = ReadBuffers.get().pageMatches;
-    int from = page * PAGE_ROWS;
+  /**
+   * Returns a temporary row bitmap in which the given pages have the rows whose code is in {@code
+   * matching}.
+   */
+  final long[] findPageMatches(CodeSet matching, int firstPage, int endPage) {
+    long[] matches = ReadBuffers.get().matches;
+    int to = Math.min(getRowCount(), endPage * PAGE_ROWS);
     codes
         .sequence()
-        .findMatches(matching, from, Math.min(getRowCount(), from + PAGE_ROWS), matches, 0);
+        .findMatches(matching, firstPage * PAGE_ROWS, to, matches, firstPage * PAGE_WORDS);
     return matches;
   }
 
@@ -230,6 +236,11 @@ abstract sealed class CodedChunk implements ColumnChunk
   }
 
   @Override
+  public final int readCodes(long pages, long[] bitmap, int[] output) {
+    return codes.sequence().selectInts(pages, bitmap, getRowCount(), output);
+  }
+
+  @Override
   public final Vector readDictionary() {
     int[] allCodes = new int[getCodeCount()];
     for (int code = 0; code < allCodes.length; code++) {
@@ -249,12 +260,22 @@ abstract sealed class CodedChunk implements ColumnChunk
   }
 
   @Override
+  public int readLongs(long pages, long[] bitmap, long[] output, boolean @Nullable [] nulls) {
+    throw createTextReadError();
+  }
+
+  @Override
   public void readDoubles(int from, int to, double[] output) {
     throw createTextReadError();
   }
 
   @Override
   public void readDoubles(int[] rows, int count, double[] output) {
+    throw createTextReadError();
+  }
+
+  @Override
+  public int readDoubles(long pages, long[] bitmap, double[] output, boolean @Nullable [] nulls) {
     throw createTextReadError();
   }
 

@@ -3,6 +3,7 @@ package dev.skipline.storage.encoding;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.Synopses;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reader of one column in one chunk. It is cheap to create, and belongs to one thread.
@@ -57,10 +58,20 @@ public interface ColumnChunk {
 
   void readLongs(int[] rows, int count, long[] output);
 
+  /**
+   * Reads the rows that {@code pages} and {@code bitmap} select, and returns their count. {@code
+   * output} must have room for that count plus one page.
+   *
+   * @param nulls receives the NULL flags unless it is null
+   */
+  int readLongs(long pages, long[] bitmap, long[] output, boolean @Nullable [] nulls);
+
   /** Reads a DOUBLE column. */
   void readDoubles(int from, int to, double[] output);
 
   void readDoubles(int[] rows, int count, double[] output);
+
+  int readDoubles(long pages, long[] bitmap, double[] output, boolean @Nullable [] nulls);
 
   /** Reads whether each row is NULL. */
   void readNulls(int from, int to, boolean[] output);
@@ -89,6 +100,8 @@ public interface ColumnChunk {
   void readCodes(int from, int to, int[] output);
 
   void readCodes(int[] rows, int count, int[] output);
+
+  int readCodes(long pages, long[] bitmap, int[] output);
 
   /** Returns the values of {@code codes[0..count)}, which may be in any order. */
   Vector decodeCodes(int[] codes, int count);

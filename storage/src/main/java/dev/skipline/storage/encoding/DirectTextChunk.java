@@ -7,6 +7,7 @@ import dev.skipline.core.filter.TextDomain;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.DomainSearch;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,13 +68,15 @@ final class DirectTextChunk extends CodedChunk {
    */
   private boolean compareStrings(
       TextDomain domain, CodeSet certain, int page, long[] bitmap, int[] rows) {
-    long[] certainRows = findPageMatches(certain, page);
+    long[] certainRows = findPageMatches(certain, page, page + 1);
     int selectedCount = 0;
     int count = 0;
     for (int word = 0; word < PAGE_WORDS; word++) {
       long selected = bitmap[page * PAGE_WORDS + word];
       selectedCount += Long.bitCount(selected);
-      for (long rest = selected & ~certainRows[word]; rest != 0; rest &= rest - 1) {
+      for (long rest = selected & ~certainRows[page * PAGE_WORDS + word];
+          rest != 0;
+          rest &= rest - 1) {
         rows[count++] = page * PAGE_ROWS + word * Long.SIZE + Long.numberOfTrailingZeros(rest);
       }
     }
@@ -90,26 +93,36 @@ final class DirectTextChunk extends CodedChunk {
 
   @Override
   public Vector readVector(int from, int to) {
-    TextVector text = strings.readRange(from, to);
-    return getNullCount() == 0 ? text : addNulls(text, loadCodes(from, to));
+    if (getNullCount() == 0) {
+      return strings.readRange(from, to);
+    }
+    return readSkippingNulls(loadCodes(from, to), to - from, index -> from + index);
   }
 
   @Override
   public Vector readVector(int[] rows, int count) {
-    TextVector text = strings.gatherStrings(rows, count);
-    return getNullCount() == 0 ? text : addNulls(text, loadCodes(rows, count));
+    if (getNullCount() == 0) {
+      return strings.gatherStrings(rows, count);
+    }
+    return readSkippingNulls(loadCodes(rows, count), count, index -> rows[index]);
   }
 
-  private TextVector addNulls(TextVector text, long[] rowCodes) {
-    boolean[] nulls = requireNonNull(findNulls(rowCodes, text.size()));
-    int[] starts = text.starts();
-    int[] ends = text.ends();
-    for (int i = 0; i < text.size(); i++) {
-      int start = starts[i];
-      int end = ends[i];
-      ends[i] = nulls[i] ? start : end;
+  /** Reads the {@code count} rows {@code rowsByIndex}, whose codes are {@code rowCodes}. */
+  private TextVector readSkippingNulls(long[] rowCodes, int count, IntUnaryOperator rowsByIndex) {
+    boolean[] nulls = requireNonNull(findNulls(rowCodes, count));
+    int[] indexes = new int[count];
+    int[] rows = new int[BitmapKernels.listValueRows(nulls, count, indexes)];
+    for (int i = 0; i < rows.length; i++) {
+      rows[i] = rowsByIndex.applyAsInt(indexes[i]);
     }
-    return new TextVector(text.size(), text.bytes(), starts, ends, nulls);
+    TextVector values = strings.gatherStrings(rows, rows.length);
+    int[] starts = new int[count];
+    int[] ends = new int[count];
+    for (int i = 0; i < rows.length; i++) {
+      starts[indexes[i]] = values.starts()[i];
+      ends[indexes[i]] = values.ends()[i];
+    }
+    return new TextVector(count, values.bytes(), starts, ends, nulls);
   }
 
   @Override

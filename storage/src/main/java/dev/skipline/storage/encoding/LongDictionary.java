@@ -35,18 +35,13 @@ final class LongDictionary {
   }
 
   /**
-   * Collects the distinct values among {@code values[0..count)}, whose NULL rows repeat the value
-   * of another row.
+   * Collects the distinct values among {@code values[0..count)}.
    *
    * @param range the greatest value if the least is 0; otherwise negative
    * @return false if {@code limit} was exceeded
    */
-  boolean collectValues(
-      long[] values,
-      boolean @Nullable [] nulls,
-      int count,
-      long range,
-      @Nullable DistinctLimit limit) {
+  boolean collectValues(long[] values, int count, long range, @Nullable DistinctLimit limit) {
+
     size = 0;
     isDirect = range >= 0 && range < Math.min(DIRECT_LIMIT, 8 * count);
     if (isDirect) {
@@ -55,14 +50,14 @@ final class LongDictionary {
     }
     slotCount = countSlots(count);
     Arrays.fill(slots, 0, slotCount, 0);
-    int valueCount = 0;
+
     for (int from = 0; from < count; from += DistinctLimit.CHECK_INTERVAL) {
       int to = Math.min(count, from + DistinctLimit.CHECK_INTERVAL);
       for (int row = from; row < to; row++) {
         rowEntries[row] = (char) findOrAddEntry(values[row]);
       }
-      valueCount += to - from - ArrayKernels.countNulls(nulls, from, to);
-      if (limit != null && limit.isExceeded(valueCount, size)) {
+
+      if (limit != null && limit.isExceeded(to, size)) {
         return false;
       }
     }

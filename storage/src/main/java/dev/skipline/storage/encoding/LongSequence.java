@@ -21,7 +21,7 @@ abstract sealed class LongSequence
   static final int PATCHED_TAG = 67;
 
   /** The number of values that a bulk read decodes in the time of one {@link #get}. */
-  private static final int RANDOM_ACCESS_COST = 32;
+  private static final int RANDOM_ACCESS_COST = 40;
 
   /** The least number of indexes that repays the fixed cost of a bulk read. */
   private static final int MIN_BULK_COUNT = 6;
@@ -48,7 +48,12 @@ abstract sealed class LongSequence
   abstract long get(int index);
 
   /** Writes the values {@code from} to {@code to} (exclusive) to {@code output[offset..]}. */
-  abstract void readLongs(int from, int to, long[] output, int offset);
+  final void readLongs(int from, int to, long[] output, int offset) {
+    readLongs(from, to, 0, output, offset);
+  }
+
+  /** Reads the values plus {@code addend}, which costs nothing extra. */
+  abstract void readLongs(int from, int to, long addend, long[] output, int offset);
 
   /** Like {@link #readLongs}, for sequences whose values all fit an int. */
   abstract void readInts(int from, int to, int[] output, int offset);
@@ -58,9 +63,61 @@ abstract sealed class LongSequence
    * The excess bits of the last word are unspecified.
    *
    * @param from a multiple of 64
-   * @param to exclusive; at most a page, plus 64 for each level of nesting, after {@code from}
+   * @param to exclusive
    */
   abstract void findMatches(CodeSet codes, int from, int to, long[] bitmap, int firstWord);
+
+  /**
+   * Reads, plus {@code addend}, the values that {@code pages} and {@code bitmap} select, as in
+   * {@link ColumnChunk}.
+   */
+  final int selectLongs(long pages, long[] bitmap, int length, long addend, long[] output) {
+    int count = 0;
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      int page = Long.numberOfTrailingZeros(rest);
+      int from = page * ColumnChunk.PAGE_ROWS;
+      int pageLength = Math.min(ColumnChunk.PAGE_ROWS, length - from);
+      int selectedCount = BitmapKernels.countPageRows(bitmap, page);
+      if (prefersBulkRead(selectedCount, pageLength)) {
+        readLongs(from, from + pageLength, addend, output, count);
+        if (selectedCount < pageLength) {
+          BitmapKernels.compressPage(bitmap, page, output, count);
+        }
+      } else {
+        int[] indexes = ReadBuffers.get().ints;
+        BitmapKernels.listPageRows(bitmap, page, indexes);
+        for (int i = 0; i < selectedCount; i++) {
+          output[count + i] = get(indexes[i]) + addend;
+        }
+      }
+      count += selectedCount;
+    }
+    return count;
+  }
+
+  final int selectInts(long pages, long[] bitmap, int length, int[] output) {
+    int count = 0;
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      int page = Long.numberOfTrailingZeros(rest);
+      int from = page * ColumnChunk.PAGE_ROWS;
+      int pageLength = Math.min(ColumnChunk.PAGE_ROWS, length - from);
+      int selectedCount = BitmapKernels.countPageRows(bitmap, page);
+      if (prefersBulkRead(selectedCount, pageLength)) {
+        readInts(from, from + pageLength, output, count);
+        if (selectedCount < pageLength) {
+          BitmapKernels.compressPage(bitmap, page, output, count);
+        }
+      } else {
+        int[] indexes = ReadBuffers.get().ints;
+        BitmapKernels.listPageRows(bitmap, page, indexes);
+        for (int i = 0; i < selectedCount; i++) {
+          output[count + i] = (int) get(indexes[i]);
+        }
+      }
+      count += selectedCount;
+    }
+    return count;
+  }
 
   /** Reads the values at the strictly ascending {@code indexes[0..count)}. */
   final void gatherLongs(int[] indexes, int count, long[] output) {

@@ -9,6 +9,7 @@ import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.DomainSearch;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,15 @@ final class NumberChunk extends CodedChunk {
     return low;
   }
 
+  /** Returns whether the key of every row is its code plus the base. */
+  private boolean isOffsetOnly() {
+    return dictionary == null && divisor == 1 && codes.nullCount() == 0;
+  }
+
+  private DoubleFormat getDoubleFormat() {
+    return requireNonNull(doubleFormat, "a LONG column cannot be read as doubles");
+  }
+
   private long getKey(long code) {
     return base + divisor * (dictionary == null ? code : dictionary.get((int) code));
   }
@@ -134,8 +144,7 @@ final class NumberChunk extends CodedChunk {
 
   private void convertToDoubles(long[] rowCodes, int count, double[] output) {
     convertToKeys(rowCodes, count);
-    requireNonNull(doubleFormat, "a LONG column cannot be read as doubles")
-        .decodeKeys(rowCodes, count, output);
+    getDoubleFormat().decodeKeys(rowCodes, count, output);
   }
 
   /** Returns the values of {@code rowCodes}, taking ownership of the array. */
@@ -153,14 +162,33 @@ final class NumberChunk extends CodedChunk {
 
   @Override
   public void readLongs(int from, int to, long[] output) {
-    codes.sequence().readLongs(from, to, output, 0);
-    convertToKeys(output, to - from);
+    codes.sequence().readLongs(from, to, isOffsetOnly() ? base : 0, output, 0);
+    if (!isOffsetOnly()) {
+      convertToKeys(output, to - from);
+    }
   }
 
   @Override
   public void readLongs(int[] rows, int count, long[] output) {
     codes.sequence().gatherLongs(rows, count, output);
     convertToKeys(output, count);
+  }
+
+  @Override
+  public int readLongs(long pages, long[] bitmap, long[] output, boolean @Nullable [] nulls) {
+    int count =
+        codes
+            .sequence()
+            .selectLongs(pages, bitmap, getRowCount(), isOffsetOnly() ? base : 0, output);
+    if (nulls != null && getNullCount() == 0) {
+      Arrays.fill(nulls, 0, count, false);
+    } else if (nulls != null) {
+      ArrayKernels.markEqual(output, count, codes.nullCode(), nulls);
+    }
+    if (!isOffsetOnly()) {
+      convertToKeys(output, count);
+    }
+    return count;
   }
 
   @Override
@@ -171,6 +199,14 @@ final class NumberChunk extends CodedChunk {
   @Override
   public void readDoubles(int[] rows, int count, double[] output) {
     convertToDoubles(loadCodes(rows, count), count, output);
+  }
+
+  @Override
+  public int readDoubles(long pages, long[] bitmap, double[] output, boolean @Nullable [] nulls) {
+    long[] keys = ReadBuffers.get().getCodes(Long.bitCount(pages) * PAGE_ROWS);
+    int count = readLongs(pages, bitmap, keys, nulls);
+    getDoubleFormat().decodeKeys(keys, count, output);
+    return count;
   }
 
   @Override

@@ -21,7 +21,6 @@ final class NumberEncoder {
   private final LongDictionary dictionary;
   private final long[] codes;
   private final long[] bounds = new long[2];
-  private double[] doubles = {};
 
   NumberEncoder(ChunkOutput output, int maxRowCount) {
     this.output = output;
@@ -29,49 +28,47 @@ final class NumberEncoder {
     codes = new long[maxRowCount];
   }
 
-  /** Writes {@code vector}, which has a non-NULL row. */
-  ChunkStatistics writeChunk(Vector vector, int nullCount) {
-    int rowCount = vector.size();
-    int valueCount = rowCount - nullCount;
-    boolean[] nulls = nullCount == 0 ? null : vector.nulls();
-    DoubleFormat format = loadKeys(vector, nulls);
-    ArrayKernels.findBounds(codes, 0, rowCount, bounds, 0);
+  /** Writes the {@code values}, at least one, of {@code rows}. */
+  ChunkStatistics writeChunk(Vector values, ValueRows rows) {
+    int count = values.size();
+    DoubleFormat format =
+        values instanceof DoubleVector doubles
+            ? DoubleFormat.encodeValues(doubles.values(), count, codes)
+            : null;
+    long[] keys = values instanceof LongVector longs ? longs.values() : codes;
+    ArrayKernels.findBounds(keys, 0, count, bounds, 0);
     long minKey = bounds[0];
     long maxKey = bounds[1];
     // If the range overflows, the keys themselves are the codes.
     boolean overflows = maxKey - minKey < 0;
     long base = overflows ? 0 : minKey;
-    long divisor = overflows ? 1 : convertToCodes(rowCount, base, maxKey - base);
+    subtractBase(keys, count, base, codes);
+    long divisor = overflows ? 1 : divideCodes(count, maxKey - base);
     long maxCode = (maxKey - base) / divisor;
+    long range = overflows ? -1 : maxCode;
 
-    boolean lacksNullCode = nullCount > 0 && maxCode == Long.MAX_VALUE;
+    boolean lacksNullCode = rows.getNullCount() > 0 && maxCode == Long.MAX_VALUE;
     boolean hasDistinctValues =
         dictionary.collectValues(
-            codes,
-            nulls,
-            rowCount,
-            overflows ? -1 : maxCode,
-            lacksNullCode ? null : new DistinctLimit(valueCount));
+            codes, count, range, lacksNullCode ? null : new DistinctLimit(count));
     Synopsis synopsis;
-    if (hasDistinctValues && Synopsis.keepsValueSet(dictionary.size(), rowCount)) {
+    if (hasDistinctValues && Synopsis.keepsValueSet(dictionary.size(), rows.rowCount())) {
       long[] sortKeys = Arrays.copyOf(dictionary.sortEntries(), dictionary.size());
       Arrays.setAll(sortKeys, i -> toSortKey(base + divisor * sortKeys[i], format));
-      synopsis = Synopsis.ofKeySet(sortKeys, nullCount);
+      synopsis = Synopsis.ofKeySet(sortKeys, rows.getNullCount());
     } else {
       synopsis =
-          Synopsis.ofKeyRange(toSortKey(minKey, format), toSortKey(maxKey, format), nullCount);
+          Synopsis.ofKeyRange(
+              toSortKey(minKey, format), toSortKey(maxKey, format), rows.getNullCount());
     }
 
     long[] entries = null;
-    if (lacksNullCode
-        || (hasDistinctValues
-            && prefersDictionary(rowCount, valueCount, overflows ? -1 : maxCode))) {
-      entries = dictionary.replaceByRanks(codes, rowCount);
+    if (lacksNullCode || (hasDistinctValues && prefersDictionary(rows, range))) {
+      entries = dictionary.replaceByRanks(codes, count);
       maxCode = dictionary.size() - 1L;
     }
-    ArrayKernels.replaceNulls(codes, nulls, rowCount, maxCode + 1);
     output.beginChunk(format == null ? ChunkDecoder.LONG_TAG : ChunkDecoder.DOUBLE_TAG);
-    output.rowCodes.writeCodes(codes, rowCount, nullCount, maxCode + 1);
+    output.rowCodes.writeCodes(codes, rows, maxCode + 1);
     output.descriptor.writeSignedVarLong(base);
     output.descriptor.writeVarLong(divisor);
     output.descriptor.writeByte(entries == null ? 0 : 1);
@@ -82,42 +79,19 @@ final class NumberEncoder {
       output.descriptor.writeByte(format.toByte());
     }
     output.endChunk(0);
-    return new ChunkStatistics(synopsis, hasDistinctValues ? dictionary.size() : valueCount);
+    return new ChunkStatistics(synopsis, values, hasDistinctValues ? dictionary.size() : count);
   }
 
-  /** Fills {@code codes} with keys, repeating the first value in NULL rows. */
-  private @Nullable DoubleFormat loadKeys(Vector vector, boolean @Nullable [] nulls) {
-    int rowCount = vector.size();
-    int firstValueRow = 0;
-    while (nulls != null && nulls[firstValueRow]) {
-      firstValueRow++;
+  private static void subtractBase(long[] keys, int count, long base, long[] differences) {
+    for (int i = 0; i < count; i++) {
+      differences[i] = keys[i] - base;
     }
-    DoubleFormat format = null;
-    if (vector instanceof DoubleVector doubleVector) {
-      double[] values = doubleVector.values();
-      if (nulls != null) {
-        doubles = doubles.length < rowCount ? new double[codes.length] : doubles;
-        ArrayKernels.copyZeroingNulls(values, nulls, rowCount, doubles);
-        values = doubles;
-      }
-      format = DoubleFormat.encodeValues(values, rowCount, codes);
-    } else {
-      System.arraycopy(((LongVector) vector).values(), 0, codes, 0, rowCount);
-    }
-    ArrayKernels.replaceNulls(codes, nulls, rowCount, codes[firstValueRow]);
-    return format;
   }
 
   /**
-   * Subtracts {@code base} from the keys, divides them by their greatest common divisor, and
-   * returns it.
+   * Divides the codes, from 0 to {@code range}, by their greatest common divisor and returns it.
    */
-  private long convertToCodes(int count, long base, long range) {
-    if (base != 0) {
-      for (int i = 0; i < count; i++) {
-        codes[i] -= base;
-      }
-    }
+  private long divideCodes(int count, long range) {
     long divisor = Math.max(1, range);
     for (int i = 0; i < DIVISOR_SAMPLE_SIZE && divisor > 1; i++) {
       divisor = LongMath.gcd(divisor, codes[Sampling.getIndex(i, count)] % divisor);
@@ -154,18 +128,18 @@ final class NumberEncoder {
     return inverse;
   }
 
-  private boolean prefersDictionary(int rowCount, int valueCount, long range) {
+  private boolean prefersDictionary(ValueRows rows, long range) {
     int width = BitPacker.getWidth(range);
     int rankWidth = BitPacker.getWidth(dictionary.size() - 1L);
     boolean addsDenseCodes = width > Short.SIZE;
     if (!addsDenseCodes && rankWidth >= REQUIRED_DICTIONARY_RATIO * width) {
       return false;
     }
-    // NULLs and repeats of the previous value cost little in either form.
-    long storedCount = Math.min(valueCount, ArrayKernels.countRuns(codes, rowCount));
+    // Repeats of the previous value cost little in either form.
+    long storedCount = ArrayKernels.countRuns(codes, rows.valueCount());
     long dictionaryBits = storedCount * rankWidth + (long) dictionary.size() * width;
     return dictionaryBits < REQUIRED_DICTIONARY_RATIO * storedCount * width
-        || (addsDenseCodes && dictionaryBits < rowCount / 2);
+        || (addsDenseCodes && dictionaryBits < rows.rowCount() / 2);
   }
 
   private static long toSortKey(long key, @Nullable DoubleFormat format) {

@@ -31,19 +31,19 @@ final class PackedSequence extends LongSequence {
   }
 
   @Override
-  void readLongs(int from, int to, long[] output, int offset) {
+  void readLongs(int from, int to, long addend, long[] output, int offset) {
     if (width == 0) {
-      Arrays.fill(output, offset, offset + to - from, base);
+      Arrays.fill(output, offset, offset + to - from, base + addend);
       return;
     }
     int index = from;
     for (; index < to && index % Byte.SIZE != 0; index++) {
-      output[offset + index - from] = get(index);
+      output[offset + index - from] = get(index) + addend;
     }
     for (; index < to; index += ColumnChunk.PAGE_ROWS) {
       int count = Math.min(ColumnChunk.PAGE_ROWS, to - index);
       UnpackKernels.unpackLongs(
-          copyPacked(index, count), width, count, base, output, offset + index - from);
+          copyPacked(index, count), width, count, base + addend, output, offset + index - from);
     }
   }
 
@@ -76,21 +76,28 @@ final class PackedSequence extends LongSequence {
       return;
     }
     int firstRange = codes.findRange(base);
-    if (codes.findRange(maximum) - firstRange > MAX_RANGE_PASSES) {
-      long[] values = ReadBuffers.get().longs;
-      readLongs(from, to, values, 0);
-      for (int word = 0; word < wordCount; word++) {
-        bitmap[firstWord + word] = codes.findMembers(values, word * Long.SIZE);
+    boolean usesTable = codes.findRange(maximum) - firstRange > MAX_RANGE_PASSES;
+    int batchLength = ColumnChunk.PAGE_ROWS * (usesTable ? 1 : Math.ceilDiv(Short.SIZE, width));
+    for (int start = from; start < to; start += batchLength) {
+      int count = Math.min(batchLength, to - start);
+      int word = firstWord + (start - from) / Long.SIZE;
+      if (usesTable) {
+        long[] values = ReadBuffers.get().longs;
+        readLongs(start, start + count, values, 0);
+        for (int index = 0; index < count; index += Long.SIZE) {
+          bitmap[word++] = codes.findMembers(values, index);
+        }
+        continue;
       }
-      return;
-    }
-    byte[] packed = copyPacked(from, to - from);
-    for (int range = firstRange;
-        range < codes.getRangeCount() && codes.getLow(range) <= maximum;
-        range++) {
-      long low = Math.max(base, codes.getLow(range)) - base;
-      long high = Math.min(maximum, codes.getHigh(range)) - base;
-      UnpackKernels.markRange(packed, width, low, high, bitmap, firstWord, wordCount);
+      byte[] packed = copyPacked(start, count);
+      for (int range = firstRange;
+          range < codes.getRangeCount() && codes.getLow(range) <= maximum;
+          range++) {
+        long low = Math.max(base, codes.getLow(range)) - base;
+        long high = Math.min(maximum, codes.getHigh(range)) - base;
+        UnpackKernels.markRange(
+            packed, width, low, high, bitmap, word, Math.ceilDiv(count, Long.SIZE));
+      }
     }
   }
 

@@ -27,11 +27,27 @@ final class PatchedSequence extends LongSequence {
   }
 
   @Override
-  void readLongs(int from, int to, long[] output, int offset) {
-    frame.readLongs(from, to, output, offset);
+  void readLongs(int from, int to, long addend, long[] output, int offset) {
+    frame.readLongs(from, to, addend, output, offset);
     ReadBuffers.Level patches = ReadBuffers.get().levels[depth];
     for (int start = from; start < to; start += ColumnChunk.PAGE_ROWS) {
-      int count = readExceptions(start, to, patches);
+      if (canExpandPage(start, to)) {
+        int rank = positions.getRank(start);
+        exceptions.readLongs(
+            rank,
+            rank + positions.readWords(start, start + ColumnChunk.PAGE_ROWS, patches),
+            addend,
+            patches.values,
+            0);
+        BitmapKernels.expandValues(
+            patches.values,
+            patches.positionWords,
+            ColumnChunk.PAGE_WORDS,
+            output,
+            offset + start - from);
+        continue;
+      }
+      int count = readExceptions(start, to, addend, patches);
       for (int i = 0; i < count; i++) {
         output[offset + start - from + patches.positions[i]] = patches.values[i];
       }
@@ -43,21 +59,43 @@ final class PatchedSequence extends LongSequence {
     frame.readInts(from, to, output, offset);
     ReadBuffers.Level patches = ReadBuffers.get().levels[depth];
     for (int start = from; start < to; start += ColumnChunk.PAGE_ROWS) {
-      int count = readExceptions(start, to, patches);
+      if (canExpandPage(start, to)) {
+        int rank = positions.getRank(start);
+        exceptions.readInts(
+            rank,
+            rank + positions.readWords(start, start + ColumnChunk.PAGE_ROWS, patches),
+            patches.positions,
+            0);
+        BitmapKernels.expandValues(
+            patches.positions,
+            patches.positionWords,
+            ColumnChunk.PAGE_WORDS,
+            output,
+            offset + start - from);
+        continue;
+      }
+      int count = readExceptions(start, to, 0, patches);
       for (int i = 0; i < count; i++) {
         output[offset + start - from + patches.positions[i]] = (int) patches.values[i];
       }
     }
   }
 
+  private boolean canExpandPage(int from, int limit) {
+    return Species.HAS_COMPRESS
+        && positions.isDense()
+        && from % Long.SIZE == 0
+        && limit - from >= ColumnChunk.PAGE_ROWS;
+  }
+
   /** Reads the positions and values of the exceptions of up to a page, and returns their count. */
-  private int readExceptions(int from, int limit, ReadBuffers.Level patches) {
+  private int readExceptions(int from, int limit, long addend, ReadBuffers.Level patches) {
     int count =
         positions.readPositions(
             from, Math.min(limit, from + ColumnChunk.PAGE_ROWS), patches.positions);
     if (count > 0) {
       int rank = positions.getRank(from);
-      exceptions.readLongs(rank, rank + count, patches.values, 0);
+      exceptions.readLongs(rank, rank + count, addend, patches.values, 0);
     }
     return count;
   }

@@ -26,17 +26,17 @@ final class PatternEncoder {
   private long[] addends = {};
 
   /**
-   * Returns the pattern of the strings at {@code rows[0..count)}, or null if they are all empty or
-   * one is too long or has a zero byte.
+   * Returns the pattern of the strings of {@code text}, or null if they are all empty or one is too
+   * long or has a zero byte.
    */
-  @Nullable TextPattern findPattern(TextVector text, int[] rows, int count) {
+  @Nullable TextPattern findPattern(TextVector text) {
     Arrays.fill(isUsed, false);
     byte[] bytes = text.bytes();
     int minLength = MAX_LENGTH;
     int maxLength = 0;
-    for (int i = 0; i < count; i++) {
-      int start = text.starts()[rows[i]];
-      int length = text.getLength(rows[i]);
+    for (int row = 0; row < text.size(); row++) {
+      int start = text.starts()[row];
+      int length = text.getLength(row);
       if (length > MAX_LENGTH) {
         return null;
       }
@@ -68,12 +68,8 @@ final class PatternEncoder {
         : serializePattern(minLength, alphabets, chooseGroupBounds(alphabets));
   }
 
-  /**
-   * Writes word {@code word} of the string in each of {@code rows[0..count)} to {@code
-   * output[row]}.
-   */
-  void encodeWords(
-      TextPattern pattern, int word, TextVector text, int[] rows, int count, long[] output) {
+  /** Writes word number {@code word} of each string of {@code text} to {@code output}. */
+  void encodeWords(TextPattern pattern, int word, TextVector text, long[] output) {
     addends = LongArrays.ensureCapacity(addends, pattern.getMaxLength() * BYTE_VALUES);
     long[] table = addends;
     int from = MAX_LENGTH;
@@ -93,14 +89,14 @@ final class PatternEncoder {
       }
     }
     byte[] bytes = text.bytes();
-    for (int i = 0; i < count; i++) {
-      int start = text.starts()[rows[i]];
-      int end = Math.min(to, text.getLength(rows[i]));
+    for (int row = 0; row < text.size(); row++) {
+      int start = text.starts()[row];
+      int end = Math.min(to, text.getLength(row));
       long sum = 0;
       for (int position = from; position < end; position++) {
         sum += table[position * BYTE_VALUES + (bytes[start + position] & 0xFF)];
       }
-      output[rows[i]] = sum;
+      output[row] = sum;
     }
   }
 

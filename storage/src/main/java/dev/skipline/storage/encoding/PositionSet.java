@@ -46,8 +46,14 @@ final class PositionSet {
       int start = data.allocate((long) Math.ceilDiv(length, Long.SIZE) * Long.BYTES);
       byte[] bitmap = data.getArray();
       Arrays.fill(bitmap, start, data.size(), (byte) 0);
+      // The word under construction stays in a register, which a new word clears without a branch.
+      long bits = 0;
+      int previousWord = 0;
       for (int i = 0; i < count; i++) {
-        bitmap[start + (positions[i] >>> 3)] |= (byte) (1 << (positions[i] & 7));
+        int word = positions[i] >>> 6;
+        bits = (bits & ((word - previousWord - 1) >> 31)) | (1L << positions[i]);
+        LittleEndian.putLong(bitmap, start + word * Long.BYTES, bits);
+        previousWord = word;
       }
     } else {
       int start = data.allocate(count);
@@ -69,6 +75,10 @@ final class PositionSet {
 
   private static boolean usesBitmap(int count, int length) {
     return count * Byte.SIZE >= length;
+  }
+
+  boolean isDense() {
+    return isBitmap;
   }
 
   int getMemberCount() {
@@ -114,7 +124,7 @@ final class PositionSet {
 
   /**
    * Writes the members from {@code from} to {@code to} (exclusive), less {@code from}, to {@code
-   * output} and returns their count. The range is not empty and fits {@link ReadBuffers}.
+   * output} and returns their count. The range is not empty and at most a page long.
    */
   int readPositions(int from, int to, int[] output) {
     return isBitmap ? readBitmapPositions(from, to, output) : readListedPositions(from, to, output);
@@ -135,10 +145,15 @@ final class PositionSet {
         count += Long.bitCount(words[word]);
       }
     } else {
-      count = readListedPositions(from, to, buffers.positions);
       Arrays.fill(words, 0, wordCount, 0);
-      for (int i = 0; i < count; i++) {
-        words[buffers.positions[i] >>> 6] |= 1L << buffers.positions[i];
+      for (int start = from; start < to; start += ColumnChunk.PAGE_ROWS) {
+        int batchCount =
+            readListedPositions(
+                start, Math.min(to, start + ColumnChunk.PAGE_ROWS), buffers.positions);
+        for (int i = 0; i < batchCount; i++) {
+          words[(start - from + buffers.positions[i]) >>> 6] |= 1L << buffers.positions[i];
+        }
+        count += batchCount;
       }
     }
     return count;

@@ -8,18 +8,19 @@ import java.util.Arrays;
  * package.
  */
 final class ReadBuffers {
-  /** A page, plus the alignment to 64 values that each level of nesting can add. */
-  static final int CAPACITY = ColumnChunk.PAGE_ROWS + (LongSequence.MAX_DEPTH + 1) * Long.SIZE;
+  private static final int CAPACITY = ColumnChunk.PAGE_ROWS;
+  private static final int MAX_WORDS = ColumnChunk.MAX_ROWS / Long.SIZE;
 
   private static final ThreadLocal<ReadBuffers> INSTANCES =
       ThreadLocal.withInitial(ReadBuffers::new);
 
   /** The arrays of the sequences at one depth, which stay live while they call their children. */
   static final class Level {
-    final long[] values = new long[CAPACITY];
-    final int[] positions = new int[CAPACITY];
-    final long[] positionWords = new long[CAPACITY / Long.SIZE];
-    final long[] childMatches = new long[CAPACITY / Long.SIZE + 2];
+    // Kernels read up to a vector past the last value.
+    final long[] values = new long[CAPACITY + Long.SIZE];
+    final int[] positions = new int[CAPACITY + Long.SIZE];
+    final long[] positionWords = new long[MAX_WORDS];
+    final long[] childMatches = new long[MAX_WORDS + 2];
   }
 
   /**
@@ -29,7 +30,7 @@ final class ReadBuffers {
 
   final long[] longs = new long[CAPACITY];
   final int[] ints = new int[CAPACITY];
-  final long[] pageMatches = new long[ColumnChunk.PAGE_WORDS];
+  final long[] matches = new long[MAX_WORDS];
   final Level[] levels = new Level[LongSequence.MAX_DEPTH];
   private long[] codes = {};
 

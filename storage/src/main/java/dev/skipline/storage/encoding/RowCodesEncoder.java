@@ -1,13 +1,13 @@
 package dev.skipline.storage.encoding;
 
 import dev.skipline.storage.io.ByteSink;
+import java.util.Arrays;
 
 /** Writes {@link RowCodes}. */
 final class RowCodesEncoder {
   private final ByteSink descriptor;
   private final SequenceEncoder sequences;
   private final long[] pageBounds = new long[2 * Long.SIZE];
-  private final long[] pageCodes = new long[ColumnChunk.PAGE_ROWS];
 
   RowCodesEncoder(ByteSink descriptor, SequenceEncoder sequences) {
     this.descriptor = descriptor;
@@ -15,44 +15,42 @@ final class RowCodesEncoder {
   }
 
   /**
-   * Writes {@code codes[0..rowCount)}, of which {@code nullCount}, but not all, are {@code
-   * nullCode}.
+   * Writes one of {@code codes} for each of {@code rows}, at least one, and {@code nullCode} for
+   * the others.
    */
-  void writeCodes(long[] codes, int rowCount, int nullCount, long nullCode) {
-    int pageCount = ColumnChunk.countPages(rowCount);
+  void writeCodes(long[] codes, ValueRows rows, long nullCode) {
+    int pageCount = ColumnChunk.countPages(rows.rowCount());
     long minCode = Long.MAX_VALUE;
     long maxCode = Long.MIN_VALUE;
-    long nullPages = 0;
+    long pagesWithoutNulls = 0;
     boolean boundsDiffer = false;
+    int from = 0;
     for (int page = 0; page < pageCount; page++) {
-      int from = page * ColumnChunk.PAGE_ROWS;
-      int count = Math.min(ColumnChunk.PAGE_ROWS, rowCount - from);
-      ArrayKernels.findBounds(codes, from, from + count, pageBounds, page);
-      long low = pageBounds[2 * page];
-      if (nullCount > 0 && pageBounds[2 * page + 1] == nullCode) {
-        nullPages |= 1L << page;
-        System.arraycopy(codes, from, pageCodes, 0, count);
-        ArrayKernels.scaleCodes(pageCodes, count, 0, 1, nullCode, low);
-        ArrayKernels.findBounds(pageCodes, 0, count, pageBounds, page);
+      int firstRow = page * ColumnChunk.PAGE_ROWS;
+      int endRow = Math.min(rows.rowCount(), firstRow + ColumnChunk.PAGE_ROWS);
+      int to = rows.countValuesBefore(endRow);
+      if (to == from) {
+        Arrays.fill(pageBounds, 2 * page, 2 * page + 2, nullCode);
+      } else {
+        ArrayKernels.findBounds(codes, from, to, pageBounds, page);
+        minCode = Math.min(minCode, pageBounds[2 * page]);
+        maxCode = Math.max(maxCode, pageBounds[2 * page + 1]);
       }
-      long high = pageBounds[2 * page + 1];
-      if (nullCount == 0 || low != nullCode) {
-        minCode = Math.min(minCode, low);
-        maxCode = Math.max(maxCode, high);
-      }
-      boundsDiffer |= low != pageBounds[0] || high != pageBounds[1];
+      pagesWithoutNulls |= to - from == endRow - firstRow ? 1L << page : 0;
+      boundsDiffer |= !Arrays.equals(pageBounds, 0, 2, pageBounds, 2 * page, 2 * page + 2);
+      from = to;
     }
-    descriptor.writeVarLong(nullCount);
+    descriptor.writeVarLong(rows.getNullCount());
     descriptor.writeSignedVarLong(minCode);
     descriptor.writeSignedVarLong(maxCode - minCode);
     descriptor.writeVarLong(nullCode - maxCode);
-    if (nullCount > 0) {
-      descriptor.writeVarLong(nullPages ^ ColumnChunk.getAllPages(rowCount));
+    if (rows.getNullCount() > 0) {
+      descriptor.writeVarLong(pagesWithoutNulls);
     }
     descriptor.writeByte(boundsDiffer ? 1 : 0);
     if (boundsDiffer) {
       sequences.writePacked(pageBounds, 2 * pageCount);
     }
-    sequences.writeSequence(codes, rowCount);
+    sequences.writeSparse(codes, rows, nullCode);
   }
 }

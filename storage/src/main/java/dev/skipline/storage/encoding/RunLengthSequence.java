@@ -22,11 +22,15 @@ final class RunLengthSequence extends LongSequence {
   }
 
   @Override
-  void readLongs(int from, int to, long[] output, int offset) {
+  void readLongs(int from, int to, long addend, long[] output, int offset) {
     ReadBuffers.Level runs = ReadBuffers.get().levels[depth];
     for (int start = from; start < to; start += ColumnChunk.PAGE_ROWS) {
       ArrayKernels.fillRuns(
-          runs.values, runs.positions, readRuns(start, to, runs), output, offset + start - from);
+          runs.values,
+          runs.positions,
+          readRuns(start, to, addend, runs),
+          output,
+          offset + start - from);
     }
   }
 
@@ -35,17 +39,17 @@ final class RunLengthSequence extends LongSequence {
     ReadBuffers.Level runs = ReadBuffers.get().levels[depth];
     for (int start = from; start < to; start += ColumnChunk.PAGE_ROWS) {
       ArrayKernels.fillRuns(
-          runs.values, runs.positions, readRuns(start, to, runs), output, offset + start - from);
+          runs.values, runs.positions, readRuns(start, to, 0, runs), output, offset + start - from);
     }
   }
 
   /** Reads the values and ends of the runs of up to a page, of which the first may be empty. */
-  private int readRuns(int from, int limit, ReadBuffers.Level runs) {
+  private int readRuns(int from, int limit, long addend, ReadBuffers.Level runs) {
     int to = Math.min(limit, from + ColumnChunk.PAGE_ROWS);
     int changeCount = changes.readPositions(from, to, runs.positions);
     runs.positions[changeCount] = to - from;
     int firstRun = changes.getRank(from);
-    runValues.readLongs(firstRun, firstRun + changeCount + 1, runs.values, 0);
+    runValues.readLongs(firstRun, firstRun + changeCount + 1, addend, runs.values, 0);
     return changeCount + 1;
   }
 

@@ -4,6 +4,7 @@ import static dev.skipline.storage.encoding.BlockedSequence.BLOCK_LENGTH;
 
 import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.ByteSink;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -19,8 +20,11 @@ final class SequenceEncoder {
   /** Another encoding replaces plain packing only if it costs less than this share of it. */
   private static final double REQUIRED_COST_RATIO = 0.9;
 
+  private static final int RUN_PENALTY_BITS = 16;
   private static final int EXCEPTION_PENALTY_BITS = 2;
-  private static final int RUN_PENALTY_BITS = 4;
+
+  /** Patching costs about as much as unpacking, so it must save more than this for each value. */
+  private static final int PATCHED_PENALTY_BITS = 1;
 
   /** The range of a {@link PatchedSequence} that needs no exceptions. */
   private record Frame(long base, int width, long cost) {}
@@ -30,22 +34,65 @@ final class SequenceEncoder {
   private final long[] blockBounds;
   private final long[] bounds = new long[2];
   private final long[] sample = new long[MAX_SAMPLE_SIZE];
-  private final long[] packedValues;
+  private final long[] blockBases = new long[ColumnChunk.MAX_ROWS / BLOCK_LENGTH];
   private final int[] positions;
-  private final long[][] childValues;
+  private final long[][] childValues = new long[LongSequence.MAX_DEPTH][0];
+  private long[] filledValues = {};
 
   SequenceEncoder(ByteSink descriptor, ByteSink data, int maxLength) {
     this.descriptor = descriptor;
     this.data = data;
     blockBounds = new long[2 * Math.ceilDiv(maxLength, BLOCK_LENGTH)];
-    packedValues = new long[maxLength];
+
     positions = new int[maxLength];
-    childValues = new long[LongSequence.MAX_DEPTH][maxLength];
   }
 
   /** Writes {@code values[0..count)}, leaving the array unchanged. */
   void writeSequence(long[] values, int count) {
     writeSequence(values, count, 0);
+  }
+
+  /** Writes the sequence that has {@code values} at {@code rows} and {@code filler} elsewhere. */
+  void writeSparse(long[] values, ValueRows rows, long filler) {
+    int[] indexes = rows.rows();
+    int count = rows.valueCount();
+    int length = rows.rowCount();
+    if (indexes == null) {
+      writeSequence(values, length);
+    } else if (prefersSparse(values, indexes, count, length, filler)) {
+      descriptor.writeByte(LongSequence.PATCHED_TAG);
+      writePacked(values, length, filler, 0);
+      PositionSet.writePositions(indexes, count, length, descriptor, data);
+      writeSequence(values, count, 1);
+    } else {
+      filledValues = LongArrays.ensureCapacity(filledValues, positions.length, 0);
+      Arrays.fill(filledValues, 0, length, filler);
+      for (int i = 0; i < count; i++) {
+        filledValues[indexes[i]] = values[i];
+      }
+      writeSequence(filledValues, length);
+    }
+  }
+
+  /** Returns whether the values are few, and too scattered for run lengths to do better. */
+  private boolean prefersSparse(long[] values, int[] indexes, int count, int length, long filler) {
+    int gapCount = 0;
+    for (int i = 1; i < count; i++) {
+      gapCount += Math.min(1, indexes[i] - indexes[i - 1] - 1);
+    }
+    if (3 * gapCount < count) {
+      return false;
+    }
+    ArrayKernels.findBounds(values, 0, count, bounds, 0);
+    int width = BitPacker.getWidth(Math.max(bounds[1], filler) - Math.min(bounds[0], filler));
+    return estimatePatchedCost(length, 0, count, width) < REQUIRED_COST_RATIO * length * width;
+  }
+
+  private static long estimatePatchedCost(
+      int length, int frameWidth, long exceptionCount, int fullWidth) {
+    return (long) length * (frameWidth + PATCHED_PENALTY_BITS)
+        + PositionSet.estimateBits(exceptionCount, length)
+        + exceptionCount * (fullWidth + EXCEPTION_PENALTY_BITS);
   }
 
   private void writeSequence(long[] values, int count, int depth) {
@@ -54,6 +101,7 @@ final class SequenceEncoder {
       return;
     }
     int blockCount = Math.ceilDiv(count, BLOCK_LENGTH);
+    // Blocks and runs carry a penalty of half a bit for each value.
     long blockedCost = count / 2;
     for (int block = 0; block < blockCount; block++) {
       int from = block * BLOCK_LENGTH;
@@ -71,7 +119,9 @@ final class SequenceEncoder {
     blockedCost += (long) blockCount * (width + Short.SIZE);
     int runCount = ArrayKernels.countRuns(values, count);
     long runCost =
-        PositionSet.estimateBits(runCount, count) + (long) runCount * (width + RUN_PENALTY_BITS);
+        count / 2
+            + PositionSet.estimateBits(runCount, count)
+            + (long) runCount * (width + RUN_PENALTY_BITS);
     Frame frame = chooseFrame(values, count, minimum, width);
     long leastCost = Math.min(frame.cost(), Math.min(blockedCost, runCost));
     if (leastCost >= REQUIRED_COST_RATIO * count * width) {
@@ -129,10 +179,7 @@ final class SequenceEncoder {
       }
       // Half a sample stands for the exceptions that the sample missed.
       long exceptionCount = (2L * (sampleSize - covered) + 1) * count / (2L * sampleSize);
-      long cost =
-          (long) count * width
-              + PositionSet.estimateBits(exceptionCount, count)
-              + exceptionCount * (fullWidth + EXCEPTION_PENALTY_BITS);
+      long cost = estimatePatchedCost(count, width, exceptionCount, fullWidth);
       if (cost < best.cost()) {
         long margin =
             (BitPacker.getMask(width) - (sample[first + covered - 1] - sample[first])) / 2;
@@ -144,16 +191,11 @@ final class SequenceEncoder {
   }
 
   private void writeRuns(long[] values, int count, int depth) {
-    long[] runValues = childValues[depth];
-    runValues[0] = values[0];
-    int changeCount = 0;
-    for (int i = 1; i < count; i++) {
-      positions[changeCount] = i;
-      runValues[changeCount + 1] = values[i];
-      changeCount += countIfNonzero(values[i] ^ values[i - 1]);
-    }
+    int changeCount = BitmapKernels.listChanges(values, count, positions);
     descriptor.writeByte(LongSequence.RUN_LENGTH_TAG);
     PositionSet.writePositions(positions, changeCount, count, descriptor, data);
+    long[] runValues = selectPositions(values, changeCount, 1, depth);
+    runValues[0] = values[0];
     writeSequence(runValues, changeCount + 1, depth + 1);
   }
 
@@ -168,40 +210,36 @@ final class SequenceEncoder {
     }
     for (int block = 0; block < blockCount; block++) {
       int from = block * BLOCK_LENGTH;
-      packedValues[block] = blockBounds[2 * block];
+      blockBases[block] = blockBounds[2 * block];
       BitPacker.packValues(
           values,
           from,
           Math.min(count, from + BLOCK_LENGTH),
-          packedValues[block],
+          blockBases[block],
           getBlockWidth(block),
           data);
     }
-    writePacked(packedValues, blockCount);
+    writePacked(blockBases, blockCount);
   }
 
   private void writePatched(long[] values, int count, Frame frame, int depth) {
-    long[] exceptions = childValues[depth];
     int width = frame.width();
     // A frame that passed Long.MAX_VALUE would wrap around to the least values.
     long base = Math.min(frame.base(), Long.MAX_VALUE - BitPacker.getMask(width));
-    int exceptionCount = 0;
-    for (int i = 0; i < count; i++) {
-      long difference = values[i] - base;
-      int increment = countIfNonzero(difference >>> width);
-      positions[exceptionCount] = i;
-      exceptions[exceptionCount] = values[i];
-      exceptionCount += increment;
-      packedValues[i] = base + (difference & (increment - 1L));
-    }
+    int exceptionCount = BitmapKernels.listExceptions(values, count, base, width, positions);
     descriptor.writeByte(LongSequence.PATCHED_TAG);
-    writePacked(packedValues, count, base, width);
+    writePacked(values, count, base, width);
     PositionSet.writePositions(positions, exceptionCount, count, descriptor, data);
-    writeSequence(exceptions, exceptionCount, depth + 1);
+    writeSequence(selectPositions(values, exceptionCount, 0, depth), exceptionCount, depth + 1);
   }
 
-  /** Returns 1 if {@code value} is not 0, and otherwise 0, without a branch. */
-  private static int countIfNonzero(long value) {
-    return (int) ((value | -value) >>> 63);
+  /** Returns an array that has the values at {@code positions[0..count)} from {@code offset} on. */
+  private long[] selectPositions(long[] values, int count, int offset, int depth) {
+    long[] selected = LongArrays.grow(childValues[depth], offset + count, 0);
+    childValues[depth] = selected;
+    for (int i = 0; i < count; i++) {
+      selected[offset + i] = values[positions[i]];
+    }
+    return selected;
   }
 }

@@ -3,18 +3,24 @@ package dev.skipline.storage.encoding;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
-/** The vector species of all kernels: the machine's preferred shape, up to 512 bits. */
-final class Species {
+/** The vector species of all kernels: the machine's preferred shape, from 128 to 512 bits. */
+public final class Species {
   private static final VectorShape SHAPE =
-      VectorShape.forBitSize(Math.min(512, VectorShape.preferredShape().vectorBitSize()));
+      VectorShape.forBitSize(Math.clamp(VectorShape.preferredShape().vectorBitSize(), 128, 512));
 
-  static final VectorSpecies<Byte> BYTES = SHAPE.withLanes(byte.class);
-  static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
-  static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
-  static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
-  static final int BYTE_LANES = BYTES.length();
-  static final int INT_LANES = INTS.length();
-  static final int LONG_LANES = LONGS.length();
+  public static final VectorSpecies<Byte> BYTES = SHAPE.withLanes(byte.class);
+  public static final VectorSpecies<Short> SHORTS = SHAPE.withLanes(short.class);
+  public static final VectorSpecies<Integer> INTS = SHAPE.withLanes(int.class);
+  public static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
+
+  public static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
+  public static final int BYTE_LANES = BYTES.length();
+  public static final int SHORT_LANES = SHORTS.length();
+  public static final int INT_LANES = INTS.length();
+  public static final int LONG_LANES = LONGS.length();
+
+  /** Whether lane compression and expansion are single instructions, as they are with AVX-512. */
+  public static final boolean HAS_COMPRESS = SHAPE == VectorShape.S_512_BIT;
 
   private Species() {}
 }

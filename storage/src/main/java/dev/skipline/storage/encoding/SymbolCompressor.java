@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Trains a {@link SymbolTable} on a sample, and compresses strings with it. */
 final class SymbolCompressor {
@@ -51,15 +52,16 @@ final class SymbolCompressor {
     }
   }
 
-  /** Trains on the strings at {@code rows[0..count)} of {@code text}, none of which is empty. */
-  static SymbolCompressor trainOn(TextVector text, int[] rows, int count) {
+  /** Trains on {@code text}, which has a string that is not empty. */
+  static SymbolCompressor trainOn(TextVector text) {
+    int[] rows = IntStream.range(0, text.size()).filter(row -> text.getLength(row) > 0).toArray();
     SymbolCompressor compressor = new SymbolCompressor(List.of());
     int sample = 0;
     for (int generation = 1; generation <= GENERATION_COUNT; generation++) {
       Map<Symbol, Integer> counts = new LinkedHashMap<>();
       int sampledBytes = 0;
       while (sampledBytes < generation * SAMPLE_BYTES_PER_GENERATION) {
-        int row = rows[Sampling.getIndex(sample++, count)];
+        int row = rows[Sampling.getIndex(sample++, rows.length)];
         int length = Math.min(text.getLength(row), MAX_SAMPLE_STRING_BYTES);
         int start =
             text.starts()[row] + Sampling.getIndex(sample, text.getLength(row) - length + 1);

@@ -28,7 +28,7 @@ final class TextDictionary {
   // A direct-mapped cache from byte ranges of the current vector to IDs. In a vector decoded from a
   // dictionary, equal strings share one range, so most rows need no hashing.
   private final long[] cachedRanges = new long[1 << RANGE_CACHE_BITS];
-  private final int[] cachedIds = new int[1 << RANGE_CACHE_BITS];
+  private final char[] cachedIds = new char[1 << RANGE_CACHE_BITS];
   private int size;
 
   int size() {
@@ -48,16 +48,16 @@ final class TextDictionary {
   }
 
   /**
-   * Adds the strings at {@code rows[0..count)} and writes each one's ID plus one to {@code
-   * ids[row]}. Returns false if the number of new entries exceeded {@code limit}.
+   * Adds the strings of {@code text} and writes the low 16 bits of their IDs to {@code ids}.
+   * Returns false if the number of new entries exceeded {@code limit}.
    */
-  boolean addStrings(
-      TextVector text, int[] rows, int count, int[] ids, @Nullable DistinctLimit limit) {
+  boolean addStrings(TextVector text, char[] ids, @Nullable DistinctLimit limit) {
+    int count = text.size();
     Arrays.fill(cachedRanges, -1);
     int initialSize = size;
     for (int from = 0; from < count; from += DistinctLimit.CHECK_INTERVAL) {
       int to = Math.min(count, from + DistinctLimit.CHECK_INTERVAL);
-      addBatch(text, rows, from, to, ids);
+      addBatch(text, from, to, ids);
       if (limit != null && limit.isExceeded(to, size - initialSize)) {
         return false;
       }
@@ -111,18 +111,41 @@ final class TextDictionary {
         text, offsets[left], offsets[left + 1], text, offsets[right], offsets[right + 1]);
   }
 
-  private void addBatch(TextVector text, int[] rows, int from, int to, int[] ids) {
-    for (int i = from; i < to; i++) {
-      int start = text.starts()[rows[i]];
-      int end = text.ends()[rows[i]];
-      long range = ((long) start << Integer.SIZE) | end;
-      int slot = (start * 0x9E3779B1) >>> (Integer.SIZE - RANGE_CACHE_BITS);
-      if (cachedRanges[slot] != range) {
-        cachedRanges[slot] = range;
-        cachedIds[slot] = findOrAddEntry(text.bytes(), start, end) + 1;
-      }
-      ids[rows[i]] = cachedIds[slot];
+  private void addBatch(TextVector text, int from, int to, char[] ids) {
+    int[] starts = text.starts();
+    int[] ends = text.ends();
+    for (int row = copyCachedIds(starts, ends, from, to, ids);
+        row < to;
+        row = copyCachedIds(starts, ends, row + 1, to, ids)) {
+      int slot = getCacheSlot(starts[row]);
+      cachedRanges[slot] = getRange(starts[row], ends[row]);
+      cachedIds[slot] = (char) findOrAddEntry(text.bytes(), starts[row], ends[row]);
+      ids[row] = cachedIds[slot];
     }
+  }
+
+  /**
+   * Resolves rows until the first cache miss, which it returns. A loop without calls keeps its
+   * state in registers.
+   */
+  private int copyCachedIds(int[] starts, int[] ends, int from, int to, char[] ids) {
+    int row = from;
+    for (; row < to; row++) {
+      int slot = getCacheSlot(starts[row]);
+      if (cachedRanges[slot] != getRange(starts[row], ends[row])) {
+        break;
+      }
+      ids[row] = cachedIds[slot];
+    }
+    return row;
+  }
+
+  private static int getCacheSlot(int start) {
+    return (start * 0x9E3779B1) >>> (Integer.SIZE - RANGE_CACHE_BITS);
+  }
+
+  private static long getRange(int start, int end) {
+    return ((long) start << Integer.SIZE) | end;
   }
 
   private int findOrAddEntry(byte[] text, int start, int end) {

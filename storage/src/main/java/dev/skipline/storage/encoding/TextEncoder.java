@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,16 +24,15 @@ final class TextEncoder {
   /** A chunk with at most this many descending neighbors counts as sorted. */
   private static final int MAX_DESCENTS = 16;
 
-  /** A chunk as the dictionary ID plus one of each row, and 0 for NULL. */
-  private record PendingChunk(int[] ids, int rowCount, int nullCount) {}
+  /** A chunk as the dictionary ID of each value. */
+  private record PendingChunk(char[] ids, ValueRows rows) {}
 
   private final ChunkOutput output;
   private final TextSequenceEncoder strings;
   private final TextDictionary dictionary = new TextDictionary();
   private final List<PendingChunk> pendingChunks = new ArrayList<>();
-  private final Deque<int[]> freeIdArrays = new ArrayDeque<>();
+  private final Deque<char[]> freeIdArrays = new ArrayDeque<>();
   private final long[] codes;
-  private final int[] valueRows;
 
   /** The number of dictionary entries that the pending chunks use. */
   private int pendingEntryCount;
@@ -43,44 +41,37 @@ final class TextEncoder {
 
   TextEncoder(ChunkOutput output, int maxRowCount) {
     this.output = output;
-    strings = new TextSequenceEncoder(output, maxRowCount);
+    strings = new TextSequenceEncoder(output);
     codes = new long[maxRowCount];
-    valueRows = new int[maxRowCount];
   }
 
-  /** Writes or queues {@code text}, which has a non-NULL row. */
-  ChunkStatistics writeChunk(TextVector text, int nullCount) {
-    int valueCount = ArrayKernels.findValueRows(text.nulls(), text.size(), valueRows);
-    int[] ids = freeIdArrays.isEmpty() ? new int[codes.length] : freeIdArrays.pop();
-    if (nullCount > 0) {
-      Arrays.fill(ids, 0, text.size(), 0);
-    }
-    if (!dictionary.addStrings(text, valueRows, valueCount, ids, new DistinctLimit(valueCount))) {
+  /** Writes or queues {@code text}, the values, at least one, of {@code rows}. */
+  ChunkStatistics writeChunk(TextVector text, ValueRows rows) {
+    char[] ids = freeIdArrays.isEmpty() ? new char[codes.length] : freeIdArrays.pop();
+    if (!dictionary.addStrings(text, ids, new DistinctLimit(text.size()))) {
       flushDictionary();
-      TextPattern pattern = strings.chooseEncoding(text, valueRows, valueCount, 0);
+      TextPattern pattern = strings.chooseEncoding(text, 0);
       // A heap has no page bounds, which a sort key needs.
-      if (pattern != null
-          || text.size() <= ColumnChunk.PAGE_ROWS
-          || !isNearlySorted(text, valueCount)) {
+      if (pattern != null || rows.rowCount() <= ColumnChunk.PAGE_ROWS || !isNearlySorted(text)) {
         freeIdArrays.push(ids);
-        return new ChunkStatistics(writeDirect(text, valueCount, pattern), valueCount);
+        return new ChunkStatistics(writeDirect(text, rows, pattern), text, text.size());
       }
-      dictionary.addStrings(text, valueRows, valueCount, ids, null);
+      dictionary.addStrings(text, ids, null);
     }
     int[] usedIds = findUsedIds(ids, text.size());
-    if (!pendingChunks.isEmpty() && !sharesDictionary(usedIds.length, text.size())) {
+    if (!pendingChunks.isEmpty() && !sharesDictionary(usedIds.length, rows.rowCount())) {
       flushDictionary();
-      dictionary.addStrings(text, valueRows, valueCount, ids, null);
+      dictionary.addStrings(text, ids, null);
       usedIds = findUsedIds(ids, text.size());
     }
-    pendingChunks.add(new PendingChunk(ids, text.size(), nullCount));
+    pendingChunks.add(new PendingChunk(ids, rows.copy()));
     pendingEntryCount = dictionary.size();
     TextVector values = dictionary.getEntries(usedIds);
     Synopsis synopsis =
-        Synopsis.keepsValueSet(usedIds.length, text.size())
-            ? Synopsis.ofTextSet(values, nullCount)
-            : Synopsis.ofTextRange(values, nullCount);
-    return new ChunkStatistics(synopsis, usedIds.length);
+        Synopsis.keepsValueSet(usedIds.length, rows.rowCount())
+            ? Synopsis.ofTextSet(values, rows.getNullCount())
+            : Synopsis.ofTextRange(values, rows.getNullCount());
+    return new ChunkStatistics(synopsis, text, usedIds.length);
   }
 
   void finishColumn() {
@@ -95,25 +86,27 @@ final class TextEncoder {
       int dataStart = output.data.getPosition();
       byte[] entriesDescriptor = writeEntries(dictionary.getEntries(sortedIds));
       int sharedByteCount = (output.data.getPosition() - dataStart) / pendingChunks.size();
-      int[] codesById = new int[pendingEntryCount + 1];
-      codesById[0] = pendingEntryCount;
+      int[] codesById = new int[pendingEntryCount];
       for (int code = 0; code < pendingEntryCount; code++) {
-        codesById[sortedIds[code] + 1] = code;
+        codesById[sortedIds[code]] = code;
       }
       for (PendingChunk chunk : pendingChunks) {
-        int[] ids = chunk.ids();
-        for (int row = 0; row < chunk.rowCount(); row++) {
-          codes[row] = codesById[ids[row]];
-        }
+        convertIds(chunk.ids(), chunk.rows().valueCount(), codesById, codes);
         output.beginChunk(ChunkDecoder.DICTIONARY_TEXT_TAG);
-        output.rowCodes.writeCodes(codes, chunk.rowCount(), chunk.nullCount(), pendingEntryCount);
+        output.rowCodes.writeCodes(codes, chunk.rows(), pendingEntryCount);
         output.descriptor.writeBytes(entriesDescriptor, 0, entriesDescriptor.length);
         output.endChunk(sharedByteCount);
-        freeIdArrays.push(ids);
+        freeIdArrays.push(chunk.ids());
       }
       pendingChunks.clear();
     }
     dictionary.clear();
+  }
+
+  private static void convertIds(char[] ids, int count, int[] codesById, long[] codes) {
+    for (int i = 0; i < count; i++) {
+      codes[i] = codesById[ids[i]];
+    }
   }
 
   private boolean sharesDictionary(int usedCount, int rowCount) {
@@ -124,76 +117,80 @@ final class TextEncoder {
         && pendingChunks.size() < MAX_PENDING_CHUNKS;
   }
 
-  private int[] findUsedIds(int[] ids, int rowCount) {
-    if (pendingChunks.isEmpty()) {
-      return IntStream.range(0, dictionary.size()).toArray();
-    }
-    byte[] isUsed = new byte[dictionary.size() + 1];
-    for (int row = 0; row < rowCount; row++) {
-      isUsed[ids[row]] = 1;
-    }
+  private int[] findUsedIds(char[] ids, int count) {
     int[] usedIds = new int[dictionary.size()];
-    int count = 0;
-    for (int id = 0; id < usedIds.length; id++) {
-      usedIds[count] = id;
-      count += isUsed[id + 1];
+    byte[] isUsed = new byte[dictionary.size()];
+    Arrays.fill(isUsed, pendingChunks.isEmpty() ? 0 : pendingEntryCount, isUsed.length, (byte) 1);
+    int scannedCount = 0;
+    while (true) {
+      int usedCount = 0;
+      for (int id = 0; id < usedIds.length; id++) {
+        usedIds[usedCount] = id;
+        usedCount += isUsed[id];
+      }
+      if (usedCount == usedIds.length || scannedCount == count) {
+        return Arrays.copyOf(usedIds, usedCount);
+      }
+      // The first rows usually hold every entry of a small dictionary.
+      for (int end = Math.min(count, 4 * scannedCount + 64 * usedIds.length);
+          scannedCount < end;
+          scannedCount++) {
+        isUsed[ids[scannedCount]] = 1;
+      }
     }
-    return Arrays.copyOf(usedIds, count);
   }
 
   /** Writes the sorted {@code entries} and returns their descriptor. */
   private byte[] writeEntries(TextVector entries) {
     int count = entries.size();
-    int[] indexes = IntStream.range(0, count).toArray();
-    long rowCount = pendingChunks.stream().mapToLong(PendingChunk::rowCount).sum();
-    TextPattern pattern =
-        strings.chooseEncoding(entries, indexes, count, rowCount / ROWS_PER_PLAIN_BYTE);
+    ValueRows rows = new ValueRows(count, count, null);
+    long rowCount = pendingChunks.stream().mapToLong(chunk -> chunk.rows().rowCount()).sum();
+    TextPattern pattern = strings.chooseEncoding(entries, rowCount / ROWS_PER_PLAIN_BYTE);
     output.descriptor.writeVarLong(nextDictionaryId++);
     output.descriptor.writeByte(
         pattern == null ? ChunkDecoder.HEAP_TEXT_TAG : ChunkDecoder.PATTERN_TEXT_TAG);
     if (pattern == null) {
-      strings.writeHeap(count);
+      strings.writeHeap(rows);
     } else {
-      strings.encodeFirstWords(pattern, entries, indexes, count, codes);
+      strings.encodeFirstWords(pattern, entries, codes);
       output.sequences.writeSequence(codes, count);
-      strings.writeRemainingWords(pattern, entries, indexes, count, codes);
+      strings.writeRemainingWords(pattern, entries, rows, codes);
     }
     return output.takeDescriptor();
   }
 
-  private Synopsis writeDirect(TextVector text, int valueCount, @Nullable TextPattern pattern) {
-    int rowCount = text.size();
-    int nullCount = rowCount - valueCount;
+  private Synopsis writeDirect(TextVector text, ValueRows rows, @Nullable TextPattern pattern) {
     if (pattern == null) {
-      Arrays.fill(codes, 0, rowCount, 0);
-    } else {
-      strings.encodeFirstWords(pattern, text, valueRows, valueCount, codes);
+      Arrays.fill(codes, 0, text.size(), 0);
+      output.beginChunk(ChunkDecoder.HEAP_TEXT_TAG);
+      output.rowCodes.writeCodes(codes, rows, 1);
+      strings.writeHeap(rows);
+      output.endChunk(0);
+      return Synopsis.ofTextRange(text, rows.getNullCount());
     }
+    strings.encodeFirstWords(pattern, text, codes);
     long[] bounds = new long[2];
-    ArrayKernels.findBounds(codes, 0, rowCount, bounds, 0);
-    ArrayKernels.replaceNulls(codes, text.nulls(), rowCount, bounds[1] + 1);
+    ArrayKernels.findBounds(codes, 0, text.size(), bounds, 0);
     IntArrayList extremeRows = new IntArrayList();
-    for (int row = 0; row < rowCount; row++) {
-      if (codes[row] == bounds[0] || codes[row] == bounds[1]) {
+    for (long bound : bounds) {
+      for (int row = ArrayKernels.findValue(codes, 0, text.size(), bound);
+          row < text.size();
+          row = ArrayKernels.findValue(codes, row + 1, text.size(), bound)) {
         extremeRows.add(row);
       }
     }
-    output.beginChunk(pattern == null ? ChunkDecoder.HEAP_TEXT_TAG : ChunkDecoder.PATTERN_TEXT_TAG);
-    output.rowCodes.writeCodes(codes, rowCount, nullCount, bounds[1] + 1);
-    if (pattern == null) {
-      strings.writeHeap(rowCount);
-    } else {
-      strings.writeRemainingWords(pattern, text, valueRows, valueCount, codes);
-    }
+    output.beginChunk(ChunkDecoder.PATTERN_TEXT_TAG);
+    output.rowCodes.writeCodes(codes, rows, bounds[1] + 1);
+    strings.writeRemainingWords(pattern, text, rows, codes);
     output.endChunk(0);
     return Synopsis.ofTextRange(
-        text.selectRows(extremeRows.elements(), extremeRows.size()), nullCount);
+        text.selectRows(extremeRows.elements(), extremeRows.size()), rows.getNullCount());
   }
 
-  private boolean isNearlySorted(TextVector text, int valueCount) {
+  private boolean isNearlySorted(TextVector text) {
     int descentCount = 0;
-    for (int i = 1; i < valueCount && descentCount <= MAX_DESCENTS; i++) {
-      if (text.compareRows(valueRows[i - 1], valueRows[i]) > 0) {
+    for (int i = 1; i < text.size() && descentCount <= MAX_DESCENTS; i++) {
+      if (text.compareRows(i - 1, i) > 0) {
         descentCount++;
       }
     }

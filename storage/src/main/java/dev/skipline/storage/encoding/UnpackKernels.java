@@ -6,46 +6,72 @@ import static dev.skipline.storage.encoding.Species.INTS;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 import static dev.skipline.storage.encoding.Species.LONGS;
 import static dev.skipline.storage.encoding.Species.LONG_LANES;
+import static dev.skipline.storage.encoding.Species.SHORTS;
+import static dev.skipline.storage.encoding.Species.SHORT_LANES;
+import static jdk.incubator.vector.VectorOperators.GT;
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
 
+import com.google.common.primitives.Shorts;
 import dev.skipline.storage.io.BitPacker;
+import dev.skipline.storage.io.LittleEndian;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
-import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.ShortVector;
 
 /**
  * SIMD decoding and filtering of the output of {@link BitPacker}.
  *
  * <p>One byte permutation moves the bytes of each value into its own lane, and a shift per lane
  * aligns the value with the top of the lane. A comparison needs no more than that, because the bits
- * below the value cannot change its order. The packed input starts at index 0 and is followed by at
- * least {@link #PADDING_BYTES} bytes of any content.
+ * below the value cannot change its order. A vector of eight or more values starts at a byte
+ * boundary, so its permutation and shifts are the same throughout a loop. No vector is passed to
+ * another method, because it would be boxed whenever that method is not inlined.
+ *
+ * <p>The packed input starts at index 0 and is followed by {@link #PADDING_BYTES} of any content.
  */
 public final class UnpackKernels {
   /** Filters round the count up to 64 values, and the last load reads a whole vector. */
   public static final int PADDING_BYTES = 64 * Long.BYTES + 64;
 
-  /** The greatest width at which a 32-bit lane holds a value at any bit offset. */
-  public static final int MAX_INT_WIDTH = 25;
+  /** The greatest width up to which a 32-bit lane holds a value at each of its bit offsets. */
+  public static final int MAX_INT_WIDTH = 26;
 
   // Tables by width and by the bit offset, within a byte, of a vector's first value.
   private static final int TABLE_ROWS = (Long.SIZE + 1) * Byte.SIZE;
+  private static final byte[] SHORT_PERMUTATIONS = buildPermutations(Short.BYTES);
   private static final byte[] INT_PERMUTATIONS = buildPermutations(Integer.BYTES);
   private static final byte[] LONG_PERMUTATIONS = buildPermutations(Long.BYTES);
   private static final int[] INT_SHIFTS = computeShifts(Integer.SIZE, INT_LANES).toArray();
   private static final long[] LONG_SHIFTS =
       computeShifts(Long.SIZE, LONG_LANES).asLongStream().toArray();
 
+  /** Shifts as multipliers, because AVX2 has no variable shift of 16-bit lanes. */
+  private static final short[] SHORT_MULTIPLIERS =
+      Shorts.toArray(computeShifts(Short.SIZE, SHORT_LANES).mapToObj(shift -> 1 << shift).toList());
+
   private UnpackKernels() {}
 
-  /** Writes {@code base} plus each of {@code count} values of width 1 to 25 to {@code output}. */
+  /** Writes {@code base} plus each of {@code count} values of width 1 to 26 to {@code output}. */
   public static void unpackInts(
       byte[] packed, int width, int count, int base, int[] output, int outputOffset) {
+    ByteVector permutation =
+        ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
+    IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, 0) * INT_LANES);
     int i = 0;
-    for (; i <= count - INT_LANES; i += INT_LANES) {
-      loadInts(packed, width, i)
-          .lanewise(VectorOperators.LSHR, Integer.SIZE - width)
+    for (int bit = 0; i <= count - INT_LANES; i += INT_LANES, bit += INT_LANES * width) {
+      if (INT_LANES < Byte.SIZE) {
+        permutation =
+            ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, bit) * BYTE_LANES);
+        shifts = IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, bit) * INT_LANES);
+      }
+      permutation
+          .selectFrom(ByteVector.fromArray(BYTES, packed, bit >>> 3))
+          .reinterpretAsInts()
+          .lanewise(LSHL, shifts)
+          .lanewise(LSHR, Integer.SIZE - width)
           .add(base)
           .intoArray(output, outputOffset + i);
     }
@@ -59,10 +85,22 @@ public final class UnpackKernels {
    */
   public static void unpackLongs(
       byte[] packed, int width, int count, long base, long[] output, int outputOffset) {
+    ByteVector permutation =
+        ByteVector.fromArray(BYTES, LONG_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
+    LongVector shifts =
+        LongVector.fromArray(LONGS, LONG_SHIFTS, getTableRow(width, 0) * LONG_LANES);
     int i = 0;
-    for (; i <= count - LONG_LANES; i += LONG_LANES) {
-      loadLongs(packed, width, i)
-          .lanewise(VectorOperators.LSHR, Long.SIZE - width)
+    for (int bit = 0; i <= count - LONG_LANES; i += LONG_LANES, bit += LONG_LANES * width) {
+      if (LONG_LANES < Byte.SIZE) {
+        permutation =
+            ByteVector.fromArray(BYTES, LONG_PERMUTATIONS, getTableRow(width, bit) * BYTE_LANES);
+        shifts = LongVector.fromArray(LONGS, LONG_SHIFTS, getTableRow(width, bit) * LONG_LANES);
+      }
+      permutation
+          .selectFrom(ByteVector.fromArray(BYTES, packed, bit >>> 3))
+          .reinterpretAsLongs()
+          .lanewise(LSHL, shifts)
+          .lanewise(LSHR, Long.SIZE - width)
           .add(base)
           .intoArray(output, outputOffset + i);
     }
@@ -77,75 +115,128 @@ public final class UnpackKernels {
    */
   public static void markRange(
       byte[] packed, int width, long low, long high, long[] bitmap, int firstWord, int wordCount) {
-    long alignedLow = low << -width;
-    long alignedSpan = ((high - low + 1) << -width) - 1;
-    if (width <= MAX_INT_WIDTH) {
-      markIntRange(
+    // A value matches if value - low <= high - low, unsigned. Adding the sign bit makes that
+    // signed.
+    long bias = (low << -width) + Long.MIN_VALUE;
+    long limit = ((high - low + 1) << -width) - 1 + Long.MIN_VALUE;
+    if (width == 1) {
+      for (int word = 0; word < wordCount; word++) {
+        long ones = LittleEndian.getLong(packed, word * Long.BYTES);
+        bitmap[firstWord + word] |= (ones & -high) | (~ones & (low - 1));
+      }
+    } else if (width <= 10 || width == 12 || width == Short.SIZE) {
+      markShortRange(
           packed,
           width,
-          (int) (alignedLow >>> 32),
-          (int) (alignedSpan >>> 32),
+          (short) (bias >>> 48),
+          (short) (limit >>> 48),
           bitmap,
           firstWord,
           wordCount);
+    } else if (width <= MAX_INT_WIDTH || width == 28 || width == Integer.SIZE) {
+      markIntRange(
+          packed, width, (int) (bias >>> 32), (int) (limit >>> 32), bitmap, firstWord, wordCount);
     } else {
-      markLongRange(packed, width, alignedLow, alignedSpan, bitmap, firstWord, wordCount);
+      markLongRange(packed, width, bias, limit, bitmap, firstWord, wordCount);
     }
   }
 
-  // Adding the sign bit to both sides turns the unsigned comparison into a signed one.
-  private static void markIntRange(
-      byte[] packed, int width, int low, int span, long[] bitmap, int firstWord, int wordCount) {
-    IntVector bias = IntVector.broadcast(INTS, low + Integer.MIN_VALUE);
-    IntVector limit = IntVector.broadcast(INTS, span + Integer.MIN_VALUE);
+  private static void markShortRange(
+      byte[] packed,
+      int width,
+      short bias,
+      short limit,
+      long[] bitmap,
+      int firstWord,
+      int wordCount) {
+    ByteVector permutation =
+        ByteVector.fromArray(BYTES, SHORT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
+    ShortVector multipliers =
+        ShortVector.fromArray(SHORTS, SHORT_MULTIPLIERS, getTableRow(width, 0) * SHORT_LANES);
     for (int word = 0; word < wordCount; word++) {
       long outside = 0;
-      for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
+      for (int lane = 0; lane < Long.SIZE; lane += SHORT_LANES) {
+        ByteVector bytes =
+            ByteVector.fromArray(BYTES, packed, ((word * Long.SIZE + lane) >>> 3) * width);
         outside |=
-            loadInts(packed, width, word * Long.SIZE + bit)
+            permutation
+                    .selectFrom(bytes)
+                    .reinterpretAsShorts()
+                    .mul(multipliers)
                     .sub(bias)
-                    .compare(VectorOperators.GT, limit)
+                    .compare(GT, limit)
                     .toLong()
-                << bit;
+                << lane;
+      }
+      bitmap[firstWord + word] |= ~outside;
+    }
+  }
+
+  private static void markIntRange(
+      byte[] packed, int width, int bias, int limit, long[] bitmap, int firstWord, int wordCount) {
+    ByteVector permutation =
+        ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
+    IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, 0) * INT_LANES);
+    int bit = 0;
+    for (int word = 0; word < wordCount; word++) {
+      long outside = 0;
+      for (int lane = 0; lane < Long.SIZE; lane += INT_LANES, bit += INT_LANES * width) {
+        if (INT_LANES < Byte.SIZE) {
+          permutation =
+              ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, bit) * BYTE_LANES);
+          shifts = IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, bit) * INT_LANES);
+        }
+        outside |=
+            permutation
+                    .selectFrom(ByteVector.fromArray(BYTES, packed, bit >>> 3))
+                    .reinterpretAsInts()
+                    .lanewise(LSHL, shifts)
+                    .sub(bias)
+                    .compare(GT, limit)
+                    .toLong()
+                << lane;
       }
       bitmap[firstWord + word] |= ~outside;
     }
   }
 
   private static void markLongRange(
-      byte[] packed, int width, long low, long span, long[] bitmap, int firstWord, int wordCount) {
-    LongVector bias = LongVector.broadcast(LONGS, low + Long.MIN_VALUE);
-    LongVector limit = LongVector.broadcast(LONGS, span + Long.MIN_VALUE);
+      byte[] packed,
+      int width,
+      long bias,
+      long limit,
+      long[] bitmap,
+      int firstWord,
+      int wordCount) {
+    ByteVector permutation =
+        ByteVector.fromArray(BYTES, LONG_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
+    LongVector shifts =
+        LongVector.fromArray(LONGS, LONG_SHIFTS, getTableRow(width, 0) * LONG_LANES);
+    int bit = 0;
     for (int word = 0; word < wordCount; word++) {
       long outside = 0;
-      for (int bit = 0; bit < Long.SIZE; bit += LONG_LANES) {
+      for (int lane = 0; lane < Long.SIZE; lane += LONG_LANES, bit += LONG_LANES * width) {
+        if (LONG_LANES < Byte.SIZE) {
+          permutation =
+              ByteVector.fromArray(BYTES, LONG_PERMUTATIONS, getTableRow(width, bit) * BYTE_LANES);
+          shifts = LongVector.fromArray(LONGS, LONG_SHIFTS, getTableRow(width, bit) * LONG_LANES);
+        }
         outside |=
-            loadLongs(packed, width, word * Long.SIZE + bit)
+            permutation
+                    .selectFrom(ByteVector.fromArray(BYTES, packed, bit >>> 3))
+                    .reinterpretAsLongs()
+                    .lanewise(LSHL, shifts)
                     .sub(bias)
-                    .compare(VectorOperators.GT, limit)
+                    .compare(GT, limit)
                     .toLong()
-                << bit;
+                << lane;
       }
       bitmap[firstWord + word] |= ~outside;
     }
   }
 
-  private static IntVector loadInts(byte[] packed, int width, int index) {
-    int bit = index * width;
-    int row = width * Byte.SIZE + (INT_LANES < Byte.SIZE ? bit & 7 : 0);
-    return ByteVector.fromArray(BYTES, INT_PERMUTATIONS, row * BYTE_LANES)
-        .selectFrom(ByteVector.fromArray(BYTES, packed, bit >>> 3))
-        .reinterpretAsInts()
-        .lanewise(VectorOperators.LSHL, IntVector.fromArray(INTS, INT_SHIFTS, row * INT_LANES));
-  }
-
-  private static LongVector loadLongs(byte[] packed, int width, int index) {
-    int bit = index * width;
-    int row = width * Byte.SIZE + (LONG_LANES < Byte.SIZE ? bit & 7 : 0);
-    return ByteVector.fromArray(BYTES, LONG_PERMUTATIONS, row * BYTE_LANES)
-        .selectFrom(ByteVector.fromArray(BYTES, packed, bit >>> 3))
-        .reinterpretAsLongs()
-        .lanewise(VectorOperators.LSHL, LongVector.fromArray(LONGS, LONG_SHIFTS, row * LONG_LANES));
+  private static int getTableRow(int width, int bit) {
+    return width * Byte.SIZE + (bit & 7);
   }
 
   private static byte[] buildPermutations(int laneBytes) {

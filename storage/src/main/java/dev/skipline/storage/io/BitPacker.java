@@ -25,7 +25,7 @@ public final class BitPacker {
     return ((long) count * width + 7) >>> 3;
   }
 
-  /** Appends the differences of {@code values[from..to)} from {@code base}, which must fit. */
+  /** Appends the low {@code width} bits of each of {@code values[from..to)} less {@code base}. */
   public static void packValues(
       long[] values, int from, int to, long base, int width, ByteSink sink) {
     if (width == 0) {
@@ -33,10 +33,21 @@ public final class BitPacker {
     }
     int position = sink.allocate(countBytes(to - from, width));
     byte[] output = sink.getArray();
+    long mask = getMask(width);
+    int i = from;
+    // Eight values fill whole bytes, so narrow ones need no branch.
+    for (; width < Short.SIZE && i <= to - Byte.SIZE; i += Byte.SIZE, position += width) {
+      long low = packFourValues(values, i, base, width, mask);
+      long high = packFourValues(values, i + 4, base, width, mask);
+      LittleEndian.putLong(output, position, low | (high << (4 * width)));
+      if (width > Byte.SIZE) {
+        LittleEndian.putLong(output, position + Long.BYTES, high >>> (-4 * width));
+      }
+    }
     long pending = 0;
     int pendingBits = 0;
-    for (int i = from; i < to; i++) {
-      long difference = values[i] - base;
+    for (; i < to; i++) {
+      long difference = (values[i] - base) & mask;
       pending |= difference << pendingBits;
       pendingBits += width;
       if (pendingBits >= Long.SIZE) {
@@ -55,5 +66,11 @@ public final class BitPacker {
   public static long getValue(byte[] bytes, int offset, int width, int index) {
     long bit = (long) index * width;
     return (LittleEndian.getLong(bytes, offset + (int) (bit >>> 3)) >>> (bit & 7)) & getMask(width);
+  }
+
+  private static long packFourValues(long[] values, int from, long base, int width, long mask) {
+    long low = ((values[from] - base) & mask) | (((values[from + 1] - base) & mask) << width);
+    long high = ((values[from + 2] - base) & mask) | (((values[from + 3] - base) & mask) << width);
+    return low | (high << (2 * width));
   }
 }

@@ -45,13 +45,14 @@ public final class ByteCursor {
 
   public long readVarLong() {
     long value = 0;
-    int shift = 0;
-    int next;
+    int index = position;
+    byte next;
     do {
-      next = readByte();
-      value |= (long) (next & 0x7F) << shift;
-      shift += 7;
-    } while (next >= 0x80);
+      Corruption.check(index < end, "field exceeds its record");
+      next = bytes[index];
+      value |= (next & 0x7FL) << (7 * (index++ - position));
+    } while (next < 0);
+    position = index;
     return value;
   }
 

@@ -8,9 +8,10 @@ import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.encoding.ChunkStatistics;
 import dev.skipline.storage.encoding.Sampling;
 import dev.skipline.storage.io.ByteSink;
-import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -18,7 +19,7 @@ import java.util.Arrays;
  * identifiers. journal/membership-filters.md has the measurements behind the constants.
  */
 final class MembershipFilterBuilder {
-  private static final int SEGMENT_BITS_PER_KEY = 6;
+  private static final int SEGMENT_BITS_PER_KEY = 10;
   private static final int CHUNK_BITS_PER_KEY = 6;
 
   /** A chunk in which values repeat more often than this is left uncovered. */
@@ -29,7 +30,10 @@ final class MembershipFilterBuilder {
 
   private static final int SAMPLE_SIZE = 512;
 
-  private final LongArrayList keys = new LongArrayList();
+  private final long[] hashes = new long[1024];
+  private long[] words = {};
+  private long[] keys = {};
+  private int keyCount;
   private final IntArrayList keyOffsets = IntArrayList.of(0);
 
   /** The distinct count of each chunk, or -1 if it is uncovered. */
@@ -44,16 +48,16 @@ final class MembershipFilterBuilder {
         || type.kind() == TypeKind.INTEGER;
   }
 
-  void addChunk(Vector values, ChunkStatistics statistics) {
-    int chunkValueCount = values.size() - (int) statistics.synopsis().nullCount();
-    valueCount += chunkValueCount;
+  void addChunk(ChunkStatistics statistics) {
+    Vector values = statistics.values();
+    valueCount += values.size();
     isText = values instanceof TextVector;
-    boolean isCovered = statistics.distinctCount() * MAX_CHUNK_REPETITION >= chunkValueCount;
+    boolean isCovered = statistics.distinctCount() * MAX_CHUNK_REPETITION >= values.size();
     distinctCounts.add(isCovered ? statistics.distinctCount() : -1);
     if (isCovered) {
       addKeys(values);
     }
-    keyOffsets.add(keys.size());
+    keyOffsets.add(keyCount);
   }
 
   /**
@@ -68,7 +72,7 @@ final class MembershipFilterBuilder {
       offset = sink.getPosition();
       writeFilters(distinctCount, sink);
     }
-    keys.clear();
+    keyCount = 0;
     keyOffsets.size(1);
     distinctCounts.clear();
     valueCount = 0;
@@ -76,19 +80,16 @@ final class MembershipFilterBuilder {
   }
 
   private void addKeys(Vector values) {
-    if (values instanceof LongVector numbers && values.nulls() == null) {
-      keys.addElements(keys.size(), numbers.values(), 0, values.size());
-      return;
-    }
-    boolean[] nulls = values.nulls();
-    for (int row = 0, rowCount = values.size(); row < rowCount; row++) {
-      if (nulls == null || !nulls[row]) {
-        keys.add(
-            values instanceof TextVector text
-                ? MembershipHash.getTextKey(text.bytes(), text.starts()[row], text.ends()[row])
-                : ((LongVector) values).values()[row]);
+    keys = LongArrays.grow(keys, keyCount + values.size(), keyCount);
+    if (values instanceof TextVector text) {
+      for (int row = 0; row < text.size(); row++) {
+        keys[keyCount + row] =
+            MembershipHash.getTextKey(text.bytes(), text.starts()[row], text.ends()[row]);
       }
+    } else {
+      System.arraycopy(((LongVector) values).values(), 0, keys, keyCount, values.size());
     }
+    keyCount += values.size();
   }
 
   /**
@@ -96,17 +97,16 @@ final class MembershipFilterBuilder {
    * values but span orders of magnitude and have a long tail.
    */
   private boolean hasIdentifierDistribution() {
-    long[] all = keys.elements();
     int sortedCount = 1;
-    while (sortedCount < keys.size() && all[sortedCount - 1] <= all[sortedCount]) {
+    while (sortedCount < keyCount && keys[sortedCount - 1] <= keys[sortedCount]) {
       sortedCount++;
     }
-    if (sortedCount == keys.size()) {
+    if (sortedCount == keyCount) {
       // Minimums and maximums already locate a value.
       return false;
     }
-    double[] sample = new double[Math.min(SAMPLE_SIZE, keys.size())];
-    Arrays.setAll(sample, i -> (double) all[Sampling.getIndex(i, keys.size())]);
+    double[] sample = new double[Math.min(SAMPLE_SIZE, keyCount)];
+    Arrays.setAll(sample, i -> (double) keys[Sampling.getIndex(i, keyCount)]);
     Arrays.sort(sample);
     double lowerQuartile = sample[sample.length / 4];
     double quartileRange = sample[3 * sample.length / 4] - lowerQuartile;
@@ -129,7 +129,7 @@ final class MembershipFilterBuilder {
       offset += wordCount * Long.BYTES;
       sink.writeInt(offset);
     }
-    writeFilter(0, wordCounts[0], 0, keys.size(), sink);
+    writeFilter(0, wordCounts[0], 0, keyCount, sink);
     for (int filter = 1; filter < wordCounts.length; filter++) {
       writeFilter(
           filter,
@@ -145,15 +145,27 @@ final class MembershipFilterBuilder {
   }
 
   private void writeFilter(int filter, int wordCount, int fromKey, int toKey, ByteSink sink) {
+    words = LongArrays.grow(words, wordCount, 0);
+    Arrays.fill(words, 0, wordCount, 0);
+    for (int from = fromKey; from < toKey; from += hashes.length) {
+      int count = Math.min(hashes.length, toKey - from);
+      System.arraycopy(keys, from, hashes, 0, count);
+      insertKeys(hashes, count, filter, words, wordCount);
+    }
     int start = sink.allocate((long) wordCount * Long.BYTES);
-    byte[] words = sink.getArray();
-    Arrays.fill(words, start, sink.size(), (byte) 0);
-    long[] all = keys.elements();
-    for (int i = fromKey; i < toKey; i++) {
-      long hash = MembershipHash.hashKey(all[i], filter);
-      int offset = start + MembershipHash.getWordIndex(hash, wordCount) * Long.BYTES;
-      LittleEndian.putLong(
-          words, offset, LittleEndian.getLong(words, offset) | MembershipHash.getBits(hash));
+    ByteBuffer.wrap(sink.getArray(), start, wordCount * Long.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .put(words, 0, wordCount);
+  }
+
+  /** Hashing has a loop of its own so that the JIT compiler vectorizes it. */
+  private static void insertKeys(long[] batch, int count, int filter, long[] words, int wordCount) {
+    for (int i = 0; i < count; i++) {
+      batch[i] = MembershipHash.hashKey(batch[i], filter);
+    }
+    for (int i = 0; i < count; i++) {
+      words[MembershipHash.getWordIndex(batch[i], wordCount)] |= MembershipHash.getBits(batch[i]);
     }
   }
 }

@@ -105,7 +105,7 @@ public final class SegmentWriter implements AutoCloseable {
     ChunkStatistics statistics = encoder.writeChunk(values);
     synopses.add(statistics.synopsis());
     if (MembershipFilterBuilder.supportsType(column.type()) && allowsFilter.test(column.id())) {
-      filterBuilder.addChunk(values, statistics);
+      filterBuilder.addChunk(statistics);
     }
     if (chunkIndex == chunkRowCounts.length - 1) {
       encoder.finishColumn();

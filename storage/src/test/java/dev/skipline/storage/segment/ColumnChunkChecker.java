@@ -37,6 +37,7 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
       checkRangeRead(
           chunk.get(), from, Math.min(rowCount, from + random.nextInt(2 << (2 * trial + 1))));
       checkGather(chunk.get(), drawRows());
+      checkSelection(chunk.get());
       checkFilter(chunk.get(), generator.createDomain(expected));
     }
   }
@@ -63,6 +64,28 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
       int[] codes = new int[count];
       chunk.readCodes(rows, count, codes);
       checkRows(chunk.decodeCodes(codes, count), rows);
+    }
+  }
+
+  private void checkSelection(ColumnChunk chunk) {
+    long pages = drawPages();
+    int[] selectedRows = drawRows();
+    long[] bitmap = createBitmap(selectedRows);
+    int[] rows =
+        Arrays.stream(selectedRows).filter(row -> (pages & getPageBit(row)) != 0).toArray();
+    int capacity = rows.length + ColumnChunk.PAGE_ROWS;
+    boolean[] nulls = new boolean[rows.length];
+    if (expected instanceof LongVector) {
+      long[] values = new long[capacity];
+      checkRows(new LongVector(chunk.readLongs(pages, bitmap, values, nulls), values, nulls), rows);
+    } else if (expected instanceof DoubleVector) {
+      double[] values = new double[capacity];
+      checkRows(
+          new DoubleVector(chunk.readDoubles(pages, bitmap, values, nulls), values, nulls), rows);
+    }
+    if (chunk.getCodeCount() > 0) {
+      int[] codes = new int[capacity];
+      checkRows(chunk.decodeCodes(codes, chunk.readCodes(pages, bitmap, codes)), rows);
     }
   }
 
@@ -128,24 +151,42 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
   }
 
   private void checkRetention(IntPredicate matches, BiFunction<Long, long[], Long> filter) {
-    SplittableRandom random = generator.getRandom();
-    long pages =
-        ColumnChunk.getAllPages(expected.size())
-            & (random.nextInt(4) == 0 ? random.nextLong() : -1L);
-    long[] bitmap = new long[ColumnChunk.countPages(expected.size()) * ColumnChunk.PAGE_WORDS];
-    long[] expectedBitmap = new long[bitmap.length];
-    long expectedPages = 0;
-    for (int row : drawRows()) {
-      long page = pages & (1L << (row / ColumnChunk.PAGE_ROWS));
-      bitmap[row / Long.SIZE] |= 1L << row;
-      if (page == 0 || matches.test(row)) {
-        expectedBitmap[row / Long.SIZE] |= 1L << row;
-        expectedPages |= page;
-      }
-    }
+    long pages = drawPages();
+    int[] rows = drawRows();
+    int[] expectedRows =
+        Arrays.stream(rows)
+            .filter(row -> (pages & getPageBit(row)) == 0 || matches.test(row))
+            .toArray();
+    long[] bitmap = createBitmap(rows);
     long actualPages = filter.apply(pages, bitmap);
-    assertThat(Arrays.mismatch(bitmap, expectedBitmap)).as("first wrong bitmap word").isEqualTo(-1);
-    assertThat(actualPages).isEqualTo(expectedPages);
+    assertThat(Arrays.mismatch(bitmap, createBitmap(expectedRows)))
+        .as("first wrong bitmap word")
+        .isEqualTo(-1);
+    assertThat(actualPages)
+        .isEqualTo(
+            pages
+                & Arrays.stream(expectedRows)
+                    .mapToLong(ColumnChunkChecker::getPageBit)
+                    .distinct()
+                    .sum());
+  }
+
+  private long drawPages() {
+    SplittableRandom random = generator.getRandom();
+    return ColumnChunk.getAllPages(expected.size())
+        & (random.nextInt(4) == 0 ? random.nextLong() : -1L);
+  }
+
+  private long[] createBitmap(int[] rows) {
+    long[] bitmap = new long[ColumnChunk.countPages(expected.size()) * ColumnChunk.PAGE_WORDS];
+    for (int row : rows) {
+      bitmap[row / Long.SIZE] |= 1L << row;
+    }
+    return bitmap;
+  }
+
+  private static long getPageBit(int row) {
+    return 1L << (row / ColumnChunk.PAGE_ROWS);
   }
 
   private int[] drawRows() {

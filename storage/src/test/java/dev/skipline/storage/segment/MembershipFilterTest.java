@@ -90,7 +90,7 @@ class MembershipFilterTest {
             Long.bitCount(
                 filter.findPossibleMatches(Domain.ofValues(type, List.of(absent)), 0, ALL_CHUNKS));
       }
-      assertThat((double) falsePositiveCount / values.size() / CHUNK_COUNT).isLessThan(0.006);
+      assertThat((double) falsePositiveCount / values.size() / CHUNK_COUNT).isLessThan(0.002);
     }
   }
 

@@ -33,18 +33,7 @@ class SegmentPropertyTest {
 
   @Test
   void everyEncodingAgreesWithItsInput() throws IOException {
-    Set<String> encodings = new HashSet<>();
-    for (int seed = 0; seed < SEED_COUNT; seed++) {
-      RandomColumns generator = new RandomColumns(seed);
-      DataType type = RandomColumns.TYPES.get(seed % RandomColumns.TYPES.size());
-      List<Vector> chunks =
-          IntStream.generate(generator::drawRowCount)
-              .limit(3)
-              .mapToObj(generator.createSource(type))
-              .toList();
-      encodings.addAll(checkColumn(type, chunks, generator, "seed " + seed));
-    }
-    assertThat(String.join("\n", encodings))
+    assertThat(String.join("\n", checkRandomColumns(SEED_COUNT)))
         .contains(
             "constant",
             ": packed",
@@ -69,6 +58,10 @@ class SegmentPropertyTest {
 
   @Test
   void everyBitWidthAgreesWithItsInput() throws IOException {
+    checkBitWidths();
+  }
+
+  void checkBitWidths() throws IOException {
     for (int width = 1; width <= Long.SIZE; width++) {
       RandomColumns generator = new RandomColumns(width);
       int shift = Long.SIZE - width;
@@ -116,6 +109,22 @@ class SegmentPropertyTest {
             .checkAllOperations();
       }
     }
+  }
+
+  /** Returns the descriptions of the encodings that the columns selected. */
+  Set<String> checkRandomColumns(int seedCount) throws IOException {
+    Set<String> encodings = new HashSet<>();
+    for (int seed = 0; seed < seedCount; seed++) {
+      RandomColumns generator = new RandomColumns(seed);
+      DataType type = RandomColumns.TYPES.get(seed % RandomColumns.TYPES.size());
+      List<Vector> chunks =
+          IntStream.generate(generator::drawRowCount)
+              .limit(3)
+              .mapToObj(generator.createSource(type))
+              .toList();
+      encodings.addAll(checkColumn(type, chunks, generator, "seed " + seed));
+    }
+    return encodings;
   }
 
   /** Writes and checks one column, and returns the description of each chunk's encoding. */
