@@ -6,6 +6,7 @@ import dev.skipline.server.load.LoadCommand;
 import dev.skipline.server.local.ClusterCommand;
 import dev.skipline.server.node.ServerCommand;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of every command except those of the benchmark module. */
@@ -13,8 +14,11 @@ import picocli.CommandLine.ScopeType;
     name = "skipline",
     description = "A sharded columnar SQL service.",
     version = "Skipline 0.1.0",
-    mixinStandardHelpOptions = true,
-    scope = ScopeType.INHERIT,
+    footer = {
+      "  demo      Starts a local cluster with generated call records.",
+      "  generate  Generates call records.",
+      "  bench     Runs benchmarks and fault tests."
+    },
     subcommands = {
       AdminCommand.class,
       ClusterCommand.class,
@@ -23,6 +27,16 @@ import picocli.CommandLine.ScopeType;
       SqlCommand.class,
     })
 public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Prints this help.")
+  boolean isHelpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Prints the version.")
+  boolean isVersionRequested;
+
   private Main() {}
 
   public static void main(String[] arguments) {
