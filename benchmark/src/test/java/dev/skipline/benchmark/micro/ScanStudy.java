@@ -11,6 +11,7 @@ import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.scan.ScanExecutor;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.ColumnChunk;
@@ -139,7 +140,8 @@ public final class ScanStudy {
     if (shape.output() instanceof ScanOutput.Groups groups) {
       try (PartialMerger merger = new PartialMerger(groups, memory)) {
         partials.forEach(merger::addPartial);
-        merger.buildFinalBatches(() -> {});
+        merger.buildFinalBatches(
+            List.of(new SortKey(groups.keys().size(), true, true)), 100, () -> {});
       }
     }
     return SYSTEM.getProcessCpuTime() - scannedNanos;

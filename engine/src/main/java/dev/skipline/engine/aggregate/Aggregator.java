@@ -20,13 +20,6 @@ import java.util.function.IntFunction;
  * sum(x)} and {@code avg(x)}, share one accumulator.
  */
 public final class Aggregator implements AutoCloseable {
-  /** Which figure of a synopsis can stand in for all the values of an input. */
-  public enum Summary {
-    NONE,
-    VALUE_COUNT,
-    EXTREMES
-  }
-
   /** {@code firstColumn} is the index of the first state column in a partial batch. */
   private record State(
       StateType type, AggregateInput input, Accumulator accumulator, int firstColumn) {}
@@ -115,7 +108,7 @@ public final class Aggregator implements AutoCloseable {
     return new Batch(rowCount, vectors);
   }
 
-  /** Merges a partial batch, which is neither modified nor retained. */
+  /** Merges a partial batch, which may be retained but is never modified. */
   public void mergePartial(Batch partial) {
     int rowCount = partial.rowCount();
     int[] groupIds = new int[rowCount];
@@ -131,13 +124,28 @@ public final class Aggregator implements AutoCloseable {
     return keys;
   }
 
+  /** Allocates for {@code groupCount} groups at once, which saves the copies of growth. */
+  public void reserveGroups(int groupCount) {
+    groups.reserveGroups(groupCount);
+    states.forEach(state -> state.accumulator.ensureCapacity(groupCount));
+  }
+
+  /** See {@link GroupTable#allowDuplicateKeys}. */
+  public void allowDuplicateKeys() {
+    groups.allowDuplicateKeys();
+  }
+
   public int getGroupCount() {
     return groups.getGroupCount();
   }
 
   /** Returns the keys and states of all groups; no rows if there was no input. */
   public List<Batch> buildPartialBatches() {
-    return buildBatches(false);
+    return buildPartialBatches(Vectors.MAX_OUTPUT_ROWS);
+  }
+
+  List<Batch> buildPartialBatches(int maxBatchRows) {
+    return buildBatches(false, maxBatchRows);
   }
 
   /** Returns the keys and results of all groups; exactly one row if there are no keys. */
@@ -145,13 +153,13 @@ public final class Aggregator implements AutoCloseable {
     if (keys.isEmpty()) {
       assignGroups(new Batch(1, List.of()), new int[1]);
     }
-    return buildBatches(true);
+    return buildBatches(true, Vectors.MAX_OUTPUT_ROWS);
   }
 
-  private List<Batch> buildBatches(boolean isFinal) {
+  private List<Batch> buildBatches(boolean isFinal, int maxBatchRows) {
     List<Batch> batches = new ArrayList<>();
-    for (int from = 0; from < getGroupCount(); from += Vectors.MAX_OUTPUT_ROWS) {
-      int count = Math.min(Vectors.MAX_OUTPUT_ROWS, getGroupCount() - from);
+    for (int from = 0; from < getGroupCount(); from += maxBatchRows) {
+      int count = Math.min(maxBatchRows, getGroupCount() - from);
       List<Vector> columns = new ArrayList<>(groups.getKeys(from, count).columns());
       for (int call = 0; call < calls.size(); call++) {
         Accumulator accumulator = accumulatorsByCall.get(call);
@@ -177,12 +185,18 @@ public final class Aggregator implements AutoCloseable {
     return inputs;
   }
 
-  public Summary getSummary(int input) {
-    return switch (states.get(input).type.kind()) {
-      case COUNT -> mergesInput ? Summary.NONE : Summary.VALUE_COUNT;
-      case MIN, MAX -> Summary.EXTREMES;
-      default -> Summary.NONE;
-    };
+  public StateType getStateType(int input) {
+    return states.get(input).type;
+  }
+
+  /** Whether the inputs are a rollup's states instead of values. */
+  public boolean mergesInput() {
+    return mergesInput;
+  }
+
+  /** Merges the state columns of one input into the groups {@code groupIds}. */
+  public void mergeStates(int input, int[] groupIds, Batch stateColumns) {
+    states.get(input).accumulator.mergeStates(groupIds, stateColumns);
   }
 
   /** See {@link GroupTable#internValues}. */
@@ -205,7 +219,7 @@ public final class Aggregator implements AutoCloseable {
   public void addRows(int input, int[] groupIds, Batch values) {
     // No rollup stores a set of values; it supplies the values themselves from its keys.
     if (mergesInput && states.get(input).type.kind() != StateType.Kind.DISTINCT_VALUES) {
-      states.get(input).accumulator.mergeStates(groupIds, values);
+      mergeStates(input, groupIds, values);
     } else {
       states.get(input).accumulator.addValues(groupIds, values);
     }

@@ -11,6 +11,7 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.vector.DenseKernels;
 import java.util.List;
 
 /**
@@ -54,14 +55,13 @@ final class DoubleSumAccumulator implements Accumulator {
     }
   }
 
-  /** Adds with Knuth's branch-free two-sum, which yields the exact error of the addition. */
   private void addSum(int index, double count, double value) {
     double oldSum = states[index + 1];
     double sum = oldSum + value;
-    double addend = sum - oldSum;
+
     states[index] += count;
     states[index + 1] = sum;
-    states[index + 2] += (oldSum - (sum - addend)) + (value - addend);
+    states[index + 2] += DenseKernels.computeRoundingError(oldSum, value);
     if (Double.isInfinite(sum) && Double.isFinite(oldSum) && Double.isFinite(value)) {
       throw createOverflowError();
     }

@@ -11,7 +11,6 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.memory.MemoryReservation;
-import dev.skipline.engine.vector.Vectors;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
@@ -48,24 +47,6 @@ final class LongSumAccumulator implements Accumulator {
       long count = nulls != null && nulls[row] ? 0 : 1;
       addSum(groupIds[row], count, values[row] & -count);
     }
-  }
-
-  @Override
-  public void addValues(int groupId, Batch batch) {
-    long[] values = Accumulator.getLongs(batch, 0);
-    boolean[] nulls = batch.getColumn(0).nulls();
-    // The sums of 32-bit halves cannot overflow, so this loop has no branch and vectorizes.
-    long lowHalves = 0;
-    long highHalves = 0;
-    for (int row = 0; row < batch.rowCount(); row++) {
-      long value = nulls != null && nulls[row] ? 0 : values[row];
-      lowHalves += value & 0xffffffffL;
-      highHalves += value >> 32;
-    }
-    addSum(groupId, (long) batch.rowCount() - Vectors.countNulls(batch.getColumn(0)), lowHalves);
-    long low = highHalves << 32;
-    addSum(groupId, 0, low);
-    addHighWord(groupId, (highHalves >> 32) + (low >>> 63));
   }
 
   @Override

@@ -14,8 +14,9 @@ import java.util.List;
  *
  * @param boxed whether collected values are kept as an ARRAY, NULLs included, instead of as bytes
  */
-record StateType(Kind kind, DataType valueType, boolean boxed) {
-  enum Kind {
+public record StateType(Kind kind, DataType valueType, boolean boxed) {
+  /** What the state accumulates. */
+  public enum Kind {
     COUNT,
     SUM,
     MIN,

@@ -10,19 +10,18 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.engine.collect.ValueLists;
 import dev.skipline.engine.group.GroupTable;
 import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Collects each group's values, for DISTINCT aggregates, exact percentiles and concatenations.
  * State: the values as an ARRAY if the state type is boxed, otherwise as {@link ValueLists} bytes.
- *
- * <p>In memory a value is a long: its sort key, or else its index in a dictionary.
+ * The lists hold a boxed value as its index in a dictionary.
  */
 final class ValueCollector implements Accumulator {
   private static final int BOXED_VALUE_BYTES = 64;
@@ -30,7 +29,7 @@ final class ValueCollector implements Accumulator {
   private final DataType valueType;
   private final boolean boxed;
   private final MemoryReservation memory;
-  private final GroupedLongs collected;
+  private final ValueLists lists;
 
   /** The dictionary when duplicates are removed. */
   private final @Nullable GroupTable distinctValues;
@@ -43,92 +42,74 @@ final class ValueCollector implements Accumulator {
     valueType = type.valueType();
     boxed = type.boxed();
     boolean distinct = type.kind() == StateType.Kind.DISTINCT_VALUES;
-    boolean needsDictionary = boxed || !Vectors.hasSortKeys(valueType);
-    collected = new GroupedLongs(distinct, memory);
-    distinctValues =
-        needsDictionary && distinct ? new GroupTable(List.of(valueType), memory) : null;
-    allValues = needsDictionary && !distinct ? new VectorBuilder(valueType, 0) : null;
+    lists = new ValueLists(!boxed && !Vectors.hasSortKeys(valueType), distinct, memory);
+    distinctValues = boxed && distinct ? new GroupTable(List.of(valueType), memory) : null;
+    allValues = boxed && !distinct ? new VectorBuilder(valueType, 0) : null;
   }
 
   @Override
   public void ensureCapacity(int groupCount) {
-    collected.setGroupCount(groupCount);
+    lists.ensureCapacity(groupCount);
   }
 
   @Override
   public void addValues(int[] groupIds, Batch batch) {
-    Vector values = batch.getColumn(0);
-    collected.addValues(
-        groupIds, encodeValues(values), boxed ? null : values.nulls(), values.size());
+    lists.addValues(groupIds, boxed ? addToDictionary(batch) : batch.getColumn(0));
   }
 
-  private long[] encodeValues(Vector values) {
-    int[] ids;
-    if (distinctValues != null) {
-      ids = new int[values.size()];
-      distinctValues.addKeys(new Batch(ids.length, List.of(values)), ids);
-    } else if (allValues != null) {
-      ids = Vectors.createSequence(allValues.size(), values.size());
-      memory.addBytes(
-          2 * ValueLists.countBytes(values)
-              + (long) ids.length * (boxed ? 2 * BOXED_VALUE_BYTES : 8));
-      allValues.appendVector(values);
+  private Vector addToDictionary(Batch batch) {
+    int[] ids = Vectors.createSequence(allValues == null ? 0 : allValues.size(), batch.rowCount());
+    if (allValues == null) {
+      requireNonNull(distinctValues).addKeys(batch, ids);
     } else {
-      return Vectors.toSortKeys(values);
+      memory.addBytes(2 * estimateBoxedBytes(batch.getColumn(0), BOXED_VALUE_BYTES));
+      allValues.appendVector(batch.getColumn(0));
     }
-    return Vectors.widenToLongs(ids);
+    return LongVector.of(Vectors.widenToLongs(ids));
   }
 
-  private Vector decodeValues(int group) {
-    long[] encoded = collected.copyValues(group);
-    if (distinctValues == null && allValues == null) {
-      return Vectors.fromSortKeys(valueType, encoded.length, encoded, null);
+  private Vector readValues(int group) {
+    if (!boxed) {
+      return lists.readValues(group, valueType);
     }
-    int[] ids = new int[encoded.length];
-    Arrays.setAll(ids, i -> (int) encoded[i]);
-    return distinctValues != null
-        ? distinctValues.selectKeys(ids).getColumn(0)
-        : requireNonNull(allValues).build().selectRows(ids, ids.length);
+    long[] indexes = Vectors.toSortKeys(lists.readValues(group, DataType.BIGINT));
+    int[] ids = new int[indexes.length];
+    Arrays.setAll(ids, i -> (int) indexes[i]);
+    return allValues == null
+        ? requireNonNull(distinctValues).selectKeys(ids).getColumn(0)
+        : allValues.build().selectRows(ids, ids.length);
+  }
+
+  private static long estimateBoxedBytes(Vector values, long bytesPerValue) {
+    return bytesPerValue * values.size()
+        + (values instanceof TextVector text ? Vectors.countTextBytes(text) : 0);
   }
 
   @Override
   public void mergeStates(int[] groupIds, Batch states) {
+    if (states.getColumn(0) instanceof TextVector serialized) {
+      lists.addLists(groupIds, serialized);
+      return;
+    }
     for (int row = 0; row < states.rowCount(); row++) {
-      int group = groupIds[row];
-      Consumer<Vector> add = values -> addValues(group, new Batch(values.size(), List.of(values)));
-      if (states.getColumn(0) instanceof TextVector lists) {
-        ValueLists.readValues(valueType, lists, row, add);
-      } else if (states.getColumn(0).getValue(row) instanceof List<?> values) {
-        add.accept(VectorBuilder.buildVector(valueType, values));
-      }
+      List<?> values = (List<?>) requireNonNull(states.getColumn(0).getValue(row));
+      addValues(
+          groupIds[row],
+          new Batch(values.size(), List.of(VectorBuilder.buildVector(valueType, values))));
     }
   }
 
   @Override
   public List<Vector> buildStates(int from, int count) {
-    if (boxed) {
-      return List.of(
-          Accumulator.buildBoxed(DataType.ofArray(valueType), from, count, this::boxValues));
-    }
-    byte[] bytes = {};
-    int[] starts = new int[count];
-    int[] ends = new int[count];
-    for (int i = 0; i < count; i++) {
-      Vector values = decodeValues(from + i);
-      starts[i] = i == 0 ? 0 : ends[i - 1];
-      long end = starts[i] + ValueLists.countBytes(values);
-      bytes = memory.growArray(bytes, end);
-      ends[i] = (int) end;
-      ValueLists.writeValues(values, bytes, starts[i]);
-    }
-    // The caller charges for the result.
-    memory.addBytes(-bytes.length);
-    return List.of(new TextVector(count, bytes, starts, ends, null));
+    return List.of(
+        boxed
+            ? Accumulator.buildBoxed(DataType.ofArray(valueType), from, count, this::boxValues)
+            : lists.serializeLists(from, count));
   }
 
   private List<@Nullable Object> boxValues(int group) {
-    Vector values = decodeValues(group);
-    memory.addBytes((long) BOXED_VALUE_BYTES * values.size() + ValueLists.countBytes(values));
+    Vector values = readValues(group);
+    memory.addBytes(estimateBoxedBytes(values, BOXED_VALUE_BYTES));
     return Vectors.boxValues(values);
   }
 
@@ -136,7 +117,7 @@ final class ValueCollector implements Accumulator {
   public Vector buildResults(AggregateCall call, int from, int count) {
     if (call.function() == AggregateFunction.COUNT && !boxed) {
       long[] counts = new long[count];
-      Arrays.setAll(counts, i -> collected.countValues(from + i));
+      Arrays.setAll(counts, i -> lists.countValues(from + i));
       return LongVector.of(counts);
     }
     StateType plainType =
@@ -150,16 +131,15 @@ final class ValueCollector implements Accumulator {
     Accumulator accumulator = plainType.createAccumulator(memory);
     accumulator.ensureCapacity(count);
     for (int i = 0; i < count; i++) {
-      Vector values = decodeValues(from + i);
+      Vector values = readValues(from + i);
       accumulator.addValues(i, new Batch(values.size(), List.of(values)));
     }
     return accumulator.buildResults(call, 0, count);
   }
 
   private @Nullable Object computeOrderedResult(AggregateCall call, int group) {
-    Vector values = decodeValues(group);
-    long workingBytes =
-        ValueLists.countBytes(values) + values.size() * OrderedResults.estimateBytesPerValue(call);
+    Vector values = readValues(group);
+    long workingBytes = estimateBoxedBytes(values, OrderedResults.estimateBytesPerValue(call));
     memory.addBytes(workingBytes);
     Object result = OrderedResults.computeResult(call, values);
     if (!(result instanceof List)) {

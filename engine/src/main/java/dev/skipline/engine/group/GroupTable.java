@@ -100,6 +100,22 @@ public final class GroupTable implements AutoCloseable {
     return soleInterner == null ? toFixedWidth(columns.get(column), values, true) : values;
   }
 
+  public void reserveGroups(int groupCount) {
+    if (soleInterner == null) {
+      table.ensureCapacity(groupCount);
+    } else if (soleInterner instanceof TextInterner text) {
+      text.ensureCapacity(groupCount);
+    }
+  }
+
+  /** Lets {@link #addKeys} skip the lookup and create a group for every row. Call it before use. */
+  public void allowDuplicateKeys() {
+    table.disableLookups();
+    if (soleInterner instanceof TextInterner text) {
+      text.disableLookups();
+    }
+  }
+
   public int getGroupCount() {
     return soleInterner == null ? table.getKeyCount() : soleInterner.getValueCount();
   }

@@ -21,10 +21,15 @@ final class PackedKeyTable {
   private long[] keys = {};
 
   private int keyCount;
+  private boolean appendsOnly;
 
   PackedKeyTable(int width, MemoryReservation memory) {
     this.width = width;
     this.memory = memory;
+  }
+
+  void disableLookups() {
+    appendsOnly = true;
   }
 
   int getKeyCount() {
@@ -38,6 +43,14 @@ final class PackedKeyTable {
   /** Writes the IDs of {@code count} consecutive keys to {@code ids} from {@code offset}. */
   void mapKeys(long[] input, int count, boolean insert, int[] ids, int offset) {
     ensureCapacity(keyCount + (insert ? count : 0));
+    if (appendsOnly) {
+      System.arraycopy(input, 0, keys, keyCount * width, count * width);
+      for (int i = 0; i < count; i++) {
+        ids[offset + i] = keyCount + i;
+      }
+      keyCount += count;
+      return;
+    }
     if (width == 1) {
       for (int i = 0; i < count; i++) {
         ids[offset + i] = findKey(input[i]);
@@ -123,11 +136,11 @@ final class PackedKeyTable {
     return (product ^ (product >>> 32)) * 0xD6E8FEB86659FD93L;
   }
 
-  private void ensureCapacity(int capacity) {
+  void ensureCapacity(int capacity) {
     keys = memory.growArray(keys, (long) capacity * width);
     // A table that fits the CPU cache stays sparser, since each collision is a branch miss.
     long minSlots = (capacity < 1 << 13 ? 4L : 2L) * capacity + 1;
-    if (slots.length >= minSlots * width) {
+    if (appendsOnly || slots.length >= minSlots * width) {
       return;
     }
     slotBits = 64 - Long.numberOfLeadingZeros(minSlots);

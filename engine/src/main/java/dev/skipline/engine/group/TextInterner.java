@@ -20,14 +20,36 @@ final class TextInterner implements ValueInterner {
   private int byteCount;
   private int valueCount;
   private int nullId = -1;
+  private boolean appendsOnly;
 
   TextInterner(MemoryReservation memory) {
     this.memory = memory;
   }
 
+  void disableLookups() {
+    appendsOnly = true;
+  }
+
+  void ensureCapacity(int capacity) {
+    starts = memory.growArray(starts, capacity);
+    ends = memory.growArray(ends, capacity);
+    if (!appendsOnly && 2 * capacity > slots.length) {
+      growSlots(4L * Integer.highestOneBit(capacity));
+    }
+  }
+
   @Override
   public void mapValues(Vector values, int rowCount, boolean insert, int[] ids) {
     TextVector text = (TextVector) values;
+    if (appendsOnly) {
+      for (int row = 0; row < rowCount; row++) {
+        ids[row] =
+            text.isNull(row)
+                ? mapNull(true)
+                : appendValue(text.bytes(), text.starts()[row], text.getLength(row));
+      }
+      return;
+    }
     // Hashing in its own loop leaves the probes short enough for their cache misses to overlap.
     hashes = memory.growArray(hashes, rowCount);
     for (int row = 0; row < rowCount; row++) {
@@ -64,7 +86,7 @@ final class TextInterner implements ValueInterner {
     int id = appendValue(text.bytes(), start, end - start);
     slots[slot] = hash | (id + 1L);
     if (2 * valueCount > slots.length) {
-      growSlots();
+      growSlots((slots.length < 1 << 14 ? 4L : 2L) * slots.length);
     }
     return id;
   }
@@ -82,8 +104,8 @@ final class TextInterner implements ValueInterner {
     return valueCount++;
   }
 
-  private void growSlots() {
-    long[] grown = memory.growArray(new long[0], (slots.length < 1 << 14 ? 4L : 2L) * slots.length);
+  private void growSlots(long slotCount) {
+    long[] grown = memory.growArray(new long[0], slotCount);
     int mask = grown.length - 1;
     for (long entry : slots) {
       if (entry != 0) {

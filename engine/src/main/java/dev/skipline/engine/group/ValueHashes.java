@@ -52,8 +52,12 @@ public final class ValueHashes {
     return words;
   }
 
+  public static long hashBytes(byte[] bytes, int offset, int length) {
+    return HASHER.hashBytesToLong(bytes, offset, length);
+  }
+
   static long hashText(TextVector text, int row) {
-    return HASHER.hashBytesToLong(text.bytes(), text.starts()[row], text.getLength(row));
+    return hashBytes(text.bytes(), text.starts()[row], text.getLength(row));
   }
 
   static long hashObject(@Nullable Object value) {

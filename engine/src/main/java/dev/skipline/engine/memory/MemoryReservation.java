@@ -21,6 +21,12 @@ public final class MemoryReservation implements AutoCloseable {
     setBytes(usedBytes + bytes);
   }
 
+  /** Throws OUT_OF_MEMORY unless a short-lived allocation of {@code bytes} fits. */
+  public void checkAvailable(long bytes) {
+    addBytes(bytes);
+    addBytes(-bytes);
+  }
+
   /** Sets the total in use, or throws OUT_OF_MEMORY. */
   public void setBytes(long bytes) {
     if (bytes > reservedBytes) {

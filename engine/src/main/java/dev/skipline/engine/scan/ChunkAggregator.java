@@ -6,7 +6,10 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.AggregateInput;
 import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.aggregate.StateType;
+import dev.skipline.engine.dense.DenseAggregator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,13 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Feeds the selected rows of chunks to an aggregator, in one pass for each distinct FILTER. */
 final class ChunkAggregator {
-  private record Input(int index, List<ChunkExpression> values) {}
+  private record Input(
+      int index, List<ChunkExpression> values, @Nullable FirstOccurrences occurrences) {}
 
   private record FilteredInputs(ChunkFilter filter, List<Input> inputs) {}
 
   private final Aggregator aggregator;
   private final ChunkReader reader;
   private final GroupAssigner groups;
+  private final DenseAggregator dense;
   private final List<Input> unfilteredInputs = new ArrayList<>();
   private final Map<Expression, FilteredInputs> filteredInputs = new LinkedHashMap<>();
 
@@ -28,13 +33,21 @@ final class ChunkAggregator {
     this.aggregator = aggregator;
     this.reader = reader;
     groups = new GroupAssigner(aggregator, reader);
+    dense = new DenseAggregator(aggregator);
     int index = 0;
     for (AggregateInput input : aggregator.getInputs()) {
       List<Input> inputs =
           input.filter().equals(Expression.TRUE)
               ? unfilteredInputs
               : filteredInputs.computeIfAbsent(input.filter(), this::compileFilter).inputs;
-      inputs.add(new Input(index++, ChunkExpression.compileAll(input.values(), reader)));
+      StateType.Kind kind = aggregator.getStateType(index).kind();
+      boolean isDistinct =
+          kind == StateType.Kind.DISTINCT_VALUES || kind == StateType.Kind.DISTINCT_SKETCH;
+      inputs.add(
+          new Input(
+              index++,
+              ChunkExpression.compileAll(input.values(), reader),
+              isDistinct ? new FirstOccurrences() : null));
     }
   }
 
@@ -63,24 +76,54 @@ final class ChunkAggregator {
     List<Input> scannedInputs = new ArrayList<>(inputs.size());
     for (Input input : inputs) {
       if (soleGroup < 0 || !addSummary(input, soleGroup, rowCount)) {
-        input.values.forEach(value -> value.prepareChunk(rowCount));
+        for (ChunkExpression value : input.values) {
+          CodedValues coded = value.prepareChunk(rowCount);
+          if (input.occurrences != null) {
+            input.occurrences.prepareChunk(coded);
+          }
+        }
         scannedInputs.add(input);
       }
     }
-    if (soleGroup < 0) {
-      selection.forEachBlock(block -> {
-        int[] groupIds = groups.assignGroups(block);
-        for (Input input : scannedInputs) {
+    if ((soleGroup >= 0 && scannedInputs.isEmpty())
+        || aggregateByCode(selection, rowCount, scannedInputs)) {
+      return;
+    }
+    selection.forEachBlock(block -> {
+      int[] groupIds = groups.assignGroups(block);
+      for (Input input : scannedInputs) {
+        if (input.occurrences == null
+            || !input.occurrences.addRows(aggregator, input.index, block, groupIds)) {
           aggregator.addRows(input.index, groupIds, readValues(input, block));
         }
-      });
-    } else if (!scannedInputs.isEmpty()) {
-      selection.forEachBlock(block -> {
-        for (Input input : scannedInputs) {
-          aggregator.addRows(input.index, soleGroup, readValues(input, block));
-        }
-      });
+      }
+    });
+  }
+
+  /** Aggregates the rows through the {@link DenseAggregator}, and returns whether it could. */
+  private boolean aggregateByCode(RowSelection selection, int rowCount, List<Input> inputs) {
+    int[] indexes = new int[inputs.size()];
+    Arrays.setAll(indexes, i -> inputs.get(i).index);
+    if (!dense.beginChunk(indexes, groups.getCombinationCount(), rowCount)) {
+      return false;
     }
+    selection.forEachBlock(block ->
+        dense.addRows(
+            groups.getSoleGroup() < 0 ? groups.readCombinations(block) : null,
+            block.getCount(),
+            i ->
+                inputs.get(i).values.isEmpty()
+                    ? null
+                    : inputs.get(i).values.getFirst().readTransient(block)));
+    DenseAggregator.Result result = dense.endChunk();
+    if (result == null) {
+      return false;
+    }
+    int[] groupIds = groups.mapCombinations(result.codes(), result.codes().length);
+    for (int i = 0; i < indexes.length; i++) {
+      aggregator.mergeStates(indexes[i], groupIds, result.states().get(i));
+    }
+    return true;
   }
 
   private static Batch readValues(Input input, RowBlock block) {
@@ -88,7 +131,7 @@ final class ChunkAggregator {
     for (ChunkExpression value : input.values) {
       vectors.add(value.readTransient(block));
     }
-    return new Batch(block.count(), vectors);
+    return new Batch(block.getCount(), vectors);
   }
 
   /** Aggregates {@code rowCount} rows without reading them, and returns whether it could. */
@@ -106,13 +149,16 @@ final class ChunkAggregator {
     if (column == null || !reader.isPruningEnabled() || rowCount < reader.getRowCount()) {
       return null;
     }
-    return switch (aggregator.getSummary(input.index)) {
-      case NONE -> null;
-      case VALUE_COUNT -> new Batch(rowCount - column.accessPages(0).getNullCount(), List.of());
-      case EXTREMES -> {
+    return switch (aggregator.getStateType(input.index).kind()) {
+      case COUNT ->
+          aggregator.mergesInput()
+              ? null
+              : new Batch(rowCount - column.accessPages(0).getNullCount(), List.of());
+      case MIN, MAX -> {
         Vector extremes = column.accessPages(0).getChunkSynopsis().getExtremes(0);
         yield extremes == null ? null : new Batch(2, List.of(extremes));
       }
+      default -> null;
     };
   }
 }

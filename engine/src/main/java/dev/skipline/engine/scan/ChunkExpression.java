@@ -70,7 +70,7 @@ final class ChunkExpression {
   @Nullable CodedValues prepareChunk(int rowCount) {
     codedValues = null;
     if (columns.isEmpty()) {
-      codedValues = new CodedValues.Uniform(readVector(new RowBlock(null, 0, 1, 0)));
+      codedValues = new CodedValues.Uniform(readVector(RowBlock.ofRows(0)));
     } else if (columns.size() == 1) {
       CodedValues source = new CodedValues.Stored(columns.values().iterator().next());
       if (expression instanceof Expression.ColumnReference) {
@@ -113,9 +113,9 @@ final class ChunkExpression {
 
   private Vector evaluateBlock(RowBlock block, BiFunction<ColumnReader, RowBlock, Vector> read) {
     if (codedValues != null) {
-      codes = IntArrays.grow(codes, block.count(), 0);
+      codes = IntArrays.grow(codes, block.getCapacity(), 0);
       codedValues.readCodes(block, codes);
-      return codedValues.decodeCodes(codes, block.count());
+      return codedValues.decodeCodes(codes, block.getCount());
     }
     ColumnReader column = findPlainColumn();
     if (column != null) {
@@ -124,6 +124,6 @@ final class ChunkExpression {
     Map<Integer, Vector> vectors = new HashMap<>();
     return evaluator.evaluate(
         id -> vectors.computeIfAbsent(id, _ -> read.apply(requireNonNull(columns.get(id)), block)),
-        block.count());
+        block.getCount());
   }
 }

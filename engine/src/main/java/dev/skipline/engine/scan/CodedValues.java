@@ -36,7 +36,7 @@ interface CodedValues {
 
     @Override
     public void readCodes(RowBlock block, int[] codes) {
-      Arrays.fill(codes, 0, block.count(), 0);
+      Arrays.fill(codes, 0, block.getCount(), 0);
     }
 
     @Override

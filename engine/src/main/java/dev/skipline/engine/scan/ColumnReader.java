@@ -1,11 +1,16 @@
 package dev.skipline.engine.scan;
 
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.segment.Segment;
+import it.unimi.dsi.fastutil.booleans.BooleanArrays;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads blocks of one column in a {@link ChunkReader}'s current chunk, and records the pages. */
@@ -14,9 +19,9 @@ final class ColumnReader {
   private final Expression.ColumnReference column;
   private @Nullable ColumnChunk chunk;
   private long readPages;
-  private long[] longs = {};
-  private double[] doubles = {};
-  private boolean[] nulls = {};
+  private @Nullable RowBlock transientBlock;
+  private @Nullable Vector transientValues;
+  private final Buffers transientBuffers = new Buffers();
 
   ColumnReader(ChunkReader owner, Expression.ColumnReference column) {
     this.owner = owner;
@@ -50,65 +55,65 @@ final class ColumnReader {
 
   /** Returns the values of {@code block} in a new vector. */
   Vector readVector(RowBlock block) {
-    ColumnChunk source = accessPages(block.pages());
-    int[] rows = block.rows();
-    return rows == null
-        ? source.readVector(block.from(), block.getEnd())
-        : source.readVector(rows, block.count());
+    ColumnChunk source = accessPages(block.getPages());
+    int count = block.getCount();
+    long[] bitmap = block.findBitmap();
+    if (bitmap != null && Vectors.hasSortKeys(column.type())) {
+      return readNumbers(source, block, bitmap, new Buffers());
+    }
+    int from = Long.numberOfTrailingZeros(block.getPages()) * ColumnChunk.PAGE_ROWS;
+    int to =
+        Math.min(
+            source.getRowCount(),
+            (Long.SIZE - Long.numberOfLeadingZeros(block.getPages())) * ColumnChunk.PAGE_ROWS);
+    return to - from == count
+        ? source.readVector(from, to)
+        : source.readVector(block.listRows(), count);
   }
 
-  /** Returns the values of {@code block} in buffers that the next call overwrites. */
+  /** Returns the values of {@code block} in buffers that reading another block overwrites. */
   Vector readTransient(RowBlock block) {
-    ColumnChunk source = accessPages(block.pages());
-    int[] rows = block.rows();
-    int count = block.count();
-    return switch (column.type().getRepresentation()) {
-      case LONG -> {
-        longs = longs.length < count ? new long[selectCapacity(count)] : longs;
-        if (rows == null) {
-          source.readLongs(block.from(), block.getEnd(), longs);
-        } else {
-          source.readLongs(rows, count, longs);
-        }
-        yield new LongVector(count, longs, readNulls(source, block));
-      }
-      case DOUBLE -> {
-        doubles = doubles.length < count ? new double[selectCapacity(count)] : doubles;
-        if (rows == null) {
-          source.readDoubles(block.from(), block.getEnd(), doubles);
-        } else {
-          source.readDoubles(rows, count, doubles);
-        }
-        yield new DoubleVector(count, doubles, readNulls(source, block));
-      }
-      default -> readVector(block);
-    };
+    if (transientValues == null || !block.equals(transientBlock)) {
+      long[] bitmap = block.findBitmap();
+      transientValues =
+          bitmap != null && Vectors.hasSortKeys(column.type())
+              ? readNumbers(accessPages(block.getPages()), block, bitmap, transientBuffers)
+              : readVector(block);
+      transientBlock = block;
+    }
+    return transientValues;
   }
 
   void readCodes(RowBlock block, int[] codes) {
-    int[] rows = block.rows();
-    if (rows == null) {
-      accessPages(block.pages()).readCodes(block.from(), block.getEnd(), codes);
+    long[] bitmap = block.findBitmap();
+    if (bitmap == null) {
+      accessPages(block.getPages()).readCodes(block.listRows(), block.getCount(), codes);
     } else {
-      accessPages(block.pages()).readCodes(rows, block.count(), codes);
+      accessPages(block.getPages()).readCodes(block.getPages(), bitmap, codes);
     }
   }
 
-  private boolean @Nullable [] readNulls(ColumnChunk source, RowBlock block) {
-    if (source.getNullCount() == 0) {
-      return null;
+  private Vector readNumbers(ColumnChunk source, RowBlock block, long[] bitmap, Buffers buffers) {
+    boolean[] nulls = null;
+    if (source.getNullCount() > 0) {
+      buffers.nulls = BooleanArrays.grow(buffers.nulls, block.getCapacity(), 0);
+      nulls = buffers.nulls;
     }
-    nulls = nulls.length < block.count() ? new boolean[selectCapacity(block.count())] : nulls;
-    int[] rows = block.rows();
-    if (rows == null) {
-      source.readNulls(block.from(), block.getEnd(), nulls);
-    } else {
-      source.readNulls(rows, block.count(), nulls);
+    if (column.type().getRepresentation() == Representation.LONG) {
+      buffers.longs = LongArrays.grow(buffers.longs, block.getCapacity(), 0);
+      return new LongVector(
+          source.readLongs(block.getPages(), bitmap, buffers.longs, nulls), buffers.longs, nulls);
     }
-    return nulls;
+    buffers.doubles = DoubleArrays.grow(buffers.doubles, block.getCapacity(), 0);
+    return new DoubleVector(
+        source.readDoubles(block.getPages(), bitmap, buffers.doubles, nulls),
+        buffers.doubles,
+        nulls);
   }
 
-  private static int selectCapacity(int count) {
-    return Math.min(4 * count, RowBlock.MAX_ROWS);
+  private static final class Buffers {
+    long[] longs = {};
+    double[] doubles = {};
+    boolean[] nulls = {};
   }
 }

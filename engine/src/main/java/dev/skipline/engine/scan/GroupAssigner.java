@@ -26,12 +26,13 @@ final class GroupAssigner {
   private final Aggregator aggregator;
   private final List<ChunkExpression> keys;
   private final @Nullable CodedValues[] codedKeys;
+  private int combinationCount;
   private boolean isDense;
   private int soleGroup;
   private int[] groupsByCombination = {};
 
   /** Identifies the dictionaries for which {@link #groupsByCombination} was filled. */
-  private List<Object> dictionaryKeys = List.of();
+  private @Nullable List<Object> dictionaryKeys;
 
   private int[] groupIds = {};
   private int[] combinations = {};
@@ -45,12 +46,13 @@ final class GroupAssigner {
 
   /** Prepares for {@code rowCount} rows, at least one, of the reader's current chunk. */
   void prepareChunk(int rowCount) {
-    double combinationCount = 1;
+    double product = 1;
     for (int key = 0; key < codedKeys.length; key++) {
       CodedValues coded = keys.get(key).prepareChunk(rowCount);
       codedKeys[key] = coded;
-      combinationCount *= coded == null ? Double.POSITIVE_INFINITY : coded.getCodeCount();
+      product *= coded == null ? Double.POSITIVE_INFINITY : coded.getCodeCount();
     }
+    combinationCount = (int) product;
     isDense = combinationCount <= Math.min(MAX_COMBINATIONS, MAX_COMBINATIONS_PER_ROW * rowCount);
     soleGroup = combinationCount == 1 ? addCombinations(new int[1], 1)[0] : UNASSIGNED;
     if (isDense) {
@@ -60,8 +62,8 @@ final class GroupAssigner {
       }
       if (!newKeys.equals(dictionaryKeys)) {
         dictionaryKeys = newKeys;
-        groupsByCombination = IntArrays.grow(groupsByCombination, (int) combinationCount, 0);
-        Arrays.fill(groupsByCombination, 0, (int) combinationCount, UNASSIGNED);
+        groupsByCombination = IntArrays.grow(groupsByCombination, combinationCount, 0);
+        Arrays.fill(groupsByCombination, 0, combinationCount, UNASSIGNED);
       }
       return;
     }
@@ -84,13 +86,19 @@ final class GroupAssigner {
     return soleGroup;
   }
 
+  /** Returns the number of combinations of codes; the greatest int if a key has no codes. */
+  int getCombinationCount() {
+    return combinationCount;
+  }
+
   /** Returns the group ID of each row, in an array that the next call overwrites. */
   int[] assignGroups(RowBlock block) {
-    groupIds = IntArrays.grow(groupIds, block.count(), 0);
-    codes = IntArrays.grow(codes, block.count(), 0);
-    if (isDense) {
-      readCombinations(block);
-      mapCombinations(block.count());
+    if (isDense && soleGroup < 0) {
+      return mapCombinations(readCombinations(block), block.getCount());
+    }
+    growBuffers(block.getCapacity());
+    if (soleGroup >= 0) {
+      Arrays.fill(groupIds, 0, block.getCount(), soleGroup);
       return groupIds;
     }
     List<Vector> vectors = new ArrayList<>(keys.size());
@@ -100,27 +108,34 @@ final class GroupAssigner {
         vectors.add(keys.get(key).readTransient(block));
       } else {
         coded.readCodes(block, codes);
-        vectors.add(coded.decodeCodes(codes, block.count()));
+        vectors.add(coded.decodeCodes(codes, block.getCount()));
       }
     }
-    aggregator.assignGroups(new Batch(block.count(), vectors), groupIds);
+    aggregator.assignGroups(new Batch(block.getCount(), vectors), groupIds);
     return groupIds;
   }
 
   /** Combines the codes of each row as the digits of a mixed-radix number. */
-  private void readCombinations(RowBlock block) {
-    combinations = IntArrays.grow(combinations, block.count(), 0);
+  int[] readCombinations(RowBlock block) {
+    growBuffers(block.getCapacity());
     boolean isFirst = true;
     for (CodedValues coded : codedKeys) {
       int radix = requireNonNull(coded).getCodeCount();
       if (radix > 1) {
         coded.readCodes(block, isFirst ? combinations : codes);
         if (!isFirst) {
-          appendDigits(combinations, radix, codes, block.count());
+          appendDigits(combinations, radix, codes, block.getCount());
         }
         isFirst = false;
       }
     }
+    return combinations;
+  }
+
+  private void growBuffers(int count) {
+    groupIds = IntArrays.grow(groupIds, count, 0);
+    codes = IntArrays.grow(codes, count, 0);
+    combinations = IntArrays.grow(combinations, count, 0);
   }
 
   private static void appendDigits(int[] numbers, int radix, int[] digits, int count) {
@@ -129,7 +144,9 @@ final class GroupAssigner {
     }
   }
 
-  private void mapCombinations(int count) {
+  /** Returns the group of each combination, in an array that the next call overwrites. */
+  int[] mapCombinations(int[] combinations, int count) {
+    growBuffers(count);
     int[] missingRows = codes;
     int missingCount = 0;
     for (int row = 0; row < count; row++) {
@@ -140,11 +157,12 @@ final class GroupAssigner {
       }
     }
     if (missingCount > 0) {
-      assignMissingGroups(missingRows, missingCount);
+      assignMissingGroups(combinations, missingRows, missingCount);
     }
+    return groupIds;
   }
 
-  private void assignMissingGroups(int[] rows, int count) {
+  private void assignMissingGroups(int[] combinations, int[] rows, int count) {
     int[] added = new int[count];
     int addedCount = 0;
     for (int i = 0; i < count; i++) {

@@ -2,22 +2,28 @@ package dev.skipline.engine.scan;
 
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.aggregate.PartialMerger;
+import dev.skipline.engine.aggregate.PartitionedPartials;
 import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.storage.part.FileId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Aggregates matching rows into partial batches, with one aggregator for each lane. */
 final class GroupResultBuilder implements ResultBuilder {
-  /** Lanes with more groups than this share few of them, so the broker alone merges them. */
-  private static final int MAX_MERGED_ROWS_PER_LANE = 1 << 16;
+  /** The most groups for which one large table is cheaper than partitioning repeated keys. */
+  private static final int MAX_TABLE_GROUPS = 1 << 19;
 
   private final Supplier<Aggregator> aggregatorFactory;
   private final MemoryBudget memory;
+
+  /** The groups of the lanes that never partitioned theirs. */
   private final List<Batch> partials = new ArrayList<>();
-  private int laneCount;
-  private long rowCount;
+
+  private int unpartitionedLaneCount;
+  private @Nullable PartitionedPartials partitions;
 
   GroupResultBuilder(Supplier<Aggregator> aggregatorFactory, MemoryBudget memory) {
     this.aggregatorFactory = aggregatorFactory;
@@ -26,45 +32,88 @@ final class GroupResultBuilder implements ResultBuilder {
 
   @Override
   public Collector createCollector(ChunkReader reader) {
-    Aggregator aggregator = aggregatorFactory.get();
-    ChunkAggregator chunkAggregator = new ChunkAggregator(aggregator, reader);
-    return new Collector() {
-      @Override
-      public void collectRows(FileId segmentId, RowSelection selection) {
-        chunkAggregator.addRows(selection);
-      }
-
-      @Override
-      public void flushRows() {
-        addPartials(drainAggregator(aggregator));
-      }
-    };
-  }
-
-  private List<Batch> drainAggregator(Aggregator aggregator) {
-    List<Batch> batches = aggregator.buildPartialBatches();
-    aggregator.close();
-    batches.forEach(batch -> memory.reserveBytes(batch.estimateBytes()));
-    return batches;
-  }
-
-  private synchronized void addPartials(List<Batch> batches) {
-    partials.addAll(batches);
-    batches.forEach(batch -> rowCount += batch.rowCount());
-    laneCount++;
+    return new GroupCollector(reader);
   }
 
   @Override
   public synchronized List<Batch> buildResult(ChunkReader reader, SegmentSource segments) {
-    if (laneCount <= 1 || rowCount > (long) laneCount * MAX_MERGED_ROWS_PER_LANE) {
-      return partials;
+    if (unpartitionedLaneCount > 1 && partitions == null) {
+      Aggregator merged = aggregatorFactory.get();
+      while (!partials.isEmpty()) {
+        Batch partial = partials.removeLast();
+        memory.releaseBytes(partial.estimateBytes());
+        merged.mergePartial(partial);
+      }
+      addUnpartitioned(merged);
     }
-    Aggregator merged = aggregatorFactory.get();
-    while (!partials.isEmpty()) {
-      Batch partial = partials.removeLast();
-      merged.mergePartial(partial);
-      memory.releaseBytes(partial.estimateBytes());
+    if (partitions != null) {
+      partials.addAll(partitions.listBatches());
     }
-    return drainAggregator(merged);
+    return partials;
+  }
+
+  private void addUnpartitioned(Aggregator aggregator) {
+    List<Batch> batches = aggregator.buildPartialBatches();
+    aggregator.close();
+    batches.forEach(batch -> memory.reserveBytes(batch.estimateBytes()));
+    synchronized (this) {
+      partials.addAll(batches);
+      unpartitionedLaneCount++;
+    }
+  }
+
+  private synchronized PartitionedPartials getPartitions(int keyCount) {
+    if (partitions == null) {
+      partitions = new PartitionedPartials(aggregatorFactory, keyCount, memory);
+    }
+    return partitions;
+  }
+
+  /**
+   * Keeps its table small: groups that outgrow the CPU cache move to the shared partitions. If keys
+   * hardly repeated until then, later rows skip the table, and each becomes a group of its own.
+   */
+  private final class GroupCollector implements Collector {
+    private final ChunkReader reader;
+    private Aggregator aggregator = aggregatorFactory.get();
+    private ChunkAggregator chunkAggregator;
+    private long rowCount;
+    private int maxGroupCount = PartialMerger.MAX_UNPARTITIONED_GROUPS;
+
+    GroupCollector(ChunkReader reader) {
+      this.reader = reader;
+      chunkAggregator = new ChunkAggregator(aggregator, reader);
+    }
+
+    @Override
+    public void collectRows(FileId segmentId, RowSelection selection) {
+      chunkAggregator.addRows(selection);
+      rowCount += selection.countRows();
+      int groupCount = aggregator.getGroupCount();
+      if (groupCount < (rowCount > 4L * groupCount ? MAX_TABLE_GROUPS : maxGroupCount)) {
+        return;
+      }
+      long totalGroupCount = moveToPartitions();
+      aggregator = aggregatorFactory.get();
+      if (totalGroupCount >= 0 && totalGroupCount < MAX_TABLE_GROUPS / 2) {
+        maxGroupCount = MAX_TABLE_GROUPS;
+      } else if (rowCount < 2L * groupCount) {
+        aggregator.allowDuplicateKeys();
+      }
+      aggregator.reserveGroups(Math.min(groupCount, maxGroupCount));
+      chunkAggregator = new ChunkAggregator(aggregator, reader);
+      rowCount = 0;
+    }
+
+    private long moveToPartitions() {
+      PartitionedPartials shared = getPartitions(aggregator.getKeys().size());
+      shared.drainAggregator(aggregator);
+      return shared.mergeIfRepetitive();
+    }
+
+    @Override
+    public void flushRows() {
+      addUnpartitioned(aggregator);
+    }
   }
 }

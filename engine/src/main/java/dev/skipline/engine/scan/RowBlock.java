@@ -1,30 +1,76 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.storage.encoding.ColumnChunk;
+import static dev.skipline.storage.encoding.ColumnChunk.PAGE_ROWS;
+import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 
-/**
- * Selected rows of a chunk, few enough for their decoded columns to stay in the L1 cache.
- *
- * @param rows ascending row numbers, or null for the consecutive rows that start at {@code from}
- * @param pages the mask of the pages that hold the rows
- */
-record RowBlock(int @Nullable [] rows, int from, int count, long pages) {
-  static final int MAX_ROWS = 2 * ColumnChunk.PAGE_ROWS;
+/** Selected rows of a chunk, usually few enough for their decoded columns to stay in the cache. */
+final class RowBlock {
+  static final int MAX_ROWS = 2 * PAGE_ROWS;
 
-  static RowBlock ofRows(int[] rows) {
+  /** Fewer rows are read by row number, which needs no page of slack in the output. */
+  private static final int MIN_BITMAP_ROWS = 64;
+
+  private final long @Nullable [] bitmap;
+  private final long pages;
+  private final int count;
+  private int @Nullable [] rows;
+
+  /** Creates a block of the {@code count} rows that {@code bitmap} selects in {@code pages}. */
+  RowBlock(long @Nullable [] bitmap, long pages, int count) {
+    this.bitmap = bitmap;
+    this.pages = pages;
+    this.count = count;
+  }
+
+  static RowBlock ofRows(int... ascendingRows) {
     long pages = 0;
-    for (int row : rows) {
-      pages |= 1L << (row / ColumnChunk.PAGE_ROWS);
+    for (int row : ascendingRows) {
+      pages |= 1L << (row / PAGE_ROWS);
     }
-    return new RowBlock(rows, 0, rows.length, pages);
+    RowBlock block = new RowBlock(null, pages, ascendingRows.length);
+    block.rows = ascendingRows;
+    return block;
   }
 
-  int getRow(int index) {
-    return rows == null ? from + index : rows[index];
+  int getCount() {
+    return count;
   }
 
-  int getEnd() {
-    return from + count;
+  long getPages() {
+    return pages;
+  }
+
+  /** Returns the row bitmap, or null if the block should be read through {@link #listRows}. */
+  long @Nullable [] findBitmap() {
+    return count < MIN_BITMAP_ROWS ? null : bitmap;
+  }
+
+  /** Returns the length of an array into which the block can be read. */
+  int getCapacity() {
+    return findBitmap() == null ? count : count + PAGE_ROWS;
+  }
+
+  int[] listRows() {
+    if (rows == null) {
+      rows = listBits(requireNonNull(bitmap));
+    }
+    return rows;
+  }
+
+  private int[] listBits(long[] words) {
+    int[] listed = new int[count];
+    int index = 0;
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
+      for (int word = firstWord; word < firstWord + PAGE_WORDS; word++) {
+        for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+          listed[index++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        }
+      }
+    }
+    return listed;
   }
 }

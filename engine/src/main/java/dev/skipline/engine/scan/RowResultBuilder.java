@@ -7,11 +7,11 @@ import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 
 /** Collects matching rows in any order, up to a limit. */
 final class RowResultBuilder implements ResultBuilder {
@@ -40,14 +40,12 @@ final class RowResultBuilder implements ResultBuilder {
   }
 
   private void collectBlock(List<ChunkExpression> expressions, RowBlock block) {
-    int count = Math.clamp(remainingRows.getAndAdd(-block.count()), 0, block.count());
+    int count = Math.clamp(remainingRows.getAndAdd(-block.getCount()), 0, block.getCount());
     if (count == 0) {
       return;
     }
     RowBlock taken =
-        count == block.count()
-            ? block
-            : RowBlock.ofRows(IntStream.range(0, count).map(block::getRow).toArray());
+        count == block.getCount() ? block : RowBlock.ofRows(Arrays.copyOf(block.listRows(), count));
     List<Vector> vectors = new ArrayList<>(expressions.size());
 
     for (ChunkExpression expression : expressions) {

@@ -6,7 +6,6 @@ import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.encoding.ColumnChunk;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A reusable set of one chunk's rows: a page mask and a row bitmap, as in {@link ColumnChunk}. */
 final class RowSelection {
   private final long[] bitmap = new long[ColumnChunk.MAX_ROWS / Long.SIZE];
-  private int[] blockRows = {};
+
   private long pages;
   private @Nullable RowSelection scratch;
 
@@ -86,9 +85,16 @@ final class RowSelection {
 
   private void removeMismatches(RowBlock block, LongVector matches) {
     long[] values = matches.values();
-    for (int i = 0; i < block.count(); i++) {
-      int row = block.getRow(i);
-      bitmap[row >>> 6] &= ~((matches.isNull(i) ? 1 : values[i] ^ 1) << row);
+    int index = 0;
+    for (long rest = block.getPages(); rest != 0; rest &= rest - 1) {
+      int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
+      for (int word = firstWord; word < firstWord + PAGE_WORDS; word++) {
+        long bits = 0;
+        for (int bit = 0, count = Long.bitCount(bitmap[word]); bit < count; bit++, index++) {
+          bits |= (matches.isNull(index) ? 0 : values[index]) << bit;
+        }
+        bitmap[word] = Long.expand(bits, bitmap[word]);
+      }
     }
   }
 
@@ -104,52 +110,18 @@ final class RowSelection {
   void forEachBlock(Consumer<RowBlock> visitor) {
     long rest = pages;
     while (rest != 0) {
-      RowBlock block = createBlock(rest);
-      rest &= ~block.pages();
-      visitor.accept(block);
-    }
-  }
-
-  private RowBlock createBlock(long remainingPages) {
-    int firstPage = Long.numberOfTrailingZeros(remainingPages);
-    if (countPageRows(firstPage) == PAGE_ROWS) {
-      boolean isNextFull =
-          (remainingPages & (2L << firstPage)) != 0 && countPageRows(firstPage + 1) == PAGE_ROWS;
-      return new RowBlock(
-          null,
-          firstPage * PAGE_ROWS,
-          isNextFull ? 2 * PAGE_ROWS : PAGE_ROWS,
-          (isNextFull ? 3L : 1L) << firstPage);
-    }
-    return listRows(remainingPages, RowBlock.MAX_ROWS);
-  }
-
-  /** Returns all rows, at least one, as one block of any size. */
-  RowBlock toSingleBlock() {
-    return listRows(pages, ColumnChunk.MAX_ROWS);
-  }
-
-  private RowBlock listRows(long remainingPages, int maxRows) {
-    int count = 0;
-    long rest = remainingPages;
-    for (; rest != 0 && count <= maxRows - PAGE_ROWS; rest &= rest - 1) {
-      count = appendPageRows(Long.numberOfTrailingZeros(rest), count);
-    }
-    boolean isConsecutive = blockRows[count - 1] - blockRows[0] == count - 1;
-    return new RowBlock(
-        isConsecutive ? null : blockRows, blockRows[0], count, remainingPages & ~rest);
-  }
-
-  private int appendPageRows(int page, int oldCount) {
-    blockRows = IntArrays.grow(blockRows, oldCount + countPageRows(page));
-    int[] rows = blockRows;
-    int count = oldCount;
-    for (int word = page * PAGE_WORDS; word < (page + 1) * PAGE_WORDS; word++) {
-      for (long bits = bitmap[word]; bits != 0; bits &= bits - 1) {
-        rows[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      long blockPages = rest;
+      int count = 0;
+      for (; rest != 0 && count <= RowBlock.MAX_ROWS - PAGE_ROWS; rest &= rest - 1) {
+        count += countPageRows(Long.numberOfTrailingZeros(rest));
       }
+      visitor.accept(new RowBlock(bitmap, blockPages & ~rest, count));
     }
-    return count;
+  }
+
+  /** Returns all rows as one block of any size. */
+  RowBlock toSingleBlock() {
+    return new RowBlock(bitmap, pages, countRows());
   }
 
   private int countPageRows(int page) {

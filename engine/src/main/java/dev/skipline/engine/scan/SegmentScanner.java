@@ -51,7 +51,7 @@ public final class SegmentScanner implements BatchCursor {
     if (!selection.isEmpty()) {
       RowBlock block = selection.toSingleBlock();
       for (ChunkExpression column : columns) {
-        column.prepareChunk(block.count());
+        column.prepareChunk(block.getCount());
         vectors.add(column.readVector(block));
       }
     }

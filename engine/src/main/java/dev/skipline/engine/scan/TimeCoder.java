@@ -94,14 +94,14 @@ final class TimeCoder {
 
     @Override
     public void readCodes(RowBlock block, int[] codes) {
-      int commonCode = findCommonCode(block.pages());
+      int commonCode = findCommonCode(block.getPages());
       if (commonCode >= 0) {
-        Arrays.fill(codes, 0, block.count(), commonCode);
+        Arrays.fill(codes, 0, block.getCount(), commonCode);
         return;
       }
       long[] times = ((LongVector) column.readTransient(block)).values();
       double reciprocal = 1.0 / width;
-      for (int i = 0; i < block.count(); i++) {
+      for (int i = 0; i < block.getCount(); i++) {
         codes[i] = (int) ((times[i] - start + 0.5) * reciprocal);
       }
     }

@@ -93,7 +93,7 @@ final class TopRowsBuilder implements ResultBuilder {
                 List<Vector> vectors = new ArrayList<>(columns.size());
                 columns.forEach(column -> vectors.add(column.readVector(block)));
                 reader.endChunk(visited.readPages);
-                return new Batch(block.count(), vectors);
+                return new Batch(block.getCount(), vectors);
               });
       memory.reserveBytes(piece.estimateBytes());
       pieces.add(piece);
@@ -170,12 +170,12 @@ final class TopRowsBuilder implements ResultBuilder {
     private void collectBlock(int chunkIndex, RowBlock block) {
       List<Vector> columns = new ArrayList<>();
       keyExpressions.forEach(key -> columns.add(key.readVector(block)));
-      long[] locations = new long[block.count()];
+      long[] locations = new long[block.getCount()];
       for (int i = 0; i < locations.length; i++) {
-        locations[i] = ((long) chunkIndex << 32) + block.getRow(i);
+        locations[i] = ((long) chunkIndex << 32) + block.listRows()[i];
       }
       columns.add(LongVector.of(locations));
-      addCandidates(new Batch(block.count(), columns));
+      addCandidates(new Batch(block.getCount(), columns));
     }
   }
 }

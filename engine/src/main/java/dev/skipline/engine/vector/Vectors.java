@@ -96,12 +96,7 @@ public final class Vectors {
   }
 
   public static int countNulls(Vector vector) {
-    boolean[] nulls = vector.nulls();
-    int count = 0;
-    for (int row = 0, size = vector.size(); nulls != null && row < size; row++) {
-      count += nulls[row] ? 1 : 0;
-    }
-    return count;
+    return vector.nulls() == null ? 0 : DenseKernels.countFlags(vector.nulls(), vector.size());
   }
 
   /** Returns the total length of the rows, counting shared bytes once per row. */
@@ -124,11 +119,14 @@ public final class Vectors {
   /** Returns {@code batch} with copies of the text columns that retain mostly unused bytes. */
   public static Batch compactText(Batch batch) {
     List<Vector> columns = new ArrayList<>(batch.columns());
-    columns.replaceAll(column -> column instanceof TextVector text ? compactText(text) : column);
+    columns.replaceAll(Vectors::compactText);
     return new Batch(batch.rowCount(), columns);
   }
 
-  private static TextVector compactText(TextVector text) {
+  public static Vector compactText(Vector vector) {
+    if (!(vector instanceof TextVector text)) {
+      return vector;
+    }
     long usedBytes = countTextBytes(text);
     if (2 * usedBytes >= text.bytes().length) {
       return text;

@@ -27,6 +27,8 @@ import dev.skipline.engine.TestExpressions;
 import dev.skipline.engine.TestRows;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.PartialMerger;
+import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
@@ -34,10 +36,12 @@ import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.segment.Segment;
 import dev.skipline.storage.segment.SegmentWriter;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -139,9 +143,66 @@ class ScanExecutorTest {
   }
 
   private static List<List<Object>> mergeGroups(ScanOutput.Groups output, ScanResult result) {
-    PartialMerger merger = new PartialMerger(output, TestRows.createBudget());
-    result.partials().forEach(batches -> batches.forEach(merger::addPartial));
-    return TestRows.listRows(merger.buildFinalBatches(() -> {}));
+    List<Batch> results = new ArrayList<>();
+    for (List<Batch> partition :
+        PartialPartitioner.partitionPartials(output, result.partials().getFirst(), 3)) {
+      PartialMerger merger = new PartialMerger(output, TestRows.createBudget());
+      partition.forEach(merger::addPartial);
+      results.addAll(merger.buildFinalBatches(() -> {}));
+    }
+    return TestRows.listRows(
+        PartialPartitioner.combineResults(output, results, TestRows.createBudget()));
+  }
+
+  /** Crosses the thresholds of partitioning, of skipping the table and of merging repeated keys. */
+  @Test
+  void manyGroupsAreMergedExactlyInBoundedMemory() throws IOException {
+    int chunkRows = ColumnChunk.MAX_ROWS;
+    ScanOutput.Groups output =
+        new ScanOutput.Groups(
+            List.of(NUMBER), List.of(createAggregate("count"), createAggregate("sum", NUMBER)));
+    for (int chunkCount = 1; chunkCount <= 5; chunkCount++) {
+      long end = (long) chunkCount * chunkRows;
+      addSegment(
+          List.of(
+              new Batch(
+                  chunkRows,
+                  List.of(LongVector.of(LongStream.range(end - chunkRows, end).toArray())))));
+      List<SegmentScan> scans =
+          Collections.nCopies(20, listScans(Expression.TRUE)).stream()
+              .flatMap(List::stream)
+              .toList();
+      ScanOptions options = new ScanOptions(true, 0, new MemoryBudget("query", 200 << 20, null));
+      ScanResult result =
+          executor.submitScan(List.of(scans), output, options, segments::get).join();
+      for (long limit : new long[] {1, ScanOutput.NO_LIMIT}) {
+        PartialMerger merger = new PartialMerger(output, TestRows.createBudget());
+        result.partials().getFirst().forEach(merger::addPartial);
+        List<List<Object>> rows =
+            TestRows.listRows(
+                merger.buildFinalBatches(List.of(new SortKey(2, true, true)), limit, () -> {}));
+        assertThat(rows.stream().map(row -> row.get(1)).distinct()).containsExactly(20L);
+        assertThat(rows.contains(List.of(end - 1, 20L, BigDecimal.valueOf(20 * (end - 1)))))
+            .isTrue();
+        assertThat((long) rows.size()).isBetween(Math.min(limit, end), end);
+      }
+    }
+  }
+
+  @Test
+  void packedSumsOfFullChunksDoNotOverflow() throws IOException {
+    long[] values = {(1 << 30) - 1, -1 << 30, 1 << 30, Long.MAX_VALUE, Long.MIN_VALUE};
+    ScanOutput.Groups output =
+        new ScanOutput.Groups(
+            List.of(NUMBER), List.of(createAggregate("count"), createAggregate("sum", NUMBER)));
+    List<List<Object>> expected = new ArrayList<>();
+    for (long value : values) {
+      addSegment(
+          List.of(new Batch(1, List.of(LongVector.of(value))).selectRows(new int[65_536], 65_536)));
+      expected.add(
+          List.of(value, 65_536L, BigDecimal.valueOf(value).multiply(BigDecimal.valueOf(65_536))));
+    }
+    assertSameRows(mergeGroups(output, scanAll(Expression.TRUE, output, true)), expected, "sums");
   }
 
   @Test

@@ -1,0 +1,134 @@
+package dev.skipline.engine.aggregate;
+
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.AggregateFunction;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.collect.ListSplitter;
+import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.vector.Vectors;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Splits partial batches so that several nodes can each merge one partition. Partitions have
+ * disjoint keys, except for distinct counts, which may have few keys: there they have disjoint
+ * values, and their counts are added.
+ */
+public final class PartialPartitioner {
+  private PartialPartitioner() {}
+
+  /** Returns {@code partitionCount} lists of batches. Every node assigns a row to the same one. */
+  public static List<List<Batch>> partitionPartials(
+      ScanOutput.Groups groups, List<Batch> partials, int partitionCount) {
+    List<List<Batch>> partitions =
+        Stream.<List<Batch>>generate(ArrayList::new).limit(partitionCount).toList();
+    for (Batch partial : partials) {
+      BiConsumer<Integer, Batch> add = (index, batch) -> partitions.get(index).add(batch);
+      if (splitsByValue(groups)) {
+        splitByValue(groups, partial, partitionCount, add);
+      } else {
+        RowPartitions.of(partial, groups.keys().size(), partitionCount).forEachBatch(add);
+      }
+    }
+    return partitions;
+  }
+
+  /** Returns the query's final batches, given those of all partitions. */
+  public static List<Batch> combineResults(
+      ScanOutput.Groups groups, List<Batch> results, MemoryBudget budget) {
+    if (!splitsByValue(groups)) {
+      return groups.keys().isEmpty() ? List.of(selectSoleRow(groups, results, budget)) : results;
+    }
+    AggregateCall count =
+        new AggregateCall(
+            AggregateFunction.COUNT, List.of(), false, Expression.TRUE, DataType.BIGINT);
+    List<ScanOutput.StoredState> counts =
+        IntStream.range(0, groups.aggregates().size())
+            .mapToObj(index ->
+                new ScanOutput.StoredState(
+                    count,
+                    List.of(new Expression.ColumnReference(index, DataType.BIGINT)),
+                    Expression.TRUE))
+            .toList();
+    try (Aggregator aggregator =
+        new Aggregator(new ScanOutput.MergedGroups(groups.keys(), counts), budget)) {
+      results.forEach(aggregator::mergePartial);
+      return aggregator.buildFinalBatches();
+    }
+  }
+
+  /** Without keys, one partition had all input, and the others returned the result of none. */
+  private static Batch selectSoleRow(
+      ScanOutput.Groups groups, List<Batch> results, MemoryBudget budget) {
+    try (Aggregator aggregator = new Aggregator(groups, budget)) {
+      Batch empty = aggregator.buildFinalBatches().getFirst();
+      Function<Batch, List<?>> boxRow =
+          batch -> batch.columns().stream().map(Vectors::boxValues).toList();
+      return results.stream()
+          .filter(row -> !boxRow.apply(row).equals(boxRow.apply(empty)))
+          .findFirst()
+          .orElse(empty);
+    }
+  }
+
+  /** Whether the results of one partition are only summands of the query's results. */
+  static boolean splitsByValue(ScanOutput.Groups groups) {
+    return groups.aggregates().stream().anyMatch(AggregateCall::distinct)
+        && groups.aggregates().stream()
+            .allMatch(
+                call -> call.function() == AggregateFunction.COUNT && !StateType.of(call).boxed());
+  }
+
+  /** Partition 0 gets every key and the plain counts; the others get the keys with values. */
+  private static void splitByValue(
+      ScanOutput.Groups groups,
+      Batch partial,
+      int partitionCount,
+      BiConsumer<Integer, Batch> consumer) {
+    int keyCount = groups.keys().size();
+    List<List<? extends Vector>> shares = new ArrayList<>();
+    for (AggregateCall call : groups.aggregates()) {
+      Vector states = partial.getColumn(keyCount + shares.size());
+      if (states instanceof TextVector lists) {
+        shares.add(
+            ListSplitter.splitLists(
+                lists, !Vectors.hasSortKeys(StateType.of(call).valueType()), partitionCount));
+      } else {
+        List<Vector> counts =
+            new ArrayList<>(
+                Collections.nCopies(partitionCount, LongVector.of(new long[states.size()])));
+        counts.set(0, states);
+        shares.add(counts);
+      }
+    }
+    for (int partition = 0; partition < partitionCount; partition++) {
+      List<Vector> columns = new ArrayList<>(partial.columns().subList(0, keyCount));
+      BitSet rows = new BitSet();
+      rows.set(0, partial.rowCount(), partition == 0);
+      for (List<? extends Vector> share : shares) {
+        columns.add(share.get(partition));
+        if (columns.getLast() instanceof TextVector lists) {
+          IntStream.range(0, lists.size())
+              .filter(row -> lists.getLength(row) > 0)
+              .forEach(rows::set);
+        }
+      }
+      consumer.accept(
+          partition,
+          new Batch(partial.rowCount(), columns)
+              .selectRows(rows.stream().toArray(), rows.cardinality()));
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package dev.skipline.engine.dense;
+
+import dev.skipline.core.vector.DoubleVector;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.DenseKernels;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Compensated sums of finite doubles. */
+final class DoubleSumSlots extends SlotAccumulator {
+  private double[] sums = {};
+  private double[] errors = {};
+  private double[] buffer = {};
+
+  @Override
+  void resetSlots(int count) {
+    super.resetSlots(count);
+    sums = DoubleArrays.grow(sums, count, 0);
+    errors = DoubleArrays.grow(errors, count, 0);
+    Arrays.fill(sums, 0, count, 0);
+    Arrays.fill(errors, 0, count, 0);
+  }
+
+  @Override
+  void addValues(int @Nullable [] slots, Vector vector) {
+    super.addValues(slots, vector);
+    double[] values = ((DoubleVector) vector).values();
+    boolean[] nulls = vector.nulls();
+    if (nulls != null) {
+      buffer = DoubleArrays.grow(buffer, vector.size(), 0);
+      DenseKernels.zeroNulls(values, nulls, vector.size(), buffer);
+      values = buffer;
+    }
+    DenseKernels.addDoubles(slots, values, vector.size(), sums, errors);
+  }
+
+  /** Returns null for a sum that is not finite, since only its rows tell whether it overflowed. */
+  @Override
+  @Nullable List<Vector> buildStates(OccupiedCodes occupied) {
+    int count = occupied.getCount();
+    double[] totalSums = new double[count];
+    double[] totalErrors = new double[count];
+    for (int i = 0; i < count; i++) {
+      for (int replica = 0; replica < occupied.replicaCount(); replica++) {
+        int slot = occupied.getFirstSlot(i) + replica;
+        totalErrors[i] +=
+            errors[slot] + DenseKernels.computeRoundingError(totalSums[i], sums[slot]);
+        totalSums[i] += sums[slot];
+      }
+      if (!Double.isFinite(totalSums[i])) {
+        return null;
+      }
+    }
+    return List.of(
+        LongVector.of(countValues(occupied)),
+        new DoubleVector(count, totalSums, null),
+        new DoubleVector(count, totalErrors, null));
+  }
+}

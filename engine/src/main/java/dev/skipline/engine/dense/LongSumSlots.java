@@ -1,0 +1,59 @@
+package dev.skipline.engine.dense;
+
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.DenseKernels;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sums and row counts in one addition per row. A chunk has at most 2^16 rows, so a long holds their
+ * count above a sum of 30-bit values; the higher bits of wider values are summed separately.
+ */
+final class LongSumSlots extends SlotAccumulator {
+  static final int COUNT_SHIFT = 47;
+  private static final int NARROW_BITS = 30;
+
+  private long[] packedSums = {};
+  private long[] highSums = {};
+
+  @Override
+  void resetSlots(int count) {
+    super.resetSlots(count);
+    packedSums = fillSlots(packedSums, count, 0);
+    highSums = fillSlots(highSums, count, 0);
+  }
+
+  /** Returns each slot's row count times 2^{@link #COUNT_SHIFT}, plus a smaller signed number. */
+  long[] getPackedSums() {
+    return packedSums;
+  }
+
+  @Override
+  void addValues(int @Nullable [] slots, Vector vector) {
+    super.addValues(slots, vector);
+    int count = vector.size();
+    long[] values = replaceNulls(((LongVector) vector).values(), vector, 0);
+    if (DenseKernels.fitInBits(values, count, NARROW_BITS)) {
+      DenseKernels.addLongs(slots, values, count, 1L << COUNT_SHIFT, packedSums);
+      return;
+    }
+    DenseKernels.addFields(
+        slots, values, count, 0, (1L << NARROW_BITS) - 1, 1L << COUNT_SHIFT, packedSums);
+    DenseKernels.addFields(slots, values, count, NARROW_BITS, -1, 0, highSums);
+  }
+
+  @Override
+  List<Vector> buildStates(OccupiedCodes occupied) {
+    long[] lows = new long[occupied.getCount()];
+    long[] highs = new long[lows.length];
+    for (int i = 0; i < lows.length; i++) {
+      long narrowSum =
+          (occupied.sumSlots(packedSums, i) << (64 - COUNT_SHIFT)) >> (64 - COUNT_SHIFT);
+      long upperBits = occupied.sumSlots(highSums, i) + (narrowSum >> NARROW_BITS);
+      lows[i] = (upperBits << NARROW_BITS) | (narrowSum & ((1L << NARROW_BITS) - 1));
+      highs[i] = (upperBits >> (64 - NARROW_BITS)) + (lows[i] >>> 63);
+    }
+    return List.of(LongVector.of(countValues(occupied)), LongVector.of(lows), LongVector.of(highs));
+  }
+}

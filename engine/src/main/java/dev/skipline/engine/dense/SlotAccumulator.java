@@ -1,0 +1,81 @@
+package dev.skipline.engine.dense;
+
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.engine.vector.Vectors;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One aggregate state for the slots of a {@link DenseAggregator}, over at most one chunk of rows.
+ * This base class counts NULLs, which is all that {@code count} needs.
+ */
+class SlotAccumulator {
+  private long[] nullCounts = {};
+  private long[] replacedValues = {};
+  private boolean hasNulls;
+  private int slotCount;
+
+  void resetSlots(int count) {
+    slotCount = count;
+    hasNulls = false;
+  }
+
+  /**
+   * Adds each row to its slot. If {@code slots} is null, rows may go to any of the first {@link
+   * DenseAggregator#MAX_REPLICAS} slots, which lets a kernel use one slot per SIMD lane.
+   */
+  void addValues(int @Nullable [] slots, Vector values) {
+    boolean[] nulls = values.nulls();
+    if (nulls == null) {
+      return;
+    }
+    if (!hasNulls) {
+      nullCounts = fillSlots(nullCounts, slotCount, 0);
+      hasNulls = true;
+    }
+    if (slots == null) {
+      nullCounts[0] += Vectors.countNulls(values);
+    } else {
+      DenseKernels.countFlags(slots, nulls, values.size(), nullCounts);
+    }
+  }
+
+  /** Returns the state columns of {@code occupied}, or null if the slots cannot give them. */
+  @Nullable List<Vector> buildStates(OccupiedCodes occupied) {
+    return List.of(LongVector.of(countValues(occupied)));
+  }
+
+  final long[] countValues(OccupiedCodes occupied) {
+    if (!hasNulls) {
+      return occupied.rowCounts();
+    }
+    long[] counts = new long[occupied.getCount()];
+    for (int i = 0; i < counts.length; i++) {
+      counts[i] = occupied.rowCounts()[i] - occupied.sumSlots(nullCounts, i);
+    }
+    return counts;
+  }
+
+  /**
+   * Returns {@code values}, or a copy in which the NULL rows of {@code vector} are {@code
+   * identity}.
+   */
+  final long[] replaceNulls(long[] values, Vector vector, long identity) {
+    if (vector.nulls() == null) {
+      return values;
+    }
+    replacedValues = LongArrays.grow(replacedValues, vector.size(), 0);
+    DenseKernels.replaceNulls(values, vector.nulls(), vector.size(), identity, replacedValues);
+    return replacedValues;
+  }
+
+  static long[] fillSlots(long[] reused, int count, long value) {
+    long[] states = LongArrays.grow(reused, count, 0);
+    Arrays.fill(states, 0, count, value);
+    return states;
+  }
+}
