@@ -2,6 +2,7 @@ package dev.skipline.benchmark.driver;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.skipline.benchmark.catalog.CatalogBenchmark;
 import dev.skipline.benchmark.compare.CompareCommand;
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.DatasetOptions;
@@ -30,7 +31,12 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench",
     description = "Runs the reference or incident mix against generated call records.",
-    subcommands = {CompareCommand.class, FaultsCommand.class, HistoryCommand.class})
+    subcommands = {
+      CatalogBenchmark.class,
+      CompareCommand.class,
+      FaultsCommand.class,
+      HistoryCommand.class
+    })
 public final class BenchCommand implements Callable<Integer> {
   @Mixin private BrokerOptions brokers;
   @Mixin private DatasetOptions datasetOptions;

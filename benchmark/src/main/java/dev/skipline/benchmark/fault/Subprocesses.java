@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Runs external programs. */
-final class Subprocesses {
+public final class Subprocesses {
   private Subprocesses() {}
 
   /** Runs a program to completion; a non-zero exit status is an IOException with its output. */
-  static void runProgram(Object... arguments) throws IOException {
+  public static void runProgram(Object... arguments) throws IOException {
     List<String> command = Stream.of(arguments).map(Object::toString).toList();
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);

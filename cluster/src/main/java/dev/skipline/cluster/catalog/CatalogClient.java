@@ -19,12 +19,12 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.SchemaChange;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -54,7 +54,7 @@ public final class CatalogClient implements AutoCloseable {
   private final AtomicReference<@Nullable NodeReport> dueReport = new AtomicReference<>();
   private final long clientId = ThreadLocalRandom.current().nextLong();
   private final Set<Long> openWriteIds = ConcurrentHashMap.newKeySet();
-  private final List<Consumer<CatalogState>> stateListeners = new CopyOnWriteArrayList<>();
+  private final List<Consumer<CatalogState>> stateListeners = new ArrayList<>();
   private final ScheduledExecutorService renewer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("catalog-renewer").daemon().factory());
@@ -99,9 +99,15 @@ public final class CatalogClient implements AutoCloseable {
     return state;
   }
 
-  /** Calls {@code listener} with each new state. It delays waiting reads, so it must not block. */
+  /**
+   * Calls {@code listener} with the current state and each new one. It delays reads, so it must not
+   * block.
+   */
   public void addStateListener(Consumer<CatalogState> listener) {
-    stateListeners.add(listener);
+    synchronized (stateListeners) {
+      stateListeners.add(listener);
+      listener.accept(state);
+    }
   }
 
   public void changeSchema(SchemaChange change) {
@@ -234,8 +240,11 @@ public final class CatalogClient implements AutoCloseable {
   }
 
   private void publishState(CatalogState newState) {
-    state = newState;
-    stateListeners.forEach(listener -> listener.accept(newState));
+    synchronized (stateListeners) {
+      // Listeners go first, so that no statement uses a node that the router does not know.
+      stateListeners.forEach(listener -> listener.accept(newState));
+      state = newState;
+    }
   }
 
   private synchronized ReadRequest createReadRequest() {

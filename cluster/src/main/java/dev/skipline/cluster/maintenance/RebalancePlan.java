@@ -8,6 +8,7 @@ import dev.skipline.cluster.placement.PlacementInput;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.StoredFile;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,9 @@ final class RebalancePlan {
 
   private static final long MIN_DEVIATION_BYTES = 64 << 10;
 
+  /** Recent bytes may deviate by this many files, since every load and every day shifts them. */
+  private static final int RECENT_TOLERANCE_FILES = 3;
+
   private final ClusterView view;
   private final CatalogState state;
   private final List<StorageNodeInfo> nodes;
@@ -42,16 +46,19 @@ final class RebalancePlan {
     nodes = usages.listWritableNodes();
     storedBytes = new long[state.nextNodeId()];
     recentBytes = new long[state.nextNodeId()];
+    long recentFileCount = 0;
     for (PlacementInput.NodeUsage usage : usages.nodes()) {
+      recentFileCount += usage.recentFileCount();
       storedBytes[usage.node().id()] = usage.storedBytes();
       recentBytes[usage.node().id()] = usage.recentBytes();
     }
+    long meanRecentFileBytes = Arrays.stream(recentBytes).sum() / Math.max(1, recentFileCount);
     // With one replica per zone no file can change zones, so each zone has its own mean.
     var zones = nodes.stream().collect(Collectors.groupingBy(StorageNodeInfo::zone)).values();
     for (List<StorageNodeInfo> group :
         zones.size() == state.replicaCount() ? zones : List.of(nodes)) {
-      levelBytes(group, recentBytes, true);
-      levelBytes(group, storedBytes, false);
+      levelBytes(group, recentBytes, true, RECENT_TOLERANCE_FILES * meanRecentFileBytes);
+      levelBytes(group, storedBytes, false, 0);
     }
   }
 
@@ -59,9 +66,11 @@ final class RebalancePlan {
     return List.copyOf(tasks.values());
   }
 
-  private void levelBytes(List<StorageNodeInfo> group, long[] bytes, boolean recent) {
+  private void levelBytes(
+      List<StorageNodeInfo> group, long[] bytes, boolean recent, long minTolerance) {
     double mean = group.stream().mapToLong(node -> bytes[node.id()]).average().orElse(0);
-    double tolerance = Math.max(MIN_DEVIATION_BYTES, TOLERANCE * mean);
+    double tolerance =
+        Math.max((double) Math.max(MIN_DEVIATION_BYTES, minTolerance), TOLERANCE * mean);
     Set<StorageNodeInfo> outliers =
         group.stream()
             .filter(node -> Math.abs(bytes[node.id()] - mean) > tolerance)

@@ -34,14 +34,14 @@ import org.slf4j.LoggerFactory;
 /** A storage node's side of membership: registration, heartbeats, inventory and deletion. */
 public final class StorageMembership implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StorageMembership.class);
-  static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
+  public static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  public static final Duration RETRY_INTERVAL = Duration.ofMillis(250);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
   /** The files on a node; {@code damagedFiles} is a subset of {@code files}. */
   public record Inventory(int nodeId, List<FileId> files, List<FileId> damagedFiles) {}
 
-  static final RpcMethod<Integer, Inventory> GET_INVENTORY =
+  public static final RpcMethod<Integer, Inventory> GET_INVENTORY =
       new RpcMethod<>("storage.getInventory", Integer.class, Inventory.class);
 
   private final NodeConfig config;

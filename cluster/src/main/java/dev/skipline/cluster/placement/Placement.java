@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Placement {
   private static final int CANDIDATE_COUNT = 3;
+  private static final double MAX_STORED_CORRECTION = 0.05;
 
   private final PlacementInput input;
   private final SplittableRandom random;
@@ -133,9 +134,15 @@ public final class Placement {
         .orElseThrow();
   }
 
-  /** Weighs the node's shares equally, so that its history cannot mask its recent bytes. */
+  /**
+   * Returns the node's recent bytes over the mean, corrected slightly for its total bytes. A larger
+   * correction would fill a new node with recent files; its share of old ones comes from
+   * rebalancing.
+   */
   private double getLoad(StorageNodeInfo node) {
-    return storedBytes[node.id()] / totalStoredBytes + recentBytes[node.id()] / totalRecentBytes;
+    double storedExcess = storedBytes[node.id()] * nodes.size() / totalStoredBytes - 1;
+    return recentBytes[node.id()] * nodes.size() / totalRecentBytes
+        + Math.clamp(storedExcess, -MAX_STORED_CORRECTION, MAX_STORED_CORRECTION);
   }
 
   private void addBytes(StorageNodeInfo node, long stored, long recent) {

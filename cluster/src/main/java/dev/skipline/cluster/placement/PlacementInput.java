@@ -24,25 +24,34 @@ public record PlacementInput(int replicaCount, List<NodeUsage> nodes) {
   private static final int RECENT_DAY_COUNT = 8;
 
   /** A node with the bytes that it stores, in all and for each table's recent days. */
-  public record NodeUsage(StorageNodeInfo node, long storedBytes, long recentBytes) {}
+  public record NodeUsage(
+      StorageNodeInfo node, long storedBytes, long recentBytes, int recentFileCount) {}
 
   public static PlacementInput of(CatalogState state) {
     long[] recentBytes = new long[state.nextNodeId()];
+    int[] recentFileCounts = new int[state.nextNodeId()];
     for (Table table : state.tables().values()) {
       int firstRecentDay = findFirstRecentDay(table);
       table.partsByProjection().values().stream()
           .flatMap(parts -> parts.getPartsByDay().tailMap(firstRecentDay).values().stream())
           .flatMap(List::stream)
           .flatMap(part -> CatalogState.listFiles(part).stream())
-          .forEach(
-              file -> file.replicas().forEach(nodeId -> recentBytes[nodeId] += file.byteCount()));
+          .forEach(file -> {
+            for (int nodeId : file.replicas()) {
+              recentBytes[nodeId] += file.byteCount();
+              recentFileCounts[nodeId]++;
+            }
+          });
     }
     return new PlacementInput(
         state.replicaCount(),
         state.nodes().values().stream()
             .map(node ->
                 new NodeUsage(
-                    node, state.getNodeFiles(node.id()).storedBytes(), recentBytes[node.id()]))
+                    node,
+                    state.getNodeFiles(node.id()).storedBytes(),
+                    recentBytes[node.id()],
+                    recentFileCounts[node.id()]))
             .toList());
   }
 

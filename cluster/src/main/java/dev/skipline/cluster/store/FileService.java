@@ -23,12 +23,12 @@ public final class FileService {
   /** One piece of an upload. Pieces are sent in order, and the last one publishes the file. */
   record WriteRequest(UUID uploadId, LocalFile file, long offset, byte[] content) {}
 
-  record CopyRequest(FileId id, NodeAddress target, long bytesPerSecond) {}
+  public record CopyRequest(FileId id, NodeAddress target, long bytesPerSecond) {}
 
   static final RpcMethod<WriteRequest, Empty> WRITE =
       new RpcMethod<>("file.write", WriteRequest.class, Empty.class).asBulk();
 
-  static final RpcMethod<CopyRequest, Empty> COPY =
+  public static final RpcMethod<CopyRequest, Empty> COPY =
       new RpcMethod<>("file.copy", CopyRequest.class, Empty.class);
 
   static final RpcMethod<FileId, Empty> SUSPECT =

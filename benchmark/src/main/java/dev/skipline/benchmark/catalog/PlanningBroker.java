@@ -1,0 +1,133 @@
+package dev.skipline.benchmark.catalog;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.skipline.cluster.catalog.CatalogClient;
+import dev.skipline.cluster.catalog.CatalogLease;
+import dev.skipline.cluster.routing.RemotePartStorage;
+import dev.skipline.cluster.routing.Router;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.ExpressionFactory;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.PartStorage;
+import dev.skipline.planner.access.PartSynopses;
+import dev.skipline.planner.access.ResultCache;
+import dev.skipline.planner.access.ScanStream;
+import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.access.TableReader;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.TableQuery;
+import dev.skipline.server.node.CatalogAccess;
+import dev.skipline.storage.part.Part;
+import java.io.IOException;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A broker's path from the catalog read to the list of chunks. It counts the chunks and scans none.
+ */
+final class PlanningBroker implements PartStorage, AutoCloseable {
+  private static final int SEARCHED_TOWER_COUNT = 81;
+  private static final long CACHE_BYTES = 1L << 30;
+
+  private final RpcClient rpc;
+  private final CatalogClient catalog;
+  private final PartStorage manifests;
+  private final ResultCache resultCache = new ResultCache(CACHE_BYTES);
+  private final ExpressionFactory expressions = new ExpressionFactory(ZoneOffset.UTC, 0);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long plannedChunkCount;
+
+  PlanningBroker(CatalogAccess access) throws IOException {
+    rpc = new RpcClient(access.readClusterSecret());
+    Router router = new Router(rpc);
+    manifests = new RemotePartStorage(router, CACHE_BYTES);
+    catalog = new CatalogClient(rpc, access.listMembers());
+    catalog.addStateListener(router::updateState);
+  }
+
+  /**
+   * Plans a search of random towers in the latest hours. Returns the milliseconds after the catalog
+   * read.
+   */
+  double planSearch(int hourCount) {
+    try (CatalogLease lease = catalog.readState();
+        MemoryBudget memory = new MemoryBudget("query", CACHE_BYTES, null)) {
+      long startNanos = System.nanoTime();
+      long loadCount = lease.getState().loadVersion();
+      long endTime =
+          TimeUnit.HOURS.toMicros(loadCount) - random.nextLong(TimeUnit.MINUTES.toMicros(59));
+      int tower = random.nextInt(SyntheticLoads.TOWER_COUNT - SEARCHED_TOWER_COUNT);
+      Expression predicate =
+          expressions.createCall(
+              "and",
+              createRange(
+                  SyntheticLoads.TIME, endTime - TimeUnit.HOURS.toMicros(hourCount), endTime),
+              createRange(SyntheticLoads.TOWER, tower, tower + SEARCHED_TOWER_COUNT));
+      ScanOutput output =
+          new ScanOutput.Rows(
+              List.of(SyntheticLoads.TOWER.toReference()), List.of(), ScanOutput.NO_LIMIT);
+      TableQuery query =
+          new TableQuery(lease.getState().tables().firstEntry().getValue(), predicate, output);
+      plannedChunkCount = 0;
+      try (BatchCursor cursor =
+          new TableReader(query, this, resultCache, new QueryContext(true, false, memory))
+              .executeQuery()) {
+        cursor.readBatch();
+      }
+      checkState(
+          plannedChunkCount >= Math.min(hourCount, loadCount),
+          "only %s chunks in %s hours",
+          plannedChunkCount,
+          hourCount);
+      return CatalogRun.getElapsedMillis(startNanos);
+    }
+  }
+
+  private Expression createRange(Column column, long from, long to) {
+    return expressions.createCall(
+        "and",
+        expressions.createCall(
+            ">=", column.toReference(), new Expression.Constant(from, column.type())),
+        expressions.createCall(
+            "<", column.toReference(), new Expression.Constant(to, column.type())));
+  }
+
+  long getPlannedChunkCount() {
+    return plannedChunkCount;
+  }
+
+  @Override
+  public List<PartSynopses> loadSynopses(
+      List<Part> parts, Set<Integer> columnIds, QueryContext context) {
+    return manifests.loadSynopses(parts, columnIds, context);
+  }
+
+  @Override
+  public ScanStream startScan(List<ScanTask> tasks, ScanOutput output, QueryContext context) {
+    tasks.forEach(task -> plannedChunkCount += task.chunks().length);
+    return new ScanStream() {
+      @Override
+      public @Nullable Partial readPartial() {
+        return null;
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public void close() {
+    catalog.close();
+    rpc.close();
+  }
+}

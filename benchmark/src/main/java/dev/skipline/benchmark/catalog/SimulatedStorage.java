@@ -1,0 +1,135 @@
+package dev.skipline.benchmark.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.cluster.catalog.CatalogConnection;
+import dev.skipline.cluster.catalog.CatalogProtocol;
+import dev.skipline.cluster.catalog.NodeMetrics;
+import dev.skipline.cluster.catalog.marker.MarkerStore;
+import dev.skipline.cluster.catalog.state.CatalogCommand;
+import dev.skipline.cluster.catalog.state.StorageNodeInfo;
+import dev.skipline.cluster.maintenance.StorageMembership;
+import dev.skipline.cluster.placement.Placement;
+import dev.skipline.cluster.read.ReadService;
+import dev.skipline.cluster.rpc.ClusterSecret;
+import dev.skipline.cluster.rpc.Empty;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.cluster.rpc.RpcServer;
+import dev.skipline.cluster.store.FileService;
+import dev.skipline.cluster.store.FileStore;
+import dev.skipline.cluster.store.LocalFile;
+import dev.skipline.cluster.store.Scrubber;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.server.local.LocalCluster;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.StoredFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Storage nodes that exist only for the catalog. Each has its own port and connections, registers
+ * and sends heartbeats. Its inventory lists segments that no disk holds. Its commit markers are
+ * real, as are the manifests, which all nodes read from one directory.
+ */
+final class SimulatedStorage implements AutoCloseable {
+  private static final int ZONE_COUNT = 3;
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private final Map<Integer, Queue<FileId>> filesByNode = new ConcurrentHashMap<>();
+  private final Map<NodeAddress, Integer> nodeIds = new ConcurrentHashMap<>();
+  private final Queue<Runnable> closers = new ConcurrentLinkedQueue<>();
+
+  private final Path directory;
+  private final FileStore manifests;
+  private final Scrubber scrubber;
+
+  SimulatedStorage(Path directory) throws IOException {
+    this.directory = directory;
+    manifests = new FileStore(directory.resolve("manifests"));
+    scrubber = new Scrubber(manifests);
+    closers.add(scrubber::close);
+  }
+
+  void startNode(int index, List<NodeAddress> members, ClusterSecret secret) throws IOException {
+    RpcServer server = new RpcServer(secret);
+    RpcClient rpc = new RpcClient(secret);
+    MarkerStore.registerHandlers(server, directory.resolve("simulated-" + index));
+    server.registerBlocking(
+        StorageMembership.GET_INVENTORY,
+        nodeId ->
+            new StorageMembership.Inventory(nodeId, List.copyOf(getFiles(nodeId)), List.of()));
+    closers.add(new ReadService(server, manifests, scrubber, _ -> {})::close);
+    server.registerBlocking(
+        FileService.COPY,
+        request -> {
+          getFiles(requireNonNull(nodeIds.get(request.target()))).add(request.id());
+          return Empty.INSTANCE;
+        });
+    NodeAddress address = new NodeAddress(LocalCluster.HOST, server.listen(LocalCluster.HOST, 0));
+    CatalogConnection catalog =
+        new CatalogConnection(rpc, members, StorageMembership.RETRY_INTERVAL);
+    int nodeId =
+        (int)
+            catalog.submitCommand(
+                new CatalogCommand.RegisterNode(null, address, "zone-" + index % ZONE_COUNT),
+                TIMEOUT);
+    nodeIds.put(address, nodeId);
+    var heartbeat =
+        new CatalogProtocol.Heartbeat(
+            catalog.findLeader(TIMEOUT).update().clusterId(),
+            nodeId,
+            address,
+            0,
+            new NodeMetrics(0, 0, 1, Long.MAX_VALUE, 0),
+            Map.of());
+    Thread sender = Thread.startVirtualThread(() -> sendHeartbeats(catalog, heartbeat));
+    closers.addAll(List.of(sender::interrupt, server::close, rpc::close));
+  }
+
+  StoredFile placeFile(LocalFile file, Placement placement) {
+    List<Integer> replicas =
+        placement.chooseReplicas(file.byteCount(), Set.of()).stream()
+            .map(StorageNodeInfo::id)
+            .toList();
+    replicas.forEach(nodeId -> getFiles(nodeId).add(file.id()));
+    return new StoredFile(file.id(), file.byteCount(), file.checksum(), replicas);
+  }
+
+  LocalFile writeManifest(FileId id, byte[] content) throws IOException {
+    LocalFile file = LocalFile.of(id, content);
+    manifests.publishFile(
+        Files.write(manifests.getTemporaryDirectory().resolve(id.toString()), content), file);
+    return file;
+  }
+
+  private Queue<FileId> getFiles(int nodeId) {
+    return filesByNode.computeIfAbsent(nodeId, _ -> new ConcurrentLinkedQueue<>());
+  }
+
+  private static void sendHeartbeats(
+      CatalogConnection catalog, CatalogProtocol.Heartbeat heartbeat) {
+    while (!Thread.currentThread().isInterrupted()) {
+      try {
+        catalog.callLeader(CatalogProtocol.HEARTBEAT, heartbeat, TIMEOUT);
+      } catch (SqlException _) {
+        // The report counts the nodes that the leader has marked as down.
+      }
+      LockSupport.parkNanos(StorageMembership.HEARTBEAT_INTERVAL.toNanos());
+    }
+  }
+
+  @Override
+  public void close() {
+    closers.forEach(Runnable::run);
+  }
+}
