@@ -166,6 +166,7 @@ public final class ExpressionFactory {
           foldCall(name, List.of(coerceToBoolean(operand)), DataType.BOOLEAN);
       case "is_null" -> foldCall(name, List.of(operand), DataType.BOOLEAN);
       case "+" -> operand.type().kind().isNumeric() ? operand : null;
+      case "date" -> createCast(operand, DataType.DATE);
       case "age" -> createCall(name, createCall("current_date"), operand);
       default -> null;
     };

@@ -3,6 +3,7 @@ package dev.skipline.core.expression;
 import static dev.skipline.core.expression.CastBinder.foldCall;
 import static dev.skipline.core.type.TypeKind.BOOLEAN;
 import static dev.skipline.core.type.TypeKind.DECIMAL;
+import static dev.skipline.core.type.TypeKind.TIMESTAMPTZ;
 import static dev.skipline.core.type.TypeKind.UNKNOWN;
 import static java.util.Objects.requireNonNull;
 
@@ -111,20 +112,28 @@ final class OperatorBinder {
         : foldCall("coalesce", operands, unified.getFirst().type());
   }
 
+  /** The result has the first operand's own type or scale, unless that is compared as a float. */
   Expression createNullIf(List<Expression> arguments) {
     List<Expression> operands = coerceComparisonOperands("=", arguments);
-    Expression result = foldCall("nullif", operands, operands.getFirst().type());
-    // PostgreSQL converts the first operand only when no operator compares the two types directly.
-    DataType firstType = arguments.getFirst().type();
-    if (firstType.kind().isDateTime()
-        || (firstType.kind() == DECIMAL && !result.type().kind().isFloatingPoint())) {
-      return createCase(
+    DataType declaredType = arguments.getFirst().type();
+    boolean isDateTime = declaredType.kind().isDateTime();
+    if (isDateTime
+        && declaredType.kind() != TIMESTAMPTZ
+        && operands.get(1).type().kind() == TIMESTAMPTZ) {
+      // A skipped local time would not survive conversion to an instant and back.
+      operands =
           List.of(
-              createComparison("=", arguments),
-              new Constant(null, firstType),
-              arguments.getFirst()));
+              casts.createCast(arguments.getFirst(), DataType.TIMESTAMP),
+              operands.get(1),
+              casts.getZoneName());
     }
-    return result;
+    Expression result = foldCall("nullif", operands, operands.getFirst().type());
+    if (result.type().kind() == DECIMAL) {
+      DataType resolvedType = casts.resolveOperands(arguments).getFirst().type();
+      return casts.createCast(
+          result, Decimals.selectType(resolvedType.getIntegerDigits(), resolvedType.scale()));
+    }
+    return isDateTime ? casts.createCast(result, declaredType) : result;
   }
 
   Expression createComparison(String name, List<Expression> arguments) {

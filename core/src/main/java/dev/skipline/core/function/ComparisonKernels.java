@@ -4,9 +4,13 @@ import static dev.skipline.core.function.Kernels.getArgumentType;
 import static dev.skipline.core.function.Kernels.getConstant;
 import static dev.skipline.core.function.Kernels.getDoubles;
 import static dev.skipline.core.function.Kernels.getLongs;
+import static dev.skipline.core.function.Kernels.getZone;
 import static dev.skipline.core.function.Kernels.isPresent;
+import static dev.skipline.core.function.Kernels.mapLongs;
 import static dev.skipline.core.function.Kernels.mapRows;
 import static dev.skipline.core.function.Kernels.mergeNulls;
+import static dev.skipline.core.type.TypeKind.TIMESTAMP;
+import static dev.skipline.core.type.TypeKind.TIMESTAMPTZ;
 
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.filter.Domain;
@@ -44,6 +48,20 @@ final class ComparisonKernels {
     registry.defineGeneric("is_false", _ -> createBooleanTest(0));
     registry.defineGeneric("is_distinct", _ -> ComparisonKernels::testDistinct);
     registry.defineGeneric("nullif", _ -> ComparisonKernels::computeNullIf);
+    registry
+        .define("nullif", TIMESTAMP, TIMESTAMPTZ)
+        .withZone()
+        .asKernelFactory(call -> {
+          Kernel toInstant = mapLongs(0, getZone(call)::toInstant);
+          return (arguments, rowCount) ->
+              Kernels.shareValues(
+                  arguments[0],
+                  rowCount,
+                  computeNullIf(
+                          new Vector[] {toInstant.apply(arguments, rowCount), arguments[1]},
+                          rowCount)
+                      .nulls());
+        });
     registry.defineGeneric("greatest", call -> createExtremum(call.type(), 1));
     registry.defineGeneric("least", call -> createExtremum(call.type(), -1));
     registry.defineGeneric("in", ComparisonKernels::createMembershipTest);

@@ -182,8 +182,17 @@ class AccessPathDifferentialTest extends DifferentialTestBase {
 
   @Test
   void topNAndLimitStopEarly() throws Exception {
-    session.assertPrunes("SELECT * FROM events ORDER BY at DESC, id LIMIT 10");
-    session.assertPrunes("SELECT * FROM events WHERE dropped ORDER BY id LIMIT 10 OFFSET 20");
+    // The newest part is large enough for the broker to scan it before the others.
+    addLoad(DAY_COUNT, DAY_COUNT, 70_000);
+    String newest = "SELECT * FROM events ORDER BY at DESC, id LIMIT 10";
+    session.assertPrunes(newest);
+    assertThat(session.explainAnalyze(Mode.UNCACHED, newest).required("chunks_read").asLong())
+        .isLessThan(DAY_COUNT);
+    session.compareRows("SELECT * FROM events WHERE id % 5000 = 0 ORDER BY at DESC, id LIMIT 20");
+    session.compareRows(
+        "SELECT count(*) FROM (SELECT id FROM events WHERE id % 5000 = 0 LIMIT 20) AS limited");
+    session.assertPrunes(
+        "SELECT * FROM events WHERE dropped ORDER BY tower, id LIMIT 10 OFFSET 20");
     assertThat(session.measureBytesRead(Mode.UNCACHED, "SELECT * FROM events LIMIT 10"))
         .isLessThan(session.measureBytesRead(Mode.UNCACHED, "SELECT * FROM events") / 2);
   }

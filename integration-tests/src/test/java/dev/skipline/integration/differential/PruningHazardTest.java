@@ -301,7 +301,9 @@ class PruningHazardTest extends DifferentialTestBase {
 
   private void assertAllPrune(String... predicates) throws SQLException {
     for (String predicate : predicates) {
-      session.assertPrunes(formatQuery(predicate));
+      // The first conjunct makes a scan read the incompressible column of every page that it
+      // visits.
+      session.assertPrunes(formatQuery("payload % 1000 <> 0 AND " + predicate));
     }
   }
 

@@ -23,6 +23,7 @@ class RandomQueryDifferentialTest extends DifferentialTestBase {
   /** Each round runs three general queries, one aimed at an index and one aimed at a rollup. */
   private static final int ROUNDS_PER_PHASE = 25;
 
+  private final AtomicInteger totalRoundCount = new AtomicInteger();
   private final AtomicInteger nonemptyResultCount = new AtomicInteger();
   private final AtomicInteger indexUseCount = new AtomicInteger();
   private final AtomicInteger rollupUseCount = new AtomicInteger();
@@ -41,7 +42,7 @@ class RandomQueryDifferentialTest extends DifferentialTestBase {
         Executors.newFixedThreadPool(Math.min(4, Runtime.getRuntime().availableProcessors()))) {
       assertAll(executor.invokeAll(tasks).stream().map(future -> future::get));
     }
-    int roundCount = TABLE_COUNT * 3 * ROUNDS_PER_PHASE;
+    int roundCount = totalRoundCount.get();
     assertThat(nonemptyResultCount)
         .as("general queries that return rows")
         .hasValueGreaterThan(3 * roundCount / 2);
@@ -51,6 +52,9 @@ class RandomQueryDifferentialTest extends DifferentialTestBase {
 
   private void exerciseTable(int tableIndex) throws Exception {
     RandomSource random = new RandomSource(SEED, tableIndex);
+    // A large table has parts of several chunks, and gets fewer queries.
+    boolean isLarge = tableIndex % 9 == 0;
+    int roundCount = isLarge ? ROUNDS_PER_PHASE / 4 : ROUNDS_PER_PHASE;
     try (DifferentialSession session = openSession()) {
       RandomTable table =
           new RandomTable("random_" + tableIndex, tableIndex % 4 != 3, session, random);
@@ -67,9 +71,13 @@ class RandomQueryDifferentialTest extends DifferentialTestBase {
           table.addColumn();
         }
         table.addLoad(
-            load, LOAD_COUNT, random.drawInt(1, random.chooseOne(List.of(20, 2000, 6000))));
+            load,
+            LOAD_COUNT,
+            isLarge && load == 3
+                ? 120_000
+                : random.drawInt(1, random.chooseOne(List.of(20, 2000, 6000))));
         if (load == 3 || load == 5) {
-          compareQueries(session, generator, random);
+          compareQueries(session, generator, random, roundCount);
         }
       }
       List<String> cachedQueries =
@@ -80,14 +88,15 @@ class RandomQueryDifferentialTest extends DifferentialTestBase {
       cachedQueries.forEach(session::compareRows);
       table.removeLoad(random.drawInt(0, LOAD_COUNT - 1));
       cachedQueries.forEach(session::compareRows);
-      compareQueries(session, generator, random);
+      compareQueries(session, generator, random, roundCount);
     }
   }
 
   private void compareQueries(
-      DifferentialSession session, QueryGenerator generator, RandomSource random)
+      DifferentialSession session, QueryGenerator generator, RandomSource random, int roundCount)
       throws SQLException {
-    for (int round = 0; round < ROUNDS_PER_PHASE; round++) {
+    totalRoundCount.addAndGet(roundCount);
+    for (int round = 0; round < roundCount; round++) {
       session.setTimeZone(random.chooseOne("UTC", random.chooseOne(TIME_ZONES)));
       for (String sql : random.drawList(3, 3, generator::generateQuery)) {
         nonemptyResultCount.addAndGet(session.compareRows(sql).rows().isEmpty() ? 0 : 1);

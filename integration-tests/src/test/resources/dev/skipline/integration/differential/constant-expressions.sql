@@ -51,6 +51,7 @@ CASE WHEN 1 THEN 2 END
 true::bigint
 date '2024-01-01'::int
 nullif(1, 1.5)
+nullif(timestamp '2024-01-01', timestamptz '2024-01-01')
 nullif(date '2024-01-01', timestamp '2024-01-01 01:00')
 -- Lazy evaluation
 CASE WHEN false THEN 1 / 0 ELSE 1 END
