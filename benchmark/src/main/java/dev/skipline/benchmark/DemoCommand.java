@@ -115,6 +115,7 @@ final class DemoCommand implements Callable<Integer> {
           }
         });
     System.out.println();
+    loader.awaitCompaction();
     Files.writeString(marker, today);
   }
 
@@ -138,11 +139,12 @@ final class DemoCommand implements Callable<Integer> {
                         .collect(Collectors.joining(" "))
                         .strip()));
     System.out.printf(
-        "%n  %,d rows in %.0f ms. Skipped %,d of %,d chunks; read %.2f%% of %,d rows.%n",
+        "%n  %,d rows in %.0f ms. Read %,d chunks instead of %,d (%,d skipped) and %.2f%% of %,d rows.%n",
         rows.size(),
         millis,
-        figures.chunksTotal() - figures.chunksRead(),
+        figures.chunksRead(),
         figures.chunksTotal(),
+        figures.chunksTotal() - figures.chunksRead(),
         figures.getRowPercent(),
         figures.rowsTotal());
   }

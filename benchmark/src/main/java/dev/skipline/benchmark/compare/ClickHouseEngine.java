@@ -40,15 +40,17 @@ final class ClickHouseEngine extends PeerEngine {
   @Override
   public void loadFiles(List<Path> files) throws IOException, SQLException, InterruptedException {
     List<String> elements = new ArrayList<>();
-    dataset.getFields().forEach(field -> elements.add(field + " " + getColumnType(field)));
+    dataset
+        .getFields()
+        .forEach(field -> elements.add(field + " " + getColumnType(field) + getCodec(field)));
     addSkipIndexes(elements, "bloom_filter(0.001)", CALL_ID, IMEI, CALLEE_NUMBER, SESSION_ID);
     addSkipIndexes(elements, "set(32)", REGION, CITY);
     executeStatement(
         "CREATE TABLE calls ("
             + String.join(", ", elements)
             + ") ENGINE = MergeTree PARTITION BY toDate(start_time)"
-            + " ORDER BY "
-            + System.getProperty("ch", "(toStartOfHour(start_time), tower_id, start_time)"));
+            + " ORDER BY (toStartOfHour(start_time), tower_id, start_time)"
+            + " SETTINGS index_granularity = 2048, min_compress_block_size = 16384, old_parts_lifetime = 1");
     executeStatement(
         "CREATE MATERIALIZED VIEW calls_by_subscriber ENGINE = MergeTree PARTITION BY toYYYYMM(start_time)"
             + " ORDER BY (subscriber_id, start_time) SETTINGS index_granularity = 1024 AS SELECT "
@@ -113,9 +115,21 @@ final class ClickHouseEngine extends PeerEngine {
         .anyMatch(code -> code == ValueType.NULL)) {
       type = "Nullable(" + type + ")";
     }
-    boolean hasDictionary =
-        field.type().kind() == ValueType.Kind.TEXT && field.usage() == Field.Usage.DIMENSION;
-    return hasDictionary ? "LowCardinality(" + type + ")" : type;
+    return hasDictionary(field) ? "LowCardinality(" + type + ")" : type;
+  }
+
+  /** T64 scans two to three times as fast as the default LZ4, and is smaller. */
+  private static String getCodec(Field field) {
+    return switch (field.type().kind()) {
+      case SMALLINT, INTEGER, BIGINT, DECIMAL, DATE, TIMESTAMP -> " CODEC(T64)";
+      case BOOLEAN -> " CODEC(NONE)";
+      case TEXT -> hasDictionary(field) ? " CODEC(NONE)" : "";
+      case REAL, DOUBLE -> "";
+    };
+  }
+
+  private static boolean hasDictionary(Field field) {
+    return field.type().kind() == ValueType.Kind.TEXT && field.usage() == Field.Usage.DIMENSION;
   }
 
   private static final class Renderer extends SqlRenderer {

@@ -114,6 +114,7 @@ final class Comparison {
         runCount, clientCount, workload.seed(), "");
     engines.keySet().forEach(name -> System.out.printf(" %-32s", name));
     System.out.println(" ratio");
+    printFixedCosts(engines);
     for (String label : workload.listLabels(loadCount, reportsTemplates)) {
       Workload selected = workload.selectLabel(label);
       boolean isShort = selected.createQuery(0, loadCount).queryClass().isShort();
@@ -149,6 +150,20 @@ final class Comparison {
                 false);
           }
         });
+  }
+
+  /** The cost of a query that reads nothing; for a peer it includes the Node.js binding. */
+  private void printFixedCosts(Map<String, Engine> engines)
+      throws IOException, SQLException, InterruptedException {
+    System.out.printf("%-26s", "SELECT 1");
+    int queryCount = 2000;
+    for (Engine engine : engines.values()) {
+      double initialCpuSeconds = engine.getCpuSeconds();
+      Workers.runTasks(clientCount, queryCount, _ -> engine.executeQuery("SELECT 1", false));
+      System.out.printf(
+          " %-32.2f", 1000 * (engine.getCpuSeconds() - initialCpuSeconds) / queryCount);
+    }
+    System.out.println();
   }
 
   private void printRow(

@@ -42,8 +42,7 @@ final class DuckDbEngine extends PeerEngine {
               .formatted(
                   fileList,
                   renderer.renderWindow(new TimeWindow(day, day + Dataset.DAY_MILLIS)),
-                  System.getProperty(
-                      "duck", "date_trunc('hour', start_time), tower_id, start_time")));
+                  "time_bucket(INTERVAL '6 hours', start_time), tower_id, start_time"));
     }
     executeStatement(
         "CREATE TABLE calls_by_subscriber AS SELECT "

@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** A local Skipline cluster, queried through the PostgreSQL protocol. */
 final class SkiplineEngine implements Engine {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
-  private static final int IDLE_SECONDS = 10;
-  private static final double IDLE_CORES = 0.3;
 
   private final LocalCluster cluster;
   private final DatasetLoader loader;
@@ -49,14 +47,9 @@ final class SkiplineEngine implements Engine {
     Workers.runTasks(clientCount, files.size(), index -> loader.loadFile(index, files.get(index)));
   }
 
-  /** Compaction runs in the background, so this waits until the cluster is idle. */
   @Override
-  public void finishCompaction() throws IOException, InterruptedException {
-    double cpuSeconds;
-    do {
-      cpuSeconds = getCpuSeconds();
-      Thread.sleep(Duration.ofSeconds(IDLE_SECONDS));
-    } while (getCpuSeconds() - cpuSeconds > IDLE_CORES * IDLE_SECONDS);
+  public void finishCompaction() throws SQLException, InterruptedException {
+    loader.awaitCompaction();
   }
 
   @Override
@@ -87,7 +80,7 @@ final class SkiplineEngine implements Engine {
   public long getStoredBytes() throws SQLException, InterruptedException {
     return Long.parseLong(
         uncachedConnections
-            .executeSql("SELECT sum(byte_count) FROM system.segments")
+            .executeSql("SELECT sum(byte_count) FROM system.parts")
             .getFirst()
             .getFirst());
   }

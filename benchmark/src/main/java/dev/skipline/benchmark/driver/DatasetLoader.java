@@ -49,4 +49,17 @@ public record DatasetLoader(
       Files.delete(file);
     }
   }
+
+  /** Returns once background compaction has nothing left to merge in the table. */
+  public void awaitCompaction() throws SQLException, InterruptedException {
+    try (Connection connection = urls.getFirst().connect()) {
+      String sql =
+          "SELECT 1 FROM system.compaction WHERE pending_merges > 0 AND table_name = '"
+              + table
+              + "'";
+      while (!ConnectionPool.executeSql(connection, sql).isEmpty()) {
+        Thread.sleep(500);
+      }
+    }
+  }
 }

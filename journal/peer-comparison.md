@@ -1,0 +1,44 @@
+# Giving ClickHouse and DuckDB their best configuration
+
+## Problem
+
+A ratio against a badly configured peer means nothing. The peers' layouts were therefore tuned first, before Skipline could run a query.
+
+All figures here: ClickHouse 26.7.2 (chdb 3.4.0) and DuckDB 2.0.1; 20.2 million rows of 40 columns in 48 loads; page cache warm; result caches off; CPU ms per query; one run each on a busy 32-vCPU EPYC machine. Repeats of one statement differed by up to 1.8x, so only large differences count.
+
+## Sort key
+
+Both peers keep each event day together. The same 300 queries per short class and 60 per long class ran on every layout.
+
+| Engine | Order within a day | Dashboard | Search | Subscriber | Identifier | Long range | Ad hoc | High cardinality | Weighted by the mix |
+|---|---|---|---|---|---|---|---|---|---|
+| DuckDB | hour, tower, time | 37 | 21 | 6.4 | 344 | 160 | 152 | 540 | 76 |
+| DuckDB | tower, time | 57 | 8.6 | 7.4 | 366 | 156 | 171 | 719 | 89 |
+| DuckDB | **6 hours, tower, time** | 37 | 11 | 7.0 | 310 | 153 | 144 | 552 | 72 |
+| ClickHouse | hour, tower, time | 93 | 34 | 15 | 32 | 269 | 402 | 734 | 118 |
+| ClickHouse | tower, time | 115 | 16 | 16 | 34 | 335 | 458 | 847 | 136 |
+| ClickHouse | **hour, tower, time; granules of 2,048** | 87 | 24 | 14 | 36 | 344 | 393 | 707 | 117 |
+
+A time bucket first helps dashboards, whose windows start at any second; tower first helps searches.
+
+## ClickHouse codecs
+
+ClickHouse spent 20 ns on a row of a simple scan, which looked wrong. Wrong guesses, none of which changed it beyond the noise: typed time literals, `pread` or `mmap` reads, the uncompressed-block cache, single-step PREWHERE, no query condition cache. Turning PREWHERE off was about 1.7x slower. The cause was the default LZ4 codec on integer columns:
+
+| Codec | Filtered average, 10 million rows | Filtered grouping | Bytes/row (7 columns) |
+|---|---|---|---|
+| LZ4 (default) | 225, 251 | 239, 255 | 12.7 |
+| **T64**, with uncompressed dictionary codes | 79, 96 | 135, 136 | 10.3 |
+| None | 74, 86 | 126, 132 | 24.5 |
+
+The comparison uses T64. With the default, Skipline's lead on scans would have looked two to three times larger. The sort keys above were measured with LZ4.
+
+## Rollups and the subscriber index
+
+DuckDB has no rollups, and a ClickHouse aggregate projection cannot serve a filter on the raw time column. So the benchmark client rewrites each covered query into whole buckets from a summary table plus edges from the base table, as Skipline's planner does. The rewrite's CPU time is not charged to the peer.
+
+Neither peer is given a thin index with a fetch from the base table. Each gets a subscriber-sorted copy of all 11 columns that the lookups use. That favours the peers' queries, and costs them load time and space.
+
+## Fixed costs
+
+`SELECT 1` costs about 2.7 ms in DuckDB and 4 ms in ClickHouse through their Node.js bindings; the main Node.js thread accounts for about 1 ms or less of each. `bench compare` prints this row so that a reader can subtract it. It matters only for the subscriber and search classes.
