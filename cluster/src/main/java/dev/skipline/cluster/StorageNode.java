@@ -32,6 +32,7 @@ public final class StorageNode implements AutoCloseable {
     reads =
         new ReadService(
             server,
+            client,
             store,
             scrubber,
             scan -> membership.recordScan(scan.segment(), scan.chunks().length));

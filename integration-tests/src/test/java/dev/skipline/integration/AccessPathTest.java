@@ -26,7 +26,7 @@ class AccessPathTest {
 
   @BeforeAll
   static void loadEvents() throws Exception {
-    cluster = TestCluster.start(3, 1);
+    cluster = TestCluster.start(3, 1, "-Xmx1500m");
     createTable("events");
     cluster.executeSql("CREATE INDEX by_account ON events (account) INCLUDE (amount)");
     cluster.executeSql(
@@ -158,6 +158,27 @@ class AccessPathTest {
               verifyAndCountRowsRead(
                   "SELECT ts, token FROM events ORDER BY ts " + order + ", token LIMIT 20"))
           .isLessThan(ROW_COUNT / 5);
+    }
+  }
+
+  @Test
+  void largeGroupingsAreMergedOnStorageNodes() throws Exception {
+    String key = "token || '" + "x".repeat(60) + "'";
+    String topGroups =
+        "SELECT "
+            + key
+            + ", count(*), sum(amount) FROM events GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2";
+    String distinctCount = "SELECT count(DISTINCT " + key + "), count(*) FROM events";
+    try (Connection connection = cluster.connect()) {
+      assertThat(explainQuery(connection, topGroups).get("merge_partitions").asLong())
+          .isGreaterThan(1);
+      assertThat(explainQuery(connection, distinctCount).get("merge_partitions").asLong())
+          .isGreaterThan(1);
+      assertThat(queryRows(connection, topGroups))
+          .map(row -> row.replace("x", ""))
+          .containsExactly("a|6|6", "b|6|12");
+      assertThat(queryRows(connection, distinctCount))
+          .containsExactly((ROW_COUNT - 2 * (DAY_COUNT - 1)) + "|" + ROW_COUNT);
     }
   }
 

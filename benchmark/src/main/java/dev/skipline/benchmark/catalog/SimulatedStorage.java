@@ -68,7 +68,7 @@ final class SimulatedStorage implements AutoCloseable {
         StorageMembership.GET_INVENTORY,
         nodeId ->
             new StorageMembership.Inventory(nodeId, List.copyOf(getFiles(nodeId)), List.of()));
-    closers.add(new ReadService(server, manifests, scrubber, _ -> {})::close);
+    closers.add(new ReadService(server, rpc, manifests, scrubber, _ -> {})::close);
     server.registerBlocking(
         FileService.COPY,
         request -> {

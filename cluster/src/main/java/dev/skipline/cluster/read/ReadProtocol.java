@@ -1,10 +1,14 @@
 package dev.skipline.cluster.read;
 
 import dev.skipline.cluster.rpc.Empty;
+import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcMethod;
+import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
+import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.storage.part.FileId;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +21,14 @@ public final class ReadProtocol {
       new RpcMethod<>("read.scan", ScanRequest.class, Reply.class);
   public static final RpcMethod<ManifestRequest, Reply> READ_MANIFESTS =
       new RpcMethod<>("read.manifests", ManifestRequest.class, Reply.class);
-  public static final RpcMethod<Held, Reply> FETCH_RESULT =
-      new RpcMethod<>("read.fetch", Held.class, Reply.class).asBulk();
-  public static final RpcMethod<Held, Empty> DISCARD_RESULT =
-      new RpcMethod<>("read.discard", Held.class, Empty.class);
+  public static final RpcMethod<UUID, Reply> FETCH_RESULT =
+      new RpcMethod<>("read.fetch", UUID.class, Reply.class).asBulk();
+  public static final RpcMethod<UUID, Empty> DISCARD_RESULT =
+      new RpcMethod<>("read.discard", UUID.class, Empty.class);
+  public static final RpcMethod<MergeRequest, Reply> MERGE =
+      new RpcMethod<>("read.merge", MergeRequest.class, Reply.class);
+  static final RpcMethod<PartitionRequest, Partition> FETCH_PARTITION =
+      new RpcMethod<>("read.partition", PartitionRequest.class, Partition.class).asBulk();
 
   private ReadProtocol() {}
 
@@ -29,6 +37,22 @@ public final class ReadProtocol {
       List<List<SegmentScan>> resultGroups, ScanOutput output, boolean pruningEnabled) {}
 
   public record ManifestRequest(List<FileId> manifests, Set<Integer> columnIds) {}
+
+  /** A held result of partial aggregates. */
+  public record Source(NodeAddress address, UUID resultId) {}
+
+  /** Asks for the final groups of one partition of {@code sources} and {@code brokerPartials}. */
+  public record MergeRequest(
+      GroupQuery query,
+      int partitionIndex,
+      int partitionCount,
+      List<Source> sources,
+      List<Batch> brokerPartials) {}
+
+  record PartitionRequest(
+      UUID resultId, ScanOutput.Groups groups, int partitionIndex, int partitionCount) {}
+
+  record Partition(List<Batch> partials) {}
 
   /**
    * How busy a node is, as every reply reports it.
@@ -54,7 +78,10 @@ public final class ReadProtocol {
   public record Unreadable(FileId file, String reason) implements Body {}
 
   /** The result is large and stays on the node until the broker has room to fetch it. */
-  public record Held(UUID resultId, long byteCount) implements Body {}
+  public record Held(UUID resultId, long byteCount, ScanStatistics statistics) implements Body {}
+
+  /** A merge could not fetch its partition of a held result. */
+  public record SourceLost(UUID resultId) implements Body {}
 
   /** A held result was not fetched in time; the scan must be repeated. */
   public record Expired() implements Body {}

@@ -4,35 +4,33 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Scheduler;
 import dev.skipline.cluster.read.ReadProtocol.Body;
 import dev.skipline.cluster.read.ReadProtocol.Reply;
 import dev.skipline.cluster.rpc.Empty;
+import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.cluster.rpc.RpcServer;
 import dev.skipline.cluster.store.FileService;
 import dev.skipline.cluster.store.FileStore;
 import dev.skipline.cluster.store.Scrubber;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.engine.scan.ScanExecutor;
 import dev.skipline.engine.scan.SegmentException;
+import dev.skipline.planner.database.QueryContext;
 import dev.skipline.storage.manifest.Manifest;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.segment.Segment;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -41,17 +39,11 @@ public final class ReadService implements AutoCloseable {
   /** Half of Linux's default limit of memory mappings per process. */
   private static final int MAX_OPEN_SEGMENTS = 30_000;
 
-  /** Larger results are held, so that replies of many nodes cannot exhaust a broker's memory. */
-  private static final long MAX_INLINE_RESULT_BYTES = 1 << 20;
-
   /** An unordered row scan stops at the first chunk boundary after this many bytes. */
   private static final long ROW_PAGE_BYTES = 8 << 20;
 
-  private static final Duration HELD_RESULT_TIMEOUT = Duration.ofSeconds(20);
   private static final Set<SqlState> FILE_ERRORS =
       Set.of(SqlState.DATA_CORRUPTED, SqlState.IO_ERROR, SqlState.UNDEFINED_FILE);
-
-  private record HeldResult(ScanResult result, MemoryBudget memory) {}
 
   private final FileStore store;
   private final Scrubber scrubber;
@@ -68,16 +60,14 @@ public final class ReadService implements AutoCloseable {
           .<FileId, Segment>removalListener((_, segment, _) -> requireNonNull(segment).close())
           .build();
 
-  private final Cache<UUID, HeldResult> heldResults =
-      Caffeine.newBuilder()
-          .expireAfterWrite(HELD_RESULT_TIMEOUT)
-          .scheduler(Scheduler.systemScheduler())
-          .executor(Runnable::run)
-          .<UUID, HeldResult>removalListener((_, held, _) -> requireNonNull(held).memory().close())
-          .build();
+  private final HeldResults heldResults = new HeldResults(this::createQueryBudget);
 
   public ReadService(
-      RpcServer server, FileStore store, Scrubber scrubber, Consumer<SegmentScan> scanListener) {
+      RpcServer server,
+      RpcClient client,
+      FileStore store,
+      Scrubber scrubber,
+      Consumer<SegmentScan> scanListener) {
     this.scanListener = scanListener;
     this.store = store;
     this.scrubber = scrubber;
@@ -85,17 +75,14 @@ public final class ReadService implements AutoCloseable {
     server.register(ReadProtocol.SCAN, this::startScan);
     server.registerBlocking(
         ReadProtocol.READ_MANIFESTS, request -> createReply(readManifests(request)));
+    server.register(ReadProtocol.MERGE, request -> startMerge(request, client));
+    server.registerBlocking(ReadProtocol.FETCH_PARTITION, heldResults::getPartition);
     server.registerBlocking(
-        ReadProtocol.FETCH_RESULT,
-        request -> {
-          HeldResult held = heldResults.asMap().remove(request.resultId());
-          return createReply(
-              held == null ? new ReadProtocol.Expired() : new ReadProtocol.Scanned(held.result()));
-        });
+        ReadProtocol.FETCH_RESULT, resultId -> createReply(heldResults.takeResult(resultId)));
     server.register(
         ReadProtocol.DISCARD_RESULT,
-        request -> {
-          heldResults.invalidate(request.resultId());
+        resultId -> {
+          heldResults.discardResult(resultId);
           return CompletableFuture.completedFuture(Empty.INSTANCE);
         });
   }
@@ -117,7 +104,7 @@ public final class ReadService implements AutoCloseable {
         scan.whenComplete((_, _) -> memory.close())
             .handle((result, failure) -> {
               if (failure == null) {
-                return createReply(packResult(result));
+                return createReply(heldResults.packResult(result));
               }
               SqlException error = SqlException.from(failure);
               if (error instanceof SegmentException segmentError) {
@@ -133,21 +120,17 @@ public final class ReadService implements AutoCloseable {
     return new MemoryBudget("query on a storage node", heapBytes * 3 / 10, nodeMemory);
   }
 
-  private Body packResult(ScanResult result) {
-    long byteCount = 0;
-    for (List<Batch> partials : result.partials()) {
-      for (Batch batch : partials) {
-        byteCount += batch.estimateBytes();
-      }
-    }
-    if (byteCount <= MAX_INLINE_RESULT_BYTES) {
-      return new ReadProtocol.Scanned(result);
-    }
-    MemoryBudget memory = createQueryBudget();
-    memory.reserveBytes(byteCount);
-    UUID resultId = UUID.randomUUID();
-    heldResults.put(resultId, new HeldResult(result, memory));
-    return new ReadProtocol.Held(resultId, byteCount);
+  private CompletableFuture<Reply> startMerge(ReadProtocol.MergeRequest request, RpcClient client) {
+    QueryContext context = new QueryContext(false, false, createQueryBudget());
+    CompletableFuture<Reply> reply =
+        RpcServer.runBlocking(() ->
+            createReply(new PartitionMerge(request, client, context).mergePartition(heldResults)));
+    var _ =
+        reply.whenComplete((_, _) -> {
+          context.cancel(new SqlException(SqlState.QUERY_CANCELED, "merge was cancelled"));
+          context.getMemory().close();
+        });
+    return reply;
   }
 
   private Segment openSegment(FileId id) {

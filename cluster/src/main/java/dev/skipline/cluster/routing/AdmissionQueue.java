@@ -7,7 +7,7 @@ import dev.skipline.planner.database.QueryStatistics;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,7 +18,8 @@ import java.util.concurrent.CompletableFuture;
 final class AdmissionQueue {
   private final int permitCount;
   private final long burstToleranceNanos;
-  private final Map<QueryContext, CompletableFuture<Boolean>> waiters = new LinkedHashMap<>();
+  private final SequencedMap<QueryContext, CompletableFuture<Boolean>> waiters =
+      new LinkedHashMap<>();
   private int runningCount;
   private long nonEmptySinceNanos;
 
@@ -39,17 +40,19 @@ final class AdmissionQueue {
       if (waiters.isEmpty()) {
         nonEmptySinceNanos = nowNanos;
       }
-      // Refusing a statement that has already scanned would waste that work.
-      if (nowNanos - nonEmptySinceNanos > burstToleranceNanos
-          && waiters.size() >= permitCount
-          && context.getStatistics().getCount(QueryStatistics.Counter.CHUNKS_READ) == 0) {
+      if (context.getStatistics().getCount(QueryStatistics.Counter.CHUNKS_READ) > 0) {
+        // A statement that has already scanned holds memory, and refusing it would waste its work.
+        waiters.putFirst(context, admission);
+      } else if (nowNanos - nonEmptySinceNanos > burstToleranceNanos
+          && waiters.size() >= permitCount) {
         throw SqlException.of(
             SqlState.INSUFFICIENT_RESOURCES,
             "the cluster is overloaded (%d scans of this size running, %d waiting); retry later",
             runningCount,
             waiters.size());
+      } else {
+        waiters.putLast(context, admission);
       }
-      waiters.put(context, admission);
     }
     try {
       context.awaitResult(admission);

@@ -17,10 +17,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +30,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,18 +52,26 @@ final class Dispatcher<T> implements AutoCloseable {
 
   /** How tasks become requests. */
   interface Protocol<T> {
-    Part getPart(T task);
-
-    /** Returns the file of {@code part} that the task reads. */
-    StoredFile getFile(T task, Part part);
+    /** Returns the file that the task reads, from the part as {@code locator} returns it. */
+    StoredFile getFile(T task, UnaryOperator<Part> locator);
 
     long getRowCount(T task);
+
+    /** Whether all tasks for one node travel in one request. */
+    default boolean combinesTasks() {
+      return true;
+    }
+
+    /** Whether to accept the reference to a held result instead of fetching the result. */
+    default boolean acceptsReference(List<T> tasks, ReadProtocol.Held held) {
+      return false;
+    }
 
     CompletableFuture<Reply> sendRequest(NodeAddress address, List<T> tasks);
   }
 
   /** An accepted reply, with its tasks in request order. */
-  record Accepted<T>(List<T> tasks, ReadProtocol.Body body) {}
+  record Accepted<T>(NodeAddress address, List<T> tasks, ReadProtocol.Body body) {}
 
   private final class Task {
     final T value;
@@ -76,7 +84,7 @@ final class Dispatcher<T> implements AutoCloseable {
 
     Task(T value) {
       this.value = value;
-      file = protocol.getFile(value, protocol.getPart(value));
+      file = protocol.getFile(value, UnaryOperator.identity());
     }
   }
 
@@ -88,6 +96,7 @@ final class Dispatcher<T> implements AutoCloseable {
     long fetchBytes;
     long startNanos;
     boolean hedged;
+    boolean accepted;
 
     Attempt(RoutedNode node) {
       this.node = node;
@@ -162,27 +171,33 @@ final class Dispatcher<T> implements AutoCloseable {
   }
 
   /** Groups tasks by chosen replica. Throws if a task has neither a replica nor a request left. */
-  private Collection<Attempt> assignTasks(List<Task> tasks) {
+  private List<Attempt> assignTasks(List<Task> tasks) {
     ReplicaChooser chooser = new ReplicaChooser(router, avoidedNodeIds);
-    Map<RoutedNode, Attempt> attempts = new LinkedHashMap<>();
+    List<Attempt> attempts = new ArrayList<>();
+    Map<RoutedNode, Attempt> latestAttempts = new HashMap<>();
     for (Task task : tasks) {
       RoutedNode node = chooseReplica(chooser, task);
       if (node == null && task.activeNodeIds.isEmpty() && !task.relocated) {
         // One more round covers a replica added by repair and a connection that was merely stale.
         task.relocated = true;
-        task.file =
-            protocol.getFile(task.value, router.findCurrentPart(protocol.getPart(task.value)));
+        task.file = protocol.getFile(task.value, router::findCurrentPart);
         task.failedNodeIds.clear();
         node = chooseReplica(chooser, task);
       }
       if (node != null) {
         task.activeNodeIds.add(node.id);
-        attempts.computeIfAbsent(node, Attempt::new).tasks.add(task);
+        Attempt attempt = protocol.combinesTasks() ? latestAttempts.get(node) : null;
+        if (attempt == null) {
+          attempt = new Attempt(node);
+          attempts.add(attempt);
+          latestAttempts.put(node, attempt);
+        }
+        attempt.tasks.add(task);
       } else if (task.activeNodeIds.isEmpty()) {
         throw createUnavailableError(task);
       }
     }
-    return attempts.values();
+    return attempts;
   }
 
   private @Nullable RoutedNode chooseReplica(ReplicaChooser chooser, Task task) {
@@ -235,7 +250,8 @@ final class Dispatcher<T> implements AutoCloseable {
         attempt,
         router
             .getClient()
-            .call(attempt.node.address, ReadProtocol.FETCH_RESULT, held, REQUEST_TIMEOUT));
+            .call(
+                attempt.node.address, ReadProtocol.FETCH_RESULT, held.resultId(), REQUEST_TIMEOUT));
   }
 
   private void watchReply(Attempt attempt, CompletableFuture<Reply> reply) {
@@ -259,7 +275,7 @@ final class Dispatcher<T> implements AutoCloseable {
       return null;
     }
     switch (body) {
-      case ReadProtocol.Held held -> {
+      case ReadProtocol.Held held when !protocol.acceptsReference(attempt.getValues(), held) -> {
         attempt.held = held;
         unfetched.add(attempt);
       }
@@ -269,15 +285,16 @@ final class Dispatcher<T> implements AutoCloseable {
               attempt,
               unreadable.file()::equals,
               new SqlException(SqlState.DATA_CORRUPTED, unreadable.reason()));
-      case ReadProtocol.Scanned _, ReadProtocol.Manifests _ -> {
+      default -> {
         acceptAttempt(attempt);
-        return new Accepted<>(attempt.getValues(), body);
+        return new Accepted<>(attempt.node.address, attempt.getValues(), body);
       }
     }
     return null;
   }
 
   private void acceptAttempt(Attempt attempt) {
+    attempt.accepted = true;
     endAttempt(attempt);
     slowestAcceptedNanos = Math.max(slowestAcceptedNanos, System.nanoTime() - attempt.startNanos);
     boolean duplicated = false;
@@ -357,18 +374,17 @@ final class Dispatcher<T> implements AutoCloseable {
 
   private void endAttempt(Attempt attempt) {
     running.remove(attempt);
-    requireNonNull(attempt.reply).cancel(false);
+    CompletableFuture<Reply> reply = requireNonNull(attempt.reply);
+    reply.cancel(false);
+    if (!attempt.accepted
+        && !reply.isCompletedExceptionally()
+        && reply.join().body() instanceof ReadProtocol.Held held) {
+      attempt.held = held;
+    }
     attempt.tasks.forEach(task -> task.activeNodeIds.rem(attempt.node.id));
     if (attempt.held != null) {
       unfetched.remove(attempt);
-      var _ =
-          router
-              .getClient()
-              .call(
-                  attempt.node.address,
-                  ReadProtocol.DISCARD_RESULT,
-                  attempt.held,
-                  Duration.ofSeconds(1));
+      router.discardResult(attempt.node.address, attempt.held.resultId());
     }
     if (attempt.fetchBytes > 0) {
       fetchBytes -= attempt.fetchBytes;

@@ -1,15 +1,17 @@
 package dev.skipline.cluster.routing;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import dev.skipline.cluster.read.ReadProtocol;
 import dev.skipline.cluster.rpc.NodeAddress;
-import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
+import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.planner.access.ScanStream;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
@@ -22,8 +24,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Scan tasks running on storage nodes. */
@@ -34,20 +40,29 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   /** One client consumes an export, so more requests would only fill the nodes' memory. */
   private static final int EXPORT_REQUEST_COUNT = 4;
 
-  private final RpcClient client;
+  /** Partial aggregates expected to exceed this size in all are merged on storage nodes. */
+  private static final long MAX_LOCAL_MERGE_BYTES = 48 << 20;
+
+  private record RemoteResult(NodeAddress address, long byteCount, List<ScanTask> tasks) {}
+
+  private final Map<UUID, RemoteResult> remoteResults = new HashMap<>();
+  private final long rowCount;
+  private boolean remoteMergeAllowed;
+  private final Router router;
   private final ScanOutput output;
   private final QueryContext context;
   private final Dispatcher<ScanTask> dispatcher;
   private final Deque<Partial> partials = new ArrayDeque<>();
 
-  /** The chunks of each result group that no accepted reply has covered. */
+  /** The chunks of each result group whose results have not reached the broker. */
   private final long[] remainingChunks;
 
   /** The queue whose permit this scan holds. */
   private @Nullable AdmissionQueue admission;
 
   DistributedScan(Router router, List<ScanTask> tasks, ScanOutput output, QueryContext context) {
-    this.client = router.getClient();
+    this.router = router;
+    rowCount = ScanTask.sumRows(tasks);
     this.output = output;
     this.context = context;
     remainingChunks = new long[tasks.isEmpty() ? 0 : tasks.getLast().resultGroup() + 1];
@@ -64,19 +79,21 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
         new Dispatcher<>(router, this, export ? EXPORT_REQUEST_COUNT : Integer.MAX_VALUE, context);
     dispatcher.addTasks(tasks);
     if (!tasks.isEmpty()) {
-      admission = router.getAdmissionQueue(ScanTask.sumRows(tasks));
-      admission.acquirePermit(context);
+      acquirePermit();
     }
   }
 
   @Override
-  public Part getPart(ScanTask task) {
-    return task.part();
+  public StoredFile getFile(ScanTask task, UnaryOperator<Part> locator) {
+    return locator.apply(task.part()).segments().get(task.segmentIndex());
   }
 
   @Override
-  public StoredFile getFile(ScanTask task, Part part) {
-    return part.segments().get(task.segmentIndex());
+  public boolean acceptsReference(List<ScanTask> tasks, ReadProtocol.Held held) {
+    return remoteMergeAllowed
+        && (hasRemotePartials()
+            || (double) held.byteCount() * rowCount / ScanTask.sumRows(tasks)
+                > MAX_LOCAL_MERGE_BYTES);
   }
 
   @Override
@@ -96,13 +113,17 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
       }
       groups
           .getLast()
-          .add(new SegmentScan(getFile(task, task.part()).id(), task.chunks(), task.filter()));
+          .add(
+              new SegmentScan(
+                  getFile(task, UnaryOperator.identity()).id(), task.chunks(), task.filter()));
     }
-    return client.call(
-        address,
-        ReadProtocol.SCAN,
-        new ReadProtocol.ScanRequest(groups, output, context.isPruningEnabled()),
-        Dispatcher.REQUEST_TIMEOUT);
+    return router
+        .getClient()
+        .call(
+            address,
+            ReadProtocol.SCAN,
+            new ReadProtocol.ScanRequest(groups, output, context.isPruningEnabled()),
+            Dispatcher.REQUEST_TIMEOUT);
   }
 
   @Override
@@ -110,12 +131,27 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     while (partials.isEmpty()) {
       Dispatcher.Accepted<ScanTask> accepted = dispatcher.awaitReply();
       if (accepted == null) {
+        releasePermit();
+        long[] remoteChunks = new long[remainingChunks.length];
+        remoteResults
+            .values()
+            .forEach(result ->
+                result
+                    .tasks()
+                    .forEach(task -> remoteChunks[task.resultGroup()] += task.chunks().length));
         checkState(
-            Arrays.stream(remainingChunks).allMatch(count -> count == 0),
+            Arrays.equals(remainingChunks, remoteChunks),
             "replies do not cover every planned chunk exactly once");
         return null;
       }
-      acceptResult(accepted.tasks(), ((ReadProtocol.Scanned) accepted.body()).result());
+      if (accepted.body() instanceof ReadProtocol.Held held) {
+        addStatistics(held.statistics());
+        remoteResults.put(
+            held.resultId(),
+            new RemoteResult(accepted.address(), held.byteCount(), accepted.tasks()));
+      } else {
+        acceptResult(accepted.tasks(), ((ReadProtocol.Scanned) accepted.body()).result());
+      }
     }
     // From here a row stream runs at its client's pace, which must not tie up a permit.
     if (output instanceof ScanOutput.Rows rows && rows.order().isEmpty()) {
@@ -124,11 +160,54 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     return partials.removeFirst();
   }
 
-  private void acceptResult(List<ScanTask> tasks, ScanResult result) {
+  @Override
+  public void allowRemoteMerge() {
+    remoteMergeAllowed = true;
+  }
+
+  @Override
+  public boolean hasRemotePartials() {
+    return !remoteResults.isEmpty();
+  }
+
+  @Override
+  public List<Batch> mergeRemotely(GroupQuery query, List<Batch> localPartials) {
+    router.recordWideGrouping(query.groups());
+    acquirePermit();
+    return DistributedMerge.mergeResults(router, this, query, localPartials, context);
+  }
+
+  long getHeldBytes() {
+    return remoteResults.values().stream().mapToLong(RemoteResult::byteCount).sum();
+  }
+
+  List<ReadProtocol.Source> listSources() {
+    return remoteResults.entrySet().stream()
+        .map(entry -> new ReadProtocol.Source(entry.getValue().address(), entry.getKey()))
+        .toList();
+  }
+
+  /** Scans again the chunks of every result on the node that has lost {@code resultId}. */
+  void repeatScan(UUID resultId, boolean throughBroker) {
+    NodeAddress address = requireNonNull(remoteResults.get(resultId)).address();
+    remoteMergeAllowed = !throughBroker;
+    for (ReadProtocol.Source source : listSources()) {
+      if (source.address().equals(address)) {
+        router.discardResult(address, source.resultId());
+        dispatcher.addTasks(requireNonNull(remoteResults.remove(source.resultId())).tasks());
+      }
+    }
+  }
+
+  private void addStatistics(ScanStatistics scanned) {
     QueryStatistics statistics = context.getStatistics();
-    statistics.addCount(Counter.CHUNKS_READ, result.statistics().chunksRead());
-    statistics.addCount(Counter.ROWS_READ, result.statistics().rowsRead());
-    statistics.addCount(Counter.BYTES_READ, result.statistics().bytesRead());
+    statistics.addCount(Counter.CHUNKS_READ, scanned.chunksRead());
+    statistics.addCount(Counter.ROWS_READ, scanned.rowsRead());
+    statistics.addCount(Counter.BYTES_READ, scanned.bytesRead());
+  }
+
+  private void acceptResult(List<ScanTask> tasks, ScanResult result) {
+    addStatistics(result.statistics());
 
     // A row scan may complete only the leading chunks of its request; the rest become new tasks.
     List<ScanTask> unfinished = new ArrayList<>();
@@ -167,6 +246,12 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     }
   }
 
+  private void acquirePermit() {
+    AdmissionQueue queue = router.getAdmissionQueue(rowCount, output);
+    queue.acquirePermit(context);
+    admission = queue;
+  }
+
   private void releasePermit() {
     if (admission != null) {
       admission.releasePermit();
@@ -178,5 +263,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   public void close() {
     releasePermit();
     dispatcher.close();
+    remoteResults.forEach((resultId, result) -> router.discardResult(result.address(), resultId));
+    remoteResults.clear();
   }
 }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,13 +131,8 @@ public final class RemotePartStorage implements PartStorage {
   private record ManifestProtocol(RpcClient client, List<Part> parts, Set<Integer> columnIds)
       implements Dispatcher.Protocol<Integer> {
     @Override
-    public Part getPart(Integer task) {
-      return parts.get(task);
-    }
-
-    @Override
-    public StoredFile getFile(Integer task, Part part) {
-      return part.manifest();
+    public StoredFile getFile(Integer task, UnaryOperator<Part> locator) {
+      return locator.apply(parts.get(task)).manifest();
     }
 
     @Override

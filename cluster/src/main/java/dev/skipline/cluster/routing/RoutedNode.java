@@ -57,6 +57,10 @@ final class RoutedNode {
     return load.coreCount();
   }
 
+  boolean isHealthy() {
+    return estimateCost(System.nanoTime()) < UNHEALTHY_COST;
+  }
+
   boolean isUnresponsive() {
     return client.getSilenceNanos(address) > UNRESPONSIVE_SILENCE_NANOS;
   }

@@ -1,14 +1,23 @@
 package dev.skipline.cluster.routing;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.cluster.catalog.state.CatalogState;
 import dev.skipline.cluster.catalog.state.StorageNodeInfo;
+import dev.skipline.cluster.read.ReadProtocol;
+import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.part.Part;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** One broker's view of the storage nodes, shared by its queries. Thread-safe. */
@@ -20,10 +29,20 @@ public final class Router {
 
   private static final double MAX_HEDGE_BURST = 100;
 
+  private static final long MIN_WIDE_SCAN_ROWS = 1 << 23;
+
   private final RpcClient client;
   private final AdmissionQueue shortScans = new AdmissionQueue(64, Duration.ofSeconds(2));
   private final AdmissionQueue mediumScans = new AdmissionQueue(24, Duration.ofSeconds(2));
   private final AdmissionQueue longScans = new AdmissionQueue(8, Duration.ofSeconds(5));
+  private final AdmissionQueue wideScans = new AdmissionQueue(3, Duration.ofSeconds(10));
+
+  /**
+   * The groupings that have needed a distributed merge, whose memory use limits their concurrency.
+   */
+  private final Cache<List<Expression>, Boolean> wideGroupings =
+      Caffeine.newBuilder().maximumSize(1000).build();
+
   private volatile CatalogState state = CatalogState.EMPTY;
   private volatile Map<Integer, RoutedNode> nodes = Map.of();
   private double logTypicalLatencyNanos = Math.log(1e6);
@@ -59,13 +78,39 @@ public final class Router {
    * Returns the queue for a scan of {@code rowCount} rows, so that long scans cannot crowd out
    * short ones.
    */
-  AdmissionQueue getAdmissionQueue(long rowCount) {
+  AdmissionQueue getAdmissionQueue(long rowCount, ScanOutput output) {
+    if (rowCount >= MIN_WIDE_SCAN_ROWS
+        && output instanceof ScanOutput.Groups groups
+        && wideGroupings.getIfPresent(listGroupingValues(groups)) != null) {
+      return wideScans;
+    }
     long rowsPerNode = rowCount / Math.max(1, nodes.size());
     return rowsPerNode < 1 << 20 ? shortScans : rowsPerNode < 1 << 26 ? mediumScans : longScans;
   }
 
+  void recordWideGrouping(ScanOutput.Groups groups) {
+    wideGroupings.put(listGroupingValues(groups), true);
+  }
+
+  /** Returns the arguments of the DISTINCT aggregates, or the keys if there are none. */
+  private static List<Expression> listGroupingValues(ScanOutput.Groups groups) {
+    List<Expression> values =
+        groups.aggregates().stream()
+            .filter(AggregateCall::distinct)
+            .flatMap(call -> call.arguments().stream())
+            .toList();
+    return values.isEmpty() ? groups.keys() : values;
+  }
+
   RpcClient getClient() {
     return client;
+  }
+
+  /** Returns the nodes that seem healthy; all nodes if none does. */
+  List<Integer> listHealthyNodeIds() {
+    List<Integer> healthy =
+        nodes.values().stream().filter(RoutedNode::isHealthy).map(node -> node.id).toList();
+    return new ArrayList<>(healthy.isEmpty() ? nodes.keySet() : healthy);
   }
 
   /** Returns null for a node that has left the cluster. */
@@ -85,6 +130,11 @@ public final class Router {
         .filter(current -> current.getId().equals(part.getId()))
         .findAny()
         .orElse(part);
+  }
+
+  /** Frees a held result early; it would expire anyway. */
+  void discardResult(NodeAddress address, UUID resultId) {
+    var _ = client.call(address, ReadProtocol.DISCARD_RESULT, resultId, Duration.ofSeconds(1));
   }
 
   /** Returns the moving geometric mean of the latency of all requests. */

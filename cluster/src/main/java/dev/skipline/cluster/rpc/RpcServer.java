@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,18 +67,20 @@ public final class RpcServer implements AutoCloseable {
   }
 
   public <Q, R> void registerBlocking(RpcMethod<Q, R> method, BlockingHandler<Q, R> handler) {
-    register(
-        method,
-        request ->
-            CompletableFuture.supplyAsync(
-                () -> {
-                  try {
-                    return handler.handleRequest(request);
-                  } catch (Exception failure) {
-                    throw new CompletionException(failure);
-                  }
-                },
-                FrameHandler.WORKERS));
+    register(method, request -> runBlocking(() -> handler.handleRequest(request)));
+  }
+
+  /** Runs {@code task} on a thread of its own. */
+  public static <R> CompletableFuture<R> runBlocking(Callable<R> task) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return task.call();
+          } catch (Exception failure) {
+            throw new CompletionException(failure);
+          }
+        },
+        FrameHandler.WORKERS);
   }
 
   /**

@@ -50,7 +50,7 @@ import org.junit.jupiter.api.Test;
 
 /** Runs scans against RPC servers that return one row per chunk and misbehave at random. */
 class DistributedScanTest {
-  private static final int NODE_COUNT = 6;
+  private static final int SERVER_COUNT = 6;
   private static final int CHUNKS_PER_SEGMENT = 3;
   private static final ScanOutput OUTPUT =
       new ScanOutput.Rows(List.of(), List.of(), ScanOutput.NO_LIMIT);
@@ -77,7 +77,7 @@ class DistributedScanTest {
 
   @BeforeEach
   void startNodes() {
-    for (int i = 0; i < NODE_COUNT; i++) {
+    for (int i = 0; i < SERVER_COUNT; i++) {
       int nodeId = i;
       RpcServer server = new RpcServer(secret);
       server.registerBlocking(
@@ -86,11 +86,11 @@ class DistributedScanTest {
               createReply(answerScan(behaviors.getOrDefault(nodeId, Behavior.HEALTHY), request)));
       server.registerBlocking(
           ReadProtocol.FETCH_RESULT,
-          held -> {
-            if (!heldResults.containsKey(held.resultId())) {
+          resultId -> {
+            if (!heldResults.containsKey(resultId)) {
               throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "connection closed");
             }
-            return createReply(new ReadProtocol.Scanned(heldResults.remove(held.resultId())));
+            return createReply(new ReadProtocol.Scanned(heldResults.remove(resultId)));
           });
       server.registerBlocking(ReadProtocol.DISCARD_RESULT, _ -> Empty.INSTANCE);
       servers.add(server);
@@ -101,7 +101,7 @@ class DistributedScanTest {
 
   private void publishNodes() {
     router.updateNodes(
-        IntStream.range(0, NODE_COUNT)
+        IntStream.range(0, SERVER_COUNT)
             .mapToObj(
                 id -> new StorageNodeInfo(id, addresses.get(id), "zone", NodeHealth.UP, false))
             .toList());
@@ -132,7 +132,7 @@ class DistributedScanTest {
             List.of(List.of(new Batch(chunkIds.length, List.of(LongVector.of(chunkIds))))),
             chunkIds.length,
             ScanStatistics.ZERO);
-    ReadProtocol.Held held = new ReadProtocol.Held(UUID.randomUUID(), 1000);
+    ReadProtocol.Held held = new ReadProtocol.Held(UUID.randomUUID(), 1000, ScanStatistics.ZERO);
     if (behavior == Behavior.DELAYED) {
       Thread.sleep(48);
     }
@@ -178,10 +178,10 @@ class DistributedScanTest {
   @Test
   void readsEachChunkOnceAcrossRetriesAndHedges() {
     Random random = new Random(7);
-    List<Integer> nodeIds = new ArrayList<>(IntStream.range(0, NODE_COUNT).boxed().toList());
+    List<Integer> nodeIds = new ArrayList<>(IntStream.range(0, SERVER_COUNT).boxed().toList());
     for (int round = 0; round < 150; round++) {
       // At most two nodes fail, so every segment keeps a working replica.
-      for (int i = 0; i < NODE_COUNT; i++) {
+      for (int i = 0; i < SERVER_COUNT; i++) {
         behaviors.put(nodeIds.get(i), Behavior.values()[random.nextInt(i < 2 ? 7 : 4)]);
       }
       List<List<Integer>> replicaSets = new ArrayList<>();

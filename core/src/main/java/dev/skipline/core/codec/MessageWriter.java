@@ -2,7 +2,6 @@ package dev.skipline.core.codec;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -39,12 +38,6 @@ final class MessageWriter {
 
   void writeLong(long value) {
     reserveBytes(Long.BYTES).putLong(value);
-  }
-
-  /** Writes the first {@code byteCount} bytes of a primitive array. */
-  void writeMemory(MemorySegment source, long byteCount) {
-    MemorySegment.copy(source, 0, MemorySegment.ofBuffer(reserveBytes(byteCount)), 0, byteCount);
-    buffer.position(buffer.position() + (int) byteCount);
   }
 
   ByteBuffer finish() {

@@ -1,11 +1,9 @@
 package dev.skipline.core.codec;
 
-import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.core.vector.VectorBuilder;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +12,11 @@ final class VectorCodecs {
   static final Codec<LongVector> LONG =
       new Codec<>(
           (output, vector) -> {
-            ArrayCodec.LONGS.writePrefix(output, vector.values(), vector.size());
+            NarrowLongs.writeLongs(output, vector.values(), vector.size());
             writeNulls(output, vector);
           },
           input -> {
-            long[] values = ArrayCodec.LONGS.readArray(input);
+            long[] values = NarrowLongs.readLongs(input);
             return new LongVector(values.length, values, readNulls(input, values.length));
           });
 
@@ -39,28 +37,44 @@ final class VectorCodecs {
   private VectorCodecs() {}
 
   private static void writeText(MessageWriter output, TextVector vector) {
+    long[] lengths = new long[vector.size()];
     long textBytes = 0;
-    for (int row = 0; row < vector.size(); row++) {
-      textBytes += vector.getLength(row);
+    for (int row = 0; row < lengths.length; row++) {
+      lengths[row] = vector.getLength(row);
+      textBytes += lengths[row];
     }
-    // Rows that share a dictionary's bytes stay shared; a selection from a larger array is copied.
-    if (textBytes < vector.bytes().length) {
-      VectorBuilder builder = new VectorBuilder(DataType.TEXT, vector.size());
-      builder.appendVector(vector);
-      vector = (TextVector) builder.build();
+    NarrowLongs.writeLongs(output, lengths, lengths.length);
+    // Rows that share a dictionary's bytes stay shared; otherwise they are sent back to back.
+    boolean shared = textBytes > vector.bytes().length;
+    ArrayCodec.INTS.writePrefix(output, vector.starts(), shared ? vector.size() : 0);
+    if (shared) {
+      ArrayCodec.BYTES.writePrefix(output, vector.bytes(), vector.bytes().length);
+    } else {
+      ByteBuffer buffer = output.reserveBytes(4 + textBytes).putInt((int) textBytes);
+      for (int row = 0; row < lengths.length; row++) {
+        buffer.put(vector.bytes(), vector.starts()[row], vector.getLength(row));
+      }
     }
-    ArrayCodec.BYTES.writePrefix(
-        output, vector.bytes(), (int) Math.min(textBytes, vector.bytes().length));
-    ArrayCodec.INTS.writePrefix(output, vector.starts(), vector.size());
-    ArrayCodec.INTS.writePrefix(output, vector.ends(), vector.size());
     writeNulls(output, vector);
   }
 
   private static TextVector readText(ByteBuffer input) {
-    byte[] bytes = ArrayCodec.BYTES.readArray(input);
-    int[] starts = ArrayCodec.INTS.readArray(input);
-    int[] ends = ArrayCodec.INTS.readArray(input);
-    return new TextVector(starts.length, bytes, starts, ends, readNulls(input, starts.length));
+    long[] lengths = NarrowLongs.readLongs(input);
+    int[] sharedStarts = ArrayCodec.INTS.readArray(input);
+    int[] starts = new int[lengths.length];
+    int[] ends = new int[lengths.length];
+    int end = 0;
+    for (int row = 0; row < lengths.length; row++) {
+      starts[row] = sharedStarts.length > 0 ? sharedStarts[row] : end;
+      end = starts[row] + (int) lengths[row];
+      ends[row] = end;
+    }
+    return new TextVector(
+        starts.length,
+        ArrayCodec.BYTES.readArray(input),
+        starts,
+        ends,
+        readNulls(input, starts.length));
   }
 
   private static void writeNulls(MessageWriter output, Vector vector) {

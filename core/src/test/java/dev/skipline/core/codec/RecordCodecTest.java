@@ -9,6 +9,7 @@ import dev.skipline.core.filter.TextDomain;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Interval;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import java.math.BigDecimal;
@@ -57,6 +58,16 @@ class RecordCodecTest {
             new UUID(1, 2));
     assertThat(roundTrip(Message.class, message)).usingRecursiveComparison().isEqualTo(message);
     assertThat(roundTrip(Filter.class, filter)).isEqualTo(filter);
+  }
+
+  @Test
+  void preservesLongsOfEveryWidth() {
+    for (int bitCount = 1; bitCount <= 64; bitCount++) {
+      for (long min : new long[] {Long.MIN_VALUE, -1, 0}) {
+        long[] values = {min + (-1L >>> -bitCount), min, min + 1};
+        assertThat(roundTrip(LongVector.class, LongVector.of(values)).values()).isEqualTo(values);
+      }
+    }
   }
 
   @Test

@@ -28,7 +28,17 @@ public final class MemoryBudget implements AutoCloseable {
           SqlState.OUT_OF_MEMORY, "%s memory limit of %d MiB exceeded", name, limitBytes >> 20);
     }
     if (parent != null) {
-      parent.reserveBytes(bytes);
+      try {
+        parent.reserveBytes(bytes);
+      } catch (SqlException failure) {
+        // Memory that other queries hold makes this an overload, which a retry can overcome.
+        boolean retryable =
+            failure.getState() == SqlState.OUT_OF_MEMORY
+                && reservedBytes + bytes <= parent.limitBytes;
+        throw retryable
+            ? new SqlException(SqlState.INSUFFICIENT_RESOURCES, failure.getMessage())
+            : failure;
+      }
     }
     reservedBytes += bytes;
   }

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Merges the partial aggregates of one query from scans and from the per-part cache. */
 final class GroupCollector implements AutoCloseable {
@@ -19,7 +21,16 @@ final class GroupCollector implements AutoCloseable {
   private final ScanOutput.Groups groups;
   private final PartialMerger merger;
 
+  /**
+   * The one stream that may leave partials on storage nodes; it stays open until they are merged.
+   */
+  private @Nullable ScanStream remoteStream;
+
+  /** Bounds what the query holds back for the cache. */
+  private long cacheableBytes;
+
   GroupCollector(PartPruner pruner, ResultCache cache, ScanOutput.Groups groups) {
+    cacheableBytes = 4 * cache.getMaxEntryBytes();
     this.pruner = pruner;
     this.context = pruner.context();
     this.cache = cache;
@@ -32,14 +43,31 @@ final class GroupCollector implements AutoCloseable {
    */
   void addReads(List<PartRead> reads, ScanOutput output) {
     List<PartRead> uncached = context.isCacheEnabled() ? addThroughCache(reads, output) : reads;
-    if (uncached.isEmpty()) {
-      return;
+    if (!uncached.isEmpty()) {
+      drainStream(
+          pruner.startScan(uncached, output), partial -> merger.addPartial(partial.batch()));
     }
-    try (ScanStream stream = pruner.startScan(uncached, output)) {
+  }
+
+  /** Returns whether {@code consumer} received all partials, with none left on storage nodes. */
+  private boolean drainStream(ScanStream stream, Consumer<ScanStream.Partial> consumer) {
+    boolean remote = false;
+    try {
+      if (remoteStream == null) {
+        stream.allowRemoteMerge();
+      }
       for (ScanStream.Partial partial = stream.readPartial();
           partial != null;
           partial = stream.readPartial()) {
-        merger.addPartial(partial.batch());
+        consumer.accept(partial);
+      }
+      remote = stream.hasRemotePartials();
+      return !remote;
+    } finally {
+      if (remote) {
+        remoteStream = stream;
+      } else {
+        stream.close();
       }
     }
   }
@@ -52,7 +80,7 @@ final class GroupCollector implements AutoCloseable {
       List<PartRead> ownedReads = new ArrayList<>();
       for (PartRead read : reads) {
         ResultCache.Plan plan =
-            plans.computeIfAbsent(read.filter(), filter -> cache.createPlan(filter, output, true));
+            plans.computeIfAbsent(read.filter(), filter -> cache.createPartialPlan(filter, output));
         entries.add(cache.acquireEntry(new ResultCache.Key(plan, List.of(read.part().getId()))));
         if (entries.getLast().isOwned()) {
           ownedReads.add(read);
@@ -82,24 +110,14 @@ final class GroupCollector implements AutoCloseable {
 
   private void computeEntries(
       List<PartRead> reads, List<EntryBuilder> builders, ScanOutput output) {
-    // Bounds what one query holds back for the cache.
-    long availableBytes = 4 * cache.getMaxEntryBytes();
-    try (ScanStream stream =
-        pruner.storage().startScan(pruner.planTasks(reads, true), output, context)) {
-      for (ScanStream.Partial partial = stream.readPartial();
-          partial != null;
-          partial = stream.readPartial()) {
-        EntryBuilder builder = builders.get(partial.resultGroup());
-        builder.partials.add(partial.batch());
-        builder.byteCount += partial.batch().estimateBytes();
-        availableBytes -= partial.batch().estimateBytes();
-        builder.complete &= availableBytes >= 0 && builder.byteCount <= cache.getMaxEntryBytes();
-        if (partial.last() || !builder.complete) {
-          availableBytes += builder.flushPartials();
-        }
-      }
+    boolean receivedAll =
+        drainStream(
+            pruner.storage().startScan(pruner.planTasks(reads, true), output, context),
+            partial -> builders.get(partial.resultGroup()).addPartial(partial));
+    for (EntryBuilder builder : builders) {
+      builder.complete &= receivedAll;
+      builder.flushPartials();
     }
-    builders.forEach(EntryBuilder::flushPartials);
   }
 
   /** Holds the partials of one part until all have arrived. */
@@ -115,8 +133,18 @@ final class GroupCollector implements AutoCloseable {
       this.entry = entry;
     }
 
-    /** Passes the partials to the query, and to the cache if complete. Returns the bytes freed. */
-    long flushPartials() {
+    void addPartial(ScanStream.Partial partial) {
+      partials.add(partial.batch());
+      byteCount += partial.batch().estimateBytes();
+      cacheableBytes -= partial.batch().estimateBytes();
+      complete &= cacheableBytes >= 0 && byteCount <= cache.getMaxEntryBytes();
+      if (partial.last() || !complete) {
+        flushPartials();
+      }
+    }
+
+    /** Passes the partials to the query, and to the cache if they are complete. */
+    void flushPartials() {
       if (complete && partials.size() > 1) {
         try (Aggregator aggregator = new Aggregator(groups, context.getMemory())) {
           partials.forEach(aggregator::mergePartial);
@@ -127,20 +155,24 @@ final class GroupCollector implements AutoCloseable {
         entry.publishResult(partials);
       }
       partials.forEach(merger::addPartial);
-      long freedBytes = byteCount;
+      cacheableBytes += byteCount;
       partials = new ArrayList<>();
       byteCount = 0;
       complete = false;
-      return freedBytes;
     }
   }
 
-  List<Batch> buildFinalBatches() {
-    return merger.buildFinalBatches(context::checkCancellation);
+  List<Batch> buildFinalBatches(GroupQuery query) {
+    return remoteStream == null
+        ? query.buildFinalBatches(merger, context)
+        : remoteStream.mergeRemotely(query, merger.buildPartialBatches());
   }
 
   @Override
   public void close() {
+    if (remoteStream != null) {
+      remoteStream.close();
+    }
     merger.close();
   }
 }

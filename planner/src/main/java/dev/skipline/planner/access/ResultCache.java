@@ -9,8 +9,10 @@ import dev.skipline.core.filter.Filter;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.SortKey;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.TableQuery;
 import dev.skipline.storage.part.FileId;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -29,7 +31,12 @@ import org.jspecify.annotations.Nullable;
 public final class ResultCache {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-  private record PlanDefinition(Filter filter, ScanOutput output, boolean partial) {}
+  private record PlanDefinition(
+      Filter filter,
+      ScanOutput output,
+      boolean partial,
+      List<SortKey> groupOrder,
+      long groupLimit) {}
 
   /** A serialized plan, shared by all its entries. */
   static final class Plan {
@@ -81,13 +88,17 @@ public final class ResultCache {
     return maxEntryBytes;
   }
 
-  /**
-   * Returns the key of a plan that yields partial states if {@code partial}, otherwise final rows.
-   */
-  Plan createPlan(Filter filter, ScanOutput output, boolean partial) {
-    return plans.intern(
-        new Plan(
-            RecordCodec.encode(PlanDefinition.class, new PlanDefinition(filter, output, partial))));
+  Plan createPartialPlan(Filter filter, ScanOutput output) {
+    return internPlan(new PlanDefinition(filter, output, true, List.of(), ScanOutput.NO_LIMIT));
+  }
+
+  Plan createFinalPlan(Filter filter, TableQuery query) {
+    return internPlan(
+        new PlanDefinition(filter, query.output(), false, query.groupOrder(), query.groupLimit()));
+  }
+
+  private Plan internPlan(PlanDefinition definition) {
+    return plans.intern(new Plan(RecordCodec.encode(PlanDefinition.class, definition)));
   }
 
   /** Returns the entry of {@code key}. The caller becomes its owner if there was none. */

@@ -1,6 +1,7 @@
 package dev.skipline.planner.access;
 
 import dev.skipline.core.vector.Batch;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The partial results of running scan tasks, in arrival order. Closing it cancels the rest. */
@@ -16,6 +17,23 @@ public interface ScanStream extends AutoCloseable {
    * Blocks for the next partial. Returns null only once every chunk is accounted for exactly once.
    */
   @Nullable Partial readPartial();
+
+  /**
+   * Lets large partial aggregates stay on the storage nodes instead of appearing in this stream.
+   */
+  default void allowRemoteMerge() {}
+
+  default boolean hasRemotePartials() {
+    return false;
+  }
+
+  /**
+   * After the last partial: returns the final groups of the remote partials and {@code
+   * localPartials}.
+   */
+  default List<Batch> mergeRemotely(GroupQuery query, List<Batch> localPartials) {
+    throw new IllegalStateException("the stream has no remote partials");
+  }
 
   @Override
   void close();

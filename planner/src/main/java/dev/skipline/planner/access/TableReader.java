@@ -50,7 +50,7 @@ public final class TableReader {
     ResultCache.Key key =
         timePlanning(() ->
             new ResultCache.Key(
-                cache.createPlan(filter, query.output(), false),
+                cache.createFinalPlan(filter, query),
                 pruner.selectParts(Projection.BASE_ID, filter).stream()
                     .map(read -> read.part().getId())
                     .toList()));
@@ -69,7 +69,9 @@ public final class TableReader {
         collector.addReads(step.reads(), step.output());
       }
       collector.addReads(selectReads(plan.remainingFilter()), groups);
-      return BatchCursor.of(collector.buildFinalBatches());
+      return BatchCursor.of(
+          collector.buildFinalBatches(
+              new GroupQuery(groups, query.groupOrder(), query.groupLimit())));
     }
   }
 

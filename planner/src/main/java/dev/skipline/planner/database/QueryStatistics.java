@@ -28,6 +28,7 @@ public final class QueryStatistics {
     CACHE_HITS,
     RETRIES,
     HEDGES,
+    MERGE_PARTITIONS,
     PLANNING_NANOS
   }
 

@@ -1,0 +1,106 @@
+package dev.skipline.cluster.read;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.plan.ScanResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Large results that wait on a storage node, charged to its memory, until a broker or the nodes of
+ * a distributed merge fetch them. Replies of many nodes thus cannot exhaust a broker. Thread-safe.
+ */
+final class HeldResults {
+  private static final long MAX_INLINE_BYTES = 1 << 20;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final class Entry {
+    final MemoryBudget memory;
+    @Nullable ScanResult result;
+    List<List<Batch>> partitions = List.of();
+
+    Entry(ScanResult result, MemoryBudget memory) {
+      this.result = result;
+      this.memory = memory;
+    }
+  }
+
+  private final Supplier<MemoryBudget> budgets;
+  private final Cache<UUID, Entry> entries =
+      Caffeine.newBuilder()
+          .expireAfterAccess(IDLE_TIMEOUT)
+          .scheduler(Scheduler.systemScheduler())
+          .executor(Runnable::run)
+          .<UUID, Entry>removalListener((_, entry, _) -> requireNonNull(entry).memory.close())
+          .build();
+
+  HeldResults(Supplier<MemoryBudget> budgets) {
+    this.budgets = budgets;
+  }
+
+  /** Returns a reply body with {@code result} itself if it is small, otherwise with a reference. */
+  ReadProtocol.Body packResult(ScanResult result) {
+    long byteCount = 0;
+    for (List<Batch> partials : result.partials()) {
+      for (Batch batch : partials) {
+        byteCount += batch.estimateBytes();
+      }
+    }
+    if (byteCount <= MAX_INLINE_BYTES) {
+      return new ReadProtocol.Scanned(result);
+    }
+    MemoryBudget memory = budgets.get();
+    memory.reserveBytes(byteCount);
+    UUID resultId = UUID.randomUUID();
+    entries.put(resultId, new Entry(result, memory));
+    return new ReadProtocol.Held(resultId, byteCount, result.statistics());
+  }
+
+  ReadProtocol.Body takeResult(UUID resultId) {
+    Entry entry = entries.asMap().remove(resultId);
+    return entry == null || entry.result == null
+        ? new ReadProtocol.Expired()
+        : new ReadProtocol.Scanned(entry.result);
+  }
+
+  void discardResult(UUID resultId) {
+    entries.invalidate(resultId);
+  }
+
+  /**
+   * Returns one partition. The result stays, so that the merge of that partition can be repeated.
+   */
+  ReadProtocol.Partition getPartition(ReadProtocol.PartitionRequest request) {
+    Entry entry = entries.getIfPresent(request.resultId());
+    if (entry == null) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE, "held result %s has expired", request.resultId());
+    }
+    synchronized (entry) {
+      if (entry.result != null) {
+        entry.partitions =
+            PartialPartitioner.partitionPartials(
+                request.groups(),
+                entry.result.partials().stream().flatMap(List::stream).toList(),
+                request.partitionCount());
+        entry.result = null;
+      }
+      checkArgument(
+          entry.partitions.size() == request.partitionCount(),
+          "partition count of a held result changed");
+      return new ReadProtocol.Partition(entry.partitions.get(request.partitionIndex()));
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package dev.skipline.cluster.routing;
+
+import dev.skipline.cluster.read.ReadProtocol;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.planner.access.GroupQuery;
+import dev.skipline.planner.access.ScanStream;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges partial aggregates that are too large for one broker. They stay on the nodes that computed
+ * them; other nodes each fetch and merge one hash partition and return its final groups.
+ */
+final class DistributedMerge implements Dispatcher.Protocol<Integer> {
+  private static final long BYTES_PER_PARTITION = 16 << 20;
+  private static final int MAX_PARTITION_COUNT = 256;
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  /** The nodes among which each partition goes to the least loaded. */
+  private static final int CANDIDATE_COUNT = 4;
+
+  private final Router router;
+  private final GroupQuery query;
+  private final List<ReadProtocol.Source> sources;
+  private final List<List<Batch>> brokerPartitions;
+  private final List<Integer> nodeIds;
+
+  private DistributedMerge(
+      Router router,
+      GroupQuery query,
+      List<ReadProtocol.Source> sources,
+      List<List<Batch>> brokerPartitions) {
+    this.router = router;
+    this.query = query;
+    this.sources = sources;
+    this.brokerPartitions = brokerPartitions;
+    nodeIds = router.listHealthyNodeIds();
+    Collections.shuffle(nodeIds);
+  }
+
+  /**
+   * Returns the final groups of the results that {@code scan} holds remotely and {@code
+   * localPartials}. If a held result is lost, its chunks are scanned again and every partition is
+   * merged again.
+   */
+  static List<Batch> mergeResults(
+      Router router,
+      DistributedScan scan,
+      GroupQuery query,
+      List<Batch> localPartials,
+      QueryContext context) {
+    List<Batch> partials = new ArrayList<>(localPartials);
+    int partitionCount =
+        Math.clamp(Math.ceilDiv(scan.getHeldBytes(), BYTES_PER_PARTITION), 1, MAX_PARTITION_COUNT);
+    context.getStatistics().addCount(QueryStatistics.Counter.MERGE_PARTITIONS, partitionCount);
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      List<Batch> results = new ArrayList<>();
+      UUID lostResultId =
+          new DistributedMerge(
+                  router,
+                  query,
+                  scan.listSources(),
+                  PartialPartitioner.partitionPartials(query.groups(), partials, partitionCount))
+              .collectResults(results, context);
+      if (lostResultId == null) {
+        return PartialPartitioner.combineResults(query.groups(), results, context.getMemory());
+      }
+      // A second loss suggests that the nodes cannot reach each other.
+      scan.repeatScan(lostResultId, attempt > 0);
+      for (ScanStream.Partial partial = scan.readPartial();
+          partial != null;
+          partial = scan.readPartial()) {
+        partials.add(partial.batch());
+      }
+    }
+    throw SqlException.of(
+        SqlState.CLUSTER_UNAVAILABLE,
+        "storage nodes could not exchange partial aggregates in %d attempts",
+        MAX_ATTEMPT_COUNT);
+  }
+
+  /**
+   * Adds the final batches of all partitions to {@code results}, or returns the ID of a lost
+   * result.
+   */
+  private @Nullable UUID collectResults(List<Batch> results, QueryContext context) {
+    try (Dispatcher<Integer> dispatcher =
+            new Dispatcher<>(router, this, 2 * nodeIds.size(), context);
+        MemoryReservation memory = new MemoryReservation(context.getMemory())) {
+      dispatcher.addTasks(IntStream.range(0, brokerPartitions.size()).boxed().toList());
+      for (var reply = dispatcher.awaitReply(); reply != null; reply = dispatcher.awaitReply()) {
+        if (reply.body() instanceof ReadProtocol.SourceLost lost) {
+          return lost.resultId();
+        }
+        for (Batch batch : ((ReadProtocol.Scanned) reply.body()).result().partials().getFirst()) {
+          memory.addBytes(batch.estimateBytes());
+          results.add(batch);
+        }
+      }
+      return null;
+    }
+  }
+
+  /** Any node can merge a partition, so its candidates stand in for the replicas of a file. */
+  @Override
+  public StoredFile getFile(Integer partition, UnaryOperator<Part> locator) {
+    List<Integer> candidates =
+        IntStream.range(0, CANDIDATE_COUNT)
+            .mapToObj(i ->
+                nodeIds.get((partition + i * nodeIds.size() / CANDIDATE_COUNT) % nodeIds.size()))
+            .distinct()
+            .toList();
+    return new StoredFile(new FileId(0, partition), 0, 0, candidates);
+  }
+
+  /** Merging a byte costs about as much as scanning a row. */
+  @Override
+  public long getRowCount(Integer partition) {
+    return BYTES_PER_PARTITION;
+  }
+
+  @Override
+  public boolean combinesTasks() {
+    return false;
+  }
+
+  @Override
+  public CompletableFuture<ReadProtocol.Reply> sendRequest(
+      NodeAddress address, List<Integer> tasks) {
+    int partition = tasks.getFirst();
+    return router
+        .getClient()
+        .call(
+            address,
+            ReadProtocol.MERGE,
+            new ReadProtocol.MergeRequest(
+                query,
+                partition,
+                brokerPartitions.size(),
+                sources,
+                brokerPartitions.get(partition)),
+            Dispatcher.REQUEST_TIMEOUT);
+  }
+}
