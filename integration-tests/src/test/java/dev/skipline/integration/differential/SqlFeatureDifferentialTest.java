@@ -54,25 +54,34 @@ class SqlFeatureDifferentialTest extends DifferentialTestBase {
 
   @Test
   void joinFormsMatch() throws Exception {
-    compareCombinations(
-        "SELECT %s FROM calls c %s JOIN %s ON c.tower = d.tower %s",
+    String join = " FROM calls c %s JOIN %s ON c.tower = d.tower %s ";
+    for (String template :
         List.of(
-            "id, d.tower, n",
-            "n % 3, count(*), count(id), avg(seconds)",
-            "n % 3, kind IS NULL, count(*), sum(seconds)"),
-        List.of("INNER", "LEFT", "RIGHT", "FULL"),
-        List.of(
-            "towers d(tower, region, n)", "repairs d(tower, n)", "(SELECT 5 AS tower, 12 AS n) d"),
-        List.of(
-            "",
-            "AND n > 10 AND dropped",
-            "AND seconds > n",
-            "AND false",
-            "WHERE n > 10",
-            "WHERE dropped",
-            "WHERE n IS NULL",
-            "WHERE coalesce(id, 0) < 99",
-            "WHERE seconds > n"));
+            "SELECT id, d.tower, n" + join,
+            "SELECT n / 9, count(*), count(id), avg(seconds)" + join + "GROUP BY 1",
+            "SELECT n / 9, kind IS NULL, count(*), sum(seconds)" + join + "GROUP BY 1, 2")) {
+      compareCombinations(
+          template,
+          List.of("INNER", "LEFT", "RIGHT", "FULL"),
+          List.of(
+              "towers d(tower, region, n)",
+              "repairs d(tower, n)",
+              "(SELECT 5 AS tower, 12 AS n) d"),
+          List.of(
+              "",
+              "AND n > 10 AND dropped",
+              "AND seconds > n",
+              "AND false",
+              "AND c.tower < 9",
+              "AND d.tower < 9",
+              "WHERE c.tower > 5",
+              "WHERE d.tower IN (1, 5)",
+              "WHERE n > 10",
+              "WHERE dropped",
+              "WHERE n IS NULL",
+              "WHERE coalesce(id, 0) < 99",
+              "WHERE seconds > n"));
+    }
   }
 
   @Test

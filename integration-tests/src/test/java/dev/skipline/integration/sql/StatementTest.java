@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -106,11 +108,11 @@ class StatementTest extends SqlTestBase {
   void readsMaterializedViewInItsOwnTimeZone() throws Exception {
     executeSql("CREATE TABLE events (at timestamptz, n int) WITH (time_column = 'at')");
     cluster.copyCsv(
-        "events", "2027-01-01 14:00Z,1\n2027-01-01 16:00Z,2\n2027-01-01 17:00Z,4\n".repeat(100));
+        "events", "2027-01-01 14:00Z,1\n2027-01-01 16:00Z,2\n2027-01-01 17:00Z,4\n".repeat(10_000));
     executeSql(
-        "SET TIME ZONE 'Asia/Tokyo'; CREATE MATERIALIZED VIEW daily AS SELECT at::date AS day, sum(n) + 1 AS total FROM events GROUP BY 1; SET TIME ZONE 'UTC'");
+        "SET TIME ZONE 'Asia/Tokyo'; CREATE MATERIALIZED VIEW daily AS SELECT at::date AS day, sum(n) + 1 AS total FROM events GROUP BY 1; SET TIME ZONE 'UTC'; SET skipline.cache = off");
     assertThat(queryRows("SELECT day, total FROM daily ORDER BY 1"))
-        .containsExactly("2027-01-01|101", "2027-01-02|601");
+        .containsExactly("2027-01-01|10001", "2027-01-02|60001");
     assertThat(explainAnalyze("TABLE daily").get("projections")).hasToString("[\"daily\"]");
   }
 
@@ -250,5 +252,22 @@ class StatementTest extends SqlTestBase {
     }
     assertThat(queryRows("SELECT n FROM generate_series(1, 1000000) n ORDER BY n OFFSET 999999"))
         .containsExactly("1000000");
+  }
+
+  @Test
+  void joinsLargeTableOnlyToSmallInput() throws Exception {
+    executeSql("CREATE TABLE large (id int, a int, b int, c int, d int) WITH (cluster_by = 'id')");
+    cluster.copyCsv(
+        "large (id)",
+        IntStream.range(0, 1_100_000).mapToObj(id -> id + "\n").collect(Collectors.joining()));
+    assertFails(admin, "0A000", "SELECT * FROM large x JOIN large y USING (id)");
+    JsonNode figures =
+        explainAnalyze("SELECT * FROM large x JOIN large y ON y.id = x.id + 500000 WHERE x.id < 3");
+    assertThat(figures.required("rows_returned").asInt()).isEqualTo(3);
+    assertThat(
+            explainAnalyze("SELECT * FROM large JOIN (VALUES (7), (900000)) v(id) USING (id)")
+                .required("rows_read")
+                .asInt())
+        .isBetween(2, 11_000);
   }
 }

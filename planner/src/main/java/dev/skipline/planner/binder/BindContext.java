@@ -53,7 +53,8 @@ public final class BindContext {
   }
 
   public BoundQuery bindQuery(Query query) {
-    return new QueryBinder(this).bindQuery(query, EnclosingScope.NONE);
+    return CatalogVectors.convertOutputs(
+        new QueryBinder(this).bindQuery(query, EnclosingScope.NONE), this);
   }
 
   public PlanContext getPlanContext() {

@@ -9,6 +9,8 @@ import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
+import dev.skipline.engine.vector.Vectors;
+import dev.skipline.planner.pgcatalog.UtilityFunctions;
 import dev.skipline.planner.plan.BrokerFunction;
 import dev.skipline.planner.plan.PlanContext;
 import dev.skipline.planner.plan.WindowCall;
@@ -78,7 +80,7 @@ final class ExpressionBinder {
           case Node.Literal(Constant value) -> value;
           case Node.NumberLiteral(String text) -> context.factory.createNumericLiteral(text);
           case Node.Operation(String name, List<Node> operands) ->
-              context.createCall(name, bindAll(operands));
+              bindOperation(name, bindAll(operands));
           case Node.FunctionCall call -> bindFunction(call);
           case Node.Cast cast -> bindCast(bindExpression(cast.operand()), cast.target());
           case Node.Placeholder(int number) -> context.parameters.bindParameter(number);
@@ -143,6 +145,18 @@ final class ExpressionBinder {
         : SqlException.of(SqlState.UNDEFINED_COLUMN, "column \"%s\" does not exist", name.name());
   }
 
+  private Expression bindOperation(String name, List<Expression> operands) {
+    if (name.equals("||")
+        && operands.stream().allMatch(operand -> operand.type().kind() == TypeKind.ARRAY)) {
+      DataType type = context.factory.findCommonType(Vectors.getTypes(operands));
+      return BrokerCalls.bindCall(
+          "array_cat", UtilityFunctions.defineConcatenation(type), operands, context);
+    }
+    return name.equals("subscript") && CatalogVectors.isVector(operands.getFirst())
+        ? CatalogVectors.bindSubscript(operands.getFirst(), operands.getLast(), context)
+        : context.createCall(name, operands);
+  }
+
   private Expression bindFunction(Node.FunctionCall call) {
     if (call.window() != null) {
       DeferredCalls target = requireStage(Stage.PROJECTION, SqlState.WINDOWING_ERROR, "window");
@@ -201,6 +215,9 @@ final class ExpressionBinder {
       // There are no OID alias types: such a cast converts an OID to its name or a name to its OID.
       return bindScalarFunction(
           target.name() + (operand.type().kind().isInteger() ? "out" : "in"), List.of(operand));
+    }
+    if (type.kind() == TypeKind.TEXT && CatalogVectors.isVector(operand)) {
+      return context.createCast(CatalogVectors.bindText(operand, context), type);
     }
     if (type.kind() == TypeKind.NUMERIC) {
       // The modifiers apply to this conversion alone.

@@ -28,7 +28,12 @@ import org.jspecify.annotations.Nullable;
 /** Set-returning functions, each bound as an array that {@link Plan.Unnest} expands. */
 final class SetFunctions {
   private static final Set<String> NAMES =
-      Set.of("unnest", "generate_series", "generate_subscripts", "_pg_expandarray");
+      Set.of(
+          "unnest",
+          "generate_series",
+          "generate_subscripts",
+          "_pg_expandarray",
+          "pg_partition_ancestors");
   private static final DataType ANY_ARRAY = DataType.ofArray(DataType.UNKNOWN);
 
   /** The record of {@code _pg_expandarray}, held as an array of its fields. */
@@ -56,6 +61,11 @@ final class SetFunctions {
                       && arguments.size() == 2
                       && arguments.getLast().equals(new Constant(1L, DataType.INTEGER))
                   ? bindSubscripts(arguments.getFirst(), DataType.INTEGER, context)
+                  : null;
+          // No table is a partition.
+          case "pg_partition_ancestors" ->
+              arguments.size() == 1
+                  ? new Constant(List.of(), DataType.ofArray(DataType.BIGINT))
                   : null;
           case "unnest" ->
               elementType != null && arguments.size() == 1 ? arguments.getFirst() : null;

@@ -105,9 +105,12 @@ final class AggregatePushdown {
             join.build(),
             split.extractKeys(join.conditions())));
     List<Expression> keys = split.extractKeys(aggregate.groups().keys());
-    // Further keys multiply the groups per join key; see journal/joins.md.
-    if (split.lowerKeys.isEmpty()
-        || (split.lowerKeys.size() > 1 && BroadcastJoin.isApplicable(top))) {
+    // A broadcast is cheaper if further keys multiply the groups per join key, or if the joins only
+    // filter; see journal/joins.md.
+    boolean prefersBroadcast =
+        split.lowerKeys.size() > 1
+            || aggregate.groups().keys().stream().allMatch(split::isLowerExpression);
+    if (split.lowerKeys.isEmpty() || (prefersBroadcast && BroadcastJoin.isApplicable(top))) {
       return null;
     }
     List<Expression> results =

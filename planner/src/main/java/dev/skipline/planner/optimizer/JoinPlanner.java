@@ -21,7 +21,6 @@ import dev.skipline.planner.sql.JoinKind;
 import dev.skipline.planner.sql.SqlLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -54,7 +53,7 @@ final class JoinPlanner {
     }
     if (!isReorderable(join)) {
       BitSet columns = collectColumnIds(join.conditions(), required);
-      return RowEstimates.estimateRows(join.left()) >= RowEstimates.estimateRows(join.right())
+      return RowEstimates.SMALLEST_FIRST.compare(join.left(), join.right()) >= 0
           ? joinInputs(join.kind(), join.left(), join.right(), join.conditions(), columns)
           : joinInputs(
               join.kind().swapSides(), join.right(), join.left(), join.conditions(), columns);
@@ -85,7 +84,7 @@ final class JoinPlanner {
    * itself first, so that a filter on any of its tables narrows the keys that prune the largest.
    */
   private Plan joinAll(List<Plan> inputs, List<Expression> conditions, BitSet required) {
-    inputs.sort(Comparator.comparingDouble(RowEstimates::estimateRows).reversed());
+    inputs.sort(RowEstimates.SMALLEST_FIRST.reversed());
     Plan result = inputs.removeFirst();
     while (!inputs.isEmpty()) {
       Plan group = inputs.removeLast();
@@ -172,7 +171,7 @@ final class JoinPlanner {
 
   /** Counts rows without transferring any column. */
   private boolean hasTooManyRows(Plan plan) {
-    return RowEstimates.findLargestTableSize(plan) > SqlLimits.MAX_SMALL_INPUT_ROWS
+    return RowEstimates.mayBeLarge(plan)
         && executor.tryCollectRows(
                 Plan.Project.selectColumns(optimizer.apply(plan, new BitSet()), List.of()),
                 SqlLimits.MAX_SMALL_INPUT_ROWS)

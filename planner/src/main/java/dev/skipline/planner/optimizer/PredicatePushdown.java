@@ -1,6 +1,7 @@
 package dev.skipline.planner.optimizer;
 
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expressions;
@@ -11,11 +12,16 @@ import dev.skipline.planner.plan.WindowCall;
 import dev.skipline.planner.sql.JoinKind;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Moves predicates as close to the scans as their meaning allows. */
 final class PredicatePushdown {
+  private static final Set<String> COMPARISONS = Set.of("=", "<", "<=", ">", ">=", "in");
+
   private PredicatePushdown() {}
 
   /** Returns a plan for the rows of {@code plan} that satisfy {@code conjuncts}. */
@@ -104,8 +110,42 @@ final class PredicatePushdown {
     if (kind == JoinKind.INNER) {
       conditions.addAll(extractCovered(conjuncts, join.outputs()));
     }
+    List<Expression> impliedOnLeft =
+        preservesLeft ? List.of() : transferComparisons(right, conditions, leftColumns);
+    if (!preservesRight) {
+      right.addAll(transferComparisons(left, conditions, rightColumns));
+    }
+    left.addAll(impliedOnLeft);
     return new Plan.Join(
         kind, pushPredicates(join.left(), left), pushPredicates(join.right(), right), conditions);
+  }
+
+  /** Given {@code a < 5} and the condition {@code a = b}, returns {@code b < 5} for a target b. */
+  private static List<Expression> transferComparisons(
+      List<Expression> conjuncts, List<Expression> conditions, List<ColumnReference> targets) {
+    Map<Expression, Expression> equalColumns = new HashMap<>();
+    for (Expression condition : conditions) {
+      if (condition instanceof Call call && call.function().equals("=")) {
+        for (List<Expression> pair : List.of(call.arguments(), call.arguments().reversed())) {
+          if (pair.getFirst() instanceof ColumnReference source
+              && pair.getLast() instanceof ColumnReference target
+              && source.type().equals(target.type())
+              && targets.contains(target)) {
+            equalColumns.put(source, target);
+          }
+        }
+      }
+    }
+    // Only comparisons are transferred, because they cannot fail on rows that have no match.
+    return conjuncts.stream()
+        .filter(conjunct ->
+            conjunct instanceof Call call
+                && COMPARISONS.contains(call.function())
+                && call.arguments().stream()
+                    .allMatch(operand ->
+                        operand instanceof Constant || equalColumns.containsKey(operand)))
+        .map(conjunct -> Expressions.rewrite(conjunct, equalColumns::get))
+        .toList();
   }
 
   /** Whether a conjunct removes every row in which all of {@code columns} are NULL. */

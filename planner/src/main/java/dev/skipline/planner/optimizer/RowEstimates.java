@@ -4,6 +4,8 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.planner.plan.Plan;
+import dev.skipline.planner.sql.SqlLimits;
+import java.util.Comparator;
 import java.util.Set;
 
 /** Rough row counts, which decide only which input of a join is tried as the small one first. */
@@ -13,9 +15,14 @@ final class RowEstimates {
   private static final double DEFAULT_SELECTIVITY = 0.5;
   private static final double GROUPS_PER_ROW = 0.001;
 
+  /** An input known to be small precedes one estimated to be, as a wrong guess costs a scan. */
+  static final Comparator<Plan> SMALLEST_FIRST =
+      Comparator.comparing(RowEstimates::mayBeLarge)
+          .thenComparingDouble(RowEstimates::estimateRows);
+
   private RowEstimates() {}
 
-  static double estimateRows(Plan plan) {
+  private static double estimateRows(Plan plan) {
     return switch (plan) {
       case Plan.Scan scan -> (double) scan.table().getParts(Projection.BASE_ID).getRowCount();
       case Plan.Values values -> values.rows().size();
@@ -36,10 +43,14 @@ final class RowEstimates {
     };
   }
 
-  static long findLargestTableSize(Plan plan) {
-    return plan instanceof Plan.Scan scan
-        ? scan.table().getParts(Projection.BASE_ID).getRowCount()
-        : plan.getInputs().stream().mapToLong(RowEstimates::findLargestTableSize).max().orElse(0);
+  /** Whether a table with too many rows for a small input can decide the size of {@code plan}. */
+  static boolean mayBeLarge(Plan plan) {
+    return switch (plan) {
+      case Plan.Scan scan -> estimateRows(scan) > SqlLimits.MAX_SMALL_INPUT_ROWS;
+      case Plan.Limit limit when limit.count() <= SqlLimits.MAX_SMALL_INPUT_ROWS -> false;
+      case Plan.Aggregate aggregate when aggregate.groups().keys().isEmpty() -> false;
+      default -> plan.getInputs().stream().anyMatch(RowEstimates::mayBeLarge);
+    };
   }
 
   private static boolean isEquality(Expression predicate) {

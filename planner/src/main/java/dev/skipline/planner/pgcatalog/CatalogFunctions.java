@@ -117,6 +117,15 @@ public final class CatalogFunctions {
           "has_database_privilege" ->
           BrokerFunction.of(BOOLEAN, this::hasPrivilege, UNKNOWN, UNKNOWN, TEXT)
               .withRequiredCount(2);
+      // Roles have no members.
+      case "pg_has_role" ->
+          BrokerFunction.of(
+              BOOLEAN,
+              arguments ->
+                  session.getUser().hasPrivilege(User.Privilege.ADMIN)
+                      || session.getUser().name().equals(arguments.getText(0)),
+              TEXT,
+              TEXT);
       // These describe kinds of objects that do not exist here, and give NULL for a missing object.
       case "obj_description",
           "col_description",

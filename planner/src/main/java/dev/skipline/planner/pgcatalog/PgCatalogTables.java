@@ -33,7 +33,7 @@ public final class PgCatalogTables {
       pg_constraint: oid oid, conname text, connamespace oid, contype text, condeferrable bool,
         condeferred bool, convalidated bool, conrelid oid, contypid oid, conindid oid,
         conparentid oid, confrelid oid, confupdtype text, confdeltype text, conkey int2[],
-        confkey int2[];
+        confkey int2[], conislocal bool, coninhcount int, connoinherit bool;
       pg_depend: classid oid, objid oid, objsubid int, refclassid oid, refobjid oid,
         refobjsubid int, deptype text;
       pg_description: objoid oid, classoid oid, objsubid int, description text;
@@ -101,7 +101,8 @@ public final class PgCatalogTables {
             "pg_index",
             """
             indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisvalid bool,
-            indkey int2[], indoption int2[], indisunique bool = f, indnullsnotdistinct bool = f,
+            indkey int2vector, indoption int2vector, indisunique bool = f,
+            indnullsnotdistinct bool = f,
             indisprimary bool = f, indisexclusion bool = f, indimmediate bool = t,
             indisclustered bool = f, indisready bool = t, indislive bool = t,
             indisreplident bool = f, indcollation oid[], indclass oid[], indexprs text, indpred text

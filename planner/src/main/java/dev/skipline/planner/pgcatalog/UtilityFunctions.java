@@ -7,13 +7,14 @@ import static dev.skipline.core.type.DataType.UNKNOWN;
 import com.google.common.base.Splitter;
 import dev.skipline.core.type.DataType;
 import dev.skipline.planner.plan.BrokerFunction;
+import dev.skipline.planner.plan.PlanExpressions;
 import dev.skipline.planner.sql.Identifiers;
 import dev.skipline.planner.sql.SqlErrors;
+import dev.skipline.planner.sql.SqlLimits;
 import dev.skipline.planner.sql.SqlParser;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Array and formatting functions that clients apply to catalog rows. */
@@ -69,15 +70,38 @@ public final class UtilityFunctions {
     };
   }
 
+  /** Returns the operator {@code ||} on two arrays of {@code type}, which skips a NULL operand. */
+  public static BrokerFunction defineConcatenation(DataType type) {
+    return BrokerFunction.of(type, UtilityFunctions::concatenateArrays, type, type).asNonStrict();
+  }
+
+  private static @Nullable Object concatenateArrays(BrokerFunction.Arguments arguments) {
+    if (!arguments.hasValue(0) || !arguments.hasValue(1)) {
+      return arguments.values().get(arguments.hasValue(0) ? 0 : 1);
+    }
+    checkArrayLength((long) arguments.getArray(0).size() + arguments.getArray(1).size());
+    return PlanExpressions.concatenate(arguments.getArray(0), arguments.getArray(1));
+  }
+
+  private static void checkArrayLength(long length) {
+    SqlLimits.checkCount(length, SqlLimits.MAX_SMALL_INPUT_ROWS, "array elements");
+  }
+
   private static boolean hasDimension(BrokerFunction.Arguments arguments) {
     return arguments.getLong(1) == 1 && !arguments.getArray(0).isEmpty();
   }
 
   private static String joinArray(BrokerFunction.Arguments arguments) {
-    return arguments.getArray(0).stream()
-        .filter(Objects::nonNull)
-        .map(String.class::cast)
-        .collect(Collectors.joining(arguments.getText(1)));
+    StringJoiner text = new StringJoiner(arguments.getText(1));
+    for (Object element : arguments.getArray(0)) {
+      if (element != null) {
+        SqlLimits.checkCount(
+            text.add((String) element).length(),
+            SqlLimits.MAX_LENGTH,
+            "characters from array_to_string");
+      }
+    }
+    return text.toString();
   }
 
   private static @Nullable List<String> splitText(BrokerFunction.Arguments arguments) {
@@ -85,6 +109,8 @@ public final class UtilityFunctions {
       return null;
     }
     String text = arguments.getText(0);
+    SqlLimits.checkCount(
+        text.length(), SqlLimits.MAX_SMALL_INPUT_ROWS, "characters in string_to_array");
     if (text.isEmpty() || !arguments.hasValue(1)) {
       return text.codePoints().mapToObj(Character::toString).toList();
     }

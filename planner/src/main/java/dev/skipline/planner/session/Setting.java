@@ -17,6 +17,7 @@ enum Setting {
   /** Has no effect, because no notices are sent. */
   CLIENT_MIN_MESSAGES("client_min_messages", "notice", false, SettingValues::parseText),
   DATE_STYLE("DateStyle", "ISO, MDY", true, SettingValues::parseDateStyle),
+  DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "columnar", false),
   DEFAULT_TRANSACTION_ISOLATION(
       "default_transaction_isolation", "read committed", false, SettingValues::parseIsolationLevel),
   DEFAULT_TRANSACTION_READ_ONLY(

@@ -33,6 +33,7 @@ final class TypeParser {
       case "bigint", "int8" -> new TypeName("int8", DataType.BIGINT);
       case "oid", "regclass", "regtype", "regnamespace", "regproc" ->
           new TypeName(name, DataType.BIGINT);
+      case "int2vector" -> TypeName.INT2_VECTOR;
       case "real", "float4" -> new TypeName("float4", DataType.REAL);
       case "float8" -> new TypeName("float8", DataType.DOUBLE);
       case "double" -> {

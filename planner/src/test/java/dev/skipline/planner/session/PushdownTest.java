@@ -3,6 +3,7 @@ package dev.skipline.planner.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.type.DataType;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.TableQuery;
@@ -144,5 +145,15 @@ class PushdownTest extends SessionFixture {
     assertThat(describeScan(groups + "ORDER BY n, 2 LIMIT 2")).doesNotContain("Top");
     assertThat(describeScan(groups + "HAVING max(id) > 0 ORDER BY n LIMIT 2"))
         .doesNotContain("Top");
+  }
+
+  @Test
+  void reducesFilteringJoinToPredicatesOnBothInputs() {
+    assertThat(
+            describeScan(
+                "SELECT count(*) FROM calls c JOIN towers t ON t.tower = c.tower WHERE c.tower > 1"))
+        .isEqualTo("Aggregate: count(*); Filter: ((tower > 1) AND (tower IN (2, 3)))");
+    assertThat(Expressions.toSql(database.queries.getFirst().predicate(), _ -> "t.tower"))
+        .isEqualTo("(t.tower > 1)");
   }
 }
