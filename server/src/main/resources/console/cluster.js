@@ -61,10 +61,13 @@ function isUp(node) {
 function createNodeCell(node) {
   const load = `${Math.min(100, Math.round(100 * node.cpu_utilization))}%`;
   const storedBytes = node.stored_bytes === null ? "" : ` · ${formatBytes(node.stored_bytes)}`;
-  const cell = createElement("div", isUp(node) ? "node" : "node down",
+  const cell = createElement(
+    "div",
+    isUp(node) ? "node" : "node down",
     node.address,
     createElement("strong", "", isUp(node) ? load : "–"),
-    `${node.zone} · ${node.state}${storedBytes}`);
+    `${node.zone} · ${node.state}${storedBytes}`,
+  );
   cell.style.setProperty("--load", isUp(node) ? load : "0%");
   return cell;
 }
