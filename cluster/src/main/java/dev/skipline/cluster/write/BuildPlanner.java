@@ -100,12 +100,12 @@ final class BuildPlanner {
     pendingWeight += weight;
   }
 
-  /** Aims at a segment per node, so that all nodes share the queries on a hot part. */
+  /** More segments spread a hot part over more nodes, but each costs a query one more request. */
   private void splitByKey(int day, LongArrayList slotBounds, List<Sample> samples) {
     long weight = sumWeights(samples);
-    long segmentCount =
-        Math.max(
-            Math.ceilDiv(weight, maxWeight), Math.clamp(weight / MIN_SEGMENT_WEIGHT, 1, nodeCount));
+    long smallSegmentCount = weight / MIN_SEGMENT_WEIGHT;
+    long spread = Math.min(smallSegmentCount, (long) (4 * Math.sqrt((double) smallSegmentCount)));
+    long segmentCount = Math.max(Math.ceilDiv(weight, maxWeight), Math.clamp(spread, 1, nodeCount));
     long[] bounds = slotBounds.toLongArray();
     List<Selection> selections = new ArrayList<>();
     byte[] lowKey = null;

@@ -42,7 +42,10 @@ final class GroupCollector implements AutoCloseable {
    * Adds the rows of {@code reads}; {@code output} yields partial batches of the query's layout.
    */
   void addReads(List<PartRead> reads, ScanOutput output) {
-    List<PartRead> uncached = context.isCacheEnabled() ? addThroughCache(reads, output) : reads;
+    List<PartRead> unanswered =
+        SynopsisAggregates.answerReads(pruner, reads, output, merger::addPartial);
+    List<PartRead> uncached =
+        context.isCacheEnabled() ? addThroughCache(unanswered, output) : unanswered;
     if (!uncached.isEmpty()) {
       drainStream(
           pruner.startScan(uncached, output), partial -> merger.addPartial(partial.batch()));
