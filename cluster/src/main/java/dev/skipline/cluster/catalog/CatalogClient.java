@@ -65,18 +65,25 @@ public final class CatalogClient implements AutoCloseable {
   private @Nullable CompletableFuture<Empty> nextRead;
 
   /** Written only by the running read. */
-  private volatile CatalogState state = CatalogState.EMPTY;
+  private volatile CatalogState state;
 
   public CatalogClient(RpcClient rpc, List<NodeAddress> members) {
-    this(rpc, members, null);
+    this(rpc, members, CatalogState.EMPTY);
+  }
+
+  /** Starts from a committed state, whose memory the client then shares. */
+  CatalogClient(RpcClient rpc, List<NodeAddress> members, CatalogState state) {
+    this(rpc, members, state, null);
   }
 
   /** Creates the client of a broker, which then appears in the cluster's health. */
   public CatalogClient(RpcClient rpc, NodeConfig broker) {
-    this(rpc, broker.catalogMembers(), broker);
+    this(rpc, broker.catalogMembers(), CatalogState.EMPTY, broker);
   }
 
-  private CatalogClient(RpcClient rpc, List<NodeAddress> members, @Nullable NodeConfig broker) {
+  private CatalogClient(
+      RpcClient rpc, List<NodeAddress> members, CatalogState state, @Nullable NodeConfig broker) {
+    this.state = state;
     this.broker = broker;
     connection = new CatalogConnection(rpc, members, RETRY_INTERVAL);
     var _ =

@@ -165,7 +165,12 @@ public final class CatalogNode implements AutoCloseable {
       if (rewrites != null) {
         rewrites.close();
       }
-      rewrites = term == null ? null : new RewriteScheduler(rpc, catalogMembers);
+      rewrites =
+          term == null
+              ? null
+              : new RewriteScheduler(
+                  rpc,
+                  new CatalogClient(rpc, catalogMembers, term.member().getAppliedLog().state()));
     }
     return current;
   }

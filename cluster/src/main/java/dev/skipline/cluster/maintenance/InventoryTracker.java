@@ -13,6 +13,7 @@ import dev.skipline.storage.part.FileId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -136,15 +138,25 @@ final class InventoryTracker {
             Math.max(
                 MIN_PERIOD_SECONDS,
                 fileCount / FILES_PER_SECOND + state.nodes().size() / NODES_PER_SECOND));
-    List<StorageNodeInfo> due = new ArrayList<>();
-    for (StorageNodeInfo node : state.nodes().values()) {
+    List<StorageNodeInfo> nodes = new ArrayList<>(state.nodes().values());
+    nodes.removeIf(node -> !node.isLive());
+    Collections.shuffle(nodes);
+    Map<Integer, Long> ageNanos = new HashMap<>();
+    for (StorageNodeInfo node : nodes) {
       Check check = findValidCheck(state, node.id());
-      if (node.isLive() && (check == null || System.nanoTime() - check.timeNanos() > periodNanos)) {
-        due.add(node);
-      }
+      ageNanos.put(
+          node.id(), check == null ? Long.MAX_VALUE : System.nanoTime() - check.timeNanos());
     }
-    Collections.shuffle(due);
-    return due.subList(0, Math.min(due.size(), MAX_NODES_PER_ROUND));
+    if (ageNanos.values().stream().noneMatch(age -> age > periodNanos)) {
+      return List.of();
+    }
+    // A round reads the whole catalog, so it includes the nodes that would soon be due.
+    ToLongFunction<StorageNodeInfo> getAge = node -> requireNonNull(ageNanos.get(node.id()));
+    return nodes.stream()
+        .filter(node -> getAge.applyAsLong(node) > periodNanos / 2)
+        .sorted(Comparator.comparingLong(getAge).reversed())
+        .limit(MAX_NODES_PER_ROUND)
+        .toList();
   }
 
   private Map<Integer, Inventory> fetchInventories(List<StorageNodeInfo> nodes) {

@@ -4,7 +4,6 @@ import dev.skipline.cluster.catalog.CatalogClient;
 import dev.skipline.cluster.catalog.CatalogLease;
 import dev.skipline.cluster.catalog.state.CatalogState;
 import dev.skipline.cluster.catalog.state.Commit;
-import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.cluster.write.WriteJob;
 import dev.skipline.core.error.SqlException;
@@ -59,9 +58,9 @@ public final class RewriteScheduler implements AutoCloseable {
       new QueryContext(false, false, new MemoryBudget("rewrite", 0, null));
   private volatile boolean isClosed;
 
-  /** Starts the scheduler of one leadership term. */
-  public RewriteScheduler(RpcClient client, List<NodeAddress> catalogMembers) {
-    catalog = new CatalogClient(client, catalogMembers);
+  /** Starts the scheduler of one leadership term. Closing it closes {@code catalog}. */
+  public RewriteScheduler(RpcClient client, CatalogClient catalog) {
+    this.catalog = catalog;
     this.client = client;
 
     threads =

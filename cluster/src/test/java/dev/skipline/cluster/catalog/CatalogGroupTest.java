@@ -87,12 +87,11 @@ class CatalogGroupTest {
 
       cluster.stopNodes("catalog-1");
       cluster.wipeDisk("catalog-1");
+      corruptSnapshots(cluster.findLeaderName());
       cluster.startNodes("catalog-1");
 
       cluster.stopNodes("catalog-2");
-      for (Path snapshot : findFiles("catalog-2", "snapshot.")) {
-        Files.write(snapshot, new byte[100]);
-      }
+      corruptSnapshots("catalog-2");
       cluster.startNodes("catalog-2");
       assertThat(findFiles("catalog-2", "raft-corrupt-")).hasSize(1);
 
@@ -128,6 +127,12 @@ class CatalogGroupTest {
       cluster.startNodes(MEMBERS);
 
       assertThat(readTableNames(cluster.createClient())).containsExactly("acknowledged");
+    }
+  }
+
+  private void corruptSnapshots(String node) throws IOException {
+    for (Path snapshot : findFiles(node, "snapshot.")) {
+      Files.write(snapshot, new byte[100]);
     }
   }
 

@@ -70,6 +70,7 @@ class HealingTest {
 
     cluster.stopNodes("storage-1", "storage-2");
     cluster.copyDisk("copy", "storage-1");
+    Files.writeString(directory.resolve("storage-1/identity.properties"), "corrupt");
     cluster.wipeDisk("storage-2");
     cluster.startNodes("storage-1", "storage-2");
     waitUntil("both nodes are rebuilt", this::areAllReplicasIntact);

@@ -26,6 +26,10 @@ public record Part(
   /** The day of rows whose time is NULL, and of all rows of a table without a time column. */
   public static final int NO_DAY = Integer.MIN_VALUE;
 
+  public Part {
+    segments = PackedFileList.copyOf(segments);
+  }
+
   public FileId getId() {
     return manifest.id();
   }

@@ -41,6 +41,8 @@ final class CatalogStateMachine extends BaseStateMachine {
   private volatile AppliedLog applied = AppliedLog.of(CatalogState.EMPTY);
   private volatile @Nullable DirectorySync directorySync;
 
+  private volatile boolean logFailed;
+
   // Confined to Ratis's apply thread.
   private @Nullable ByteBuffer partialRestore;
   private @Nullable CompletableFuture<Long> runningSnapshot;
@@ -51,6 +53,28 @@ final class CatalogStateMachine extends BaseStateMachine {
 
   DirectorySync getDirectorySync() {
     return requireNonNull(directorySync);
+  }
+
+  boolean hasLogFailed() {
+    return logFailed;
+  }
+
+  /** After one failed write Ratis fails all later ones, but keeps the server running. */
+  @Override
+  public void notifyLogFailed(Throwable failure, @Nullable LogEntryProto entry) {
+    if (!logFailed) {
+      logFailed = true;
+      LOGGER.error("Cannot write the Raft log: {}", failure.toString());
+    }
+  }
+
+  boolean isSnapshotIntact() {
+    FileInfo file = snapshots.getLatestSnapshot().getFile();
+    try {
+      return MD5FileUtil.computeMd5ForFile(file.getPath().toFile()).equals(file.getFileDigest());
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   @Override
@@ -154,8 +178,10 @@ final class CatalogStateMachine extends BaseStateMachine {
   private long writeSnapshot(CatalogState state, TermIndex lastApplied) {
     Path path = snapshots.getSnapshotFile(lastApplied.getTerm(), lastApplied.getIndex()).toPath();
     try {
-      DurableFiles.writeFile(path, CatalogCodec.encodeRecord(CatalogSnapshot.of(state)));
-      MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(path.toFile());
+      byte[] content = CatalogCodec.encodeRecord(CatalogSnapshot.of(state));
+      MD5Hash digest = MD5Hash.newInstance(MD5FileUtil.newMD5().digest(content));
+      DurableFiles.writeFile(path, content);
+      MD5FileUtil.saveMD5File(path.toFile(), digest);
       snapshots.updateLatestSnapshot(
           new SingleFileSnapshotInfo(new FileInfo(path, digest), lastApplied));
       return lastApplied.getIndex();

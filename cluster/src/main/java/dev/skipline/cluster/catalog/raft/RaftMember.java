@@ -32,7 +32,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a member's Ratis server. Ratis ends it after a disk error. */
+/** One run of a member's Ratis server. A disk error ends it. */
 public final class RaftMember implements AutoCloseable {
   private static final long REPLY_TIMEOUT_SECONDS = 120;
 
@@ -63,6 +63,10 @@ public final class RaftMember implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(RaftSettings.GROUP_ID);
+      long startIndex = division.getRaftLog().getStartIndex();
+      if (startIndex > stateMachine.getLastAppliedTermIndex().getIndex() + 1) {
+        throw new IOException("no snapshot covers the Raft log before index " + startIndex);
+      }
     } catch (IOException | RuntimeException failure) {
       server.close();
       throw failure;
@@ -78,7 +82,7 @@ public final class RaftMember implements AutoCloseable {
   }
 
   boolean isAlive() {
-    return division.getInfo().isAlive();
+    return division.getInfo().isAlive() && !stateMachine.hasLogFailed();
   }
 
   /** Returns whether the log holds everything that this member may have acknowledged. */
@@ -87,7 +91,7 @@ public final class RaftMember implements AutoCloseable {
     return floor != null && getLastEntry().compareTo(floor.lastEntry()) >= 0;
   }
 
-  AppliedLog getAppliedLog() {
+  public AppliedLog getAppliedLog() {
     return stateMachine.getAppliedLog();
   }
 

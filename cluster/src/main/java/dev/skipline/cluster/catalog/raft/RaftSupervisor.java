@@ -9,11 +9,11 @@ import dev.skipline.cluster.store.DurableFiles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
-import org.apache.ratis.io.CorruptedFileException;
-import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +22,7 @@ public final class RaftSupervisor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftSupervisor.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+  private static final long MIN_USABLE_BYTES = 4 << 20;
 
   private final NodeConfig config;
   private final RpcClient rpc;
@@ -82,7 +83,9 @@ public final class RaftSupervisor implements AutoCloseable {
       return new RaftMember(config, directory, rpc);
     } catch (IOException | RuntimeException failure) {
       if (config.catalogMembers().size() == 1
-          || Throwables.getCausalChain(failure).stream().noneMatch(RaftSupervisor::isCorruption)) {
+          || directory.toFile().getUsableSpace() < MIN_USABLE_BYTES
+          || Throwables.getCausalChain(failure).stream()
+              .anyMatch(RaftSupervisor::rulesOutCorruption)) {
         throw failure;
       }
       Path quarantine = directory.resolveSibling("raft-corrupt-" + System.currentTimeMillis());
@@ -93,10 +96,12 @@ public final class RaftSupervisor implements AutoCloseable {
     }
   }
 
-  private static boolean isCorruption(Throwable failure) {
-    return failure instanceof ChecksumException
-        || failure instanceof CorruptedFileException
-        || (failure instanceof SqlException error && error.getState() == SqlState.DATA_CORRUPTED);
+  /** Ratis reports damaged files with many exception types, so the other causes are listed. */
+  private static boolean rulesOutCorruption(Throwable failure) {
+    return failure instanceof Error
+        || (failure instanceof FileSystemException && !(failure instanceof NoSuchFileException))
+        || (failure instanceof SqlException error
+            && error.getState() == SqlState.FEATURE_NOT_SUPPORTED);
   }
 
   private void superviseMember() {
@@ -110,12 +115,12 @@ public final class RaftSupervisor implements AutoCloseable {
               member.getTransport().findFloor());
         }
         while (member.isAlive()) {
-          Thread.sleep(RESTART_DELAY);
+          Thread.sleep(POLL_INTERVAL);
         }
-        Thread.sleep(RESTART_DELAY);
         try {
-          LOGGER.warn("Restarting the stopped Raft server");
+          LOGGER.warn("Restarting the Raft server after a failure");
           member.close();
+          Thread.sleep(RESTART_DELAY);
           member = openMember();
         } catch (IOException | RuntimeException failure) {
           LOGGER.error("Cannot restart the Raft server", failure);

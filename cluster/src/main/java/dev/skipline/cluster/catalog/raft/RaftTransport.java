@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -28,8 +29,10 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
@@ -179,6 +182,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
+    if (request.getSnapshotChunk().getRequestIndex() == 0 && !stateMachine.isSnapshotIntact()) {
+      throw new IllegalStateException("the latest snapshot is damaged");
+    }
     return InstallSnapshotReplyProto.parseFrom(
         callPeer(INSTALL_SNAPSHOT, request.getServerRequest(), request));
   }
@@ -209,12 +215,40 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
         }
       }
     } catch (ExecutionException failure) {
+      if (method.equals(INSTALL_SNAPSHOT)) {
+        delaySnapshotRetry();
+      }
       throw new IOException(failure.getCause());
     } catch (InterruptedException _) {
       call.cancel(false);
       Thread.currentThread().interrupt();
       throw new InterruptedIOException(method.name() + " to " + peer + " was interrupted");
     }
+  }
+
+  /**
+   * Writes a new snapshot if the latest one is unreadable, which Ratis reports as an illegal state.
+   */
+  @Override
+  public void handleException(RaftPeerId peerId, Exception failure, boolean reconnect) {
+    if (failure instanceof IllegalStateException) {
+      var _ =
+          requireNonNull(server)
+              .snapshotManagementAsync(
+                  SnapshotManagementRequest.newCreate(
+                      ClientId.randomId(),
+                      RaftSettings.toPeer(self).getId(),
+                      RaftSettings.GROUP_ID,
+                      0,
+                      CALL_TIMEOUT.toMillis(),
+                      1));
+      delaySnapshotRetry();
+    }
+  }
+
+  /** Ratis retries a failed snapshot transfer in a loop without any delay. */
+  private static void delaySnapshotRetry() {
+    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500));
   }
 
   private @Nullable FollowerInfo findFollower(RaftRpcRequestProto header) {
@@ -251,9 +285,6 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   @Override
   public void addRaftPeers(Collection<RaftPeer> peers) {}
-
-  @Override
-  public void handleException(RaftPeerId peerId, Exception failure, boolean reconnect) {}
 
   @Override
   public void close() {}
