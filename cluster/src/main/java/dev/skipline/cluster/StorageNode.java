@@ -48,9 +48,10 @@ public final class StorageNode implements AutoCloseable {
 
   @Override
   public void close() {
+    loadWorker.close();
     membership.close();
     server.close();
-    loadWorker.close();
+
     reads.close();
     scrubber.close();
     client.close();

@@ -107,7 +107,7 @@ public final class RewriteScheduler implements AutoCloseable {
     Table table = cached.findTable(tableId);
     if (table == null
         || (listExpiredParts(table).isEmpty()
-            && planCompaction(table, 1).getRemovedParts().isEmpty())) {
+            && planCompaction(cached, table).getRemovedParts().isEmpty())) {
       return false;
     }
     try (CatalogLease lease = catalog.readState()) {
@@ -117,8 +117,7 @@ public final class RewriteScheduler implements AutoCloseable {
 
   private boolean rewriteTable(CatalogState state, Table table) {
     List<Part> expiredParts = listExpiredParts(table);
-    RewritePlan plan =
-        expiredParts.isEmpty() ? planCompaction(table, state.nodes().size()) : new RewritePlan();
+    RewritePlan plan = expiredParts.isEmpty() ? planCompaction(state, table) : new RewritePlan();
     plan.removeParts(expiredParts);
     if (plan.getRemovedParts().isEmpty()) {
       return false;
@@ -158,7 +157,7 @@ public final class RewriteScheduler implements AutoCloseable {
   }
 
   /** Visits the newest days first, since most queries read them. */
-  private RewritePlan planCompaction(Table table, int nodeCount) {
+  private RewritePlan planCompaction(CatalogState state, Table table) {
     RewritePlan plan = new RewritePlan();
     table
         .getParts(Projection.BASE_ID)
@@ -170,12 +169,21 @@ public final class RewriteScheduler implements AutoCloseable {
             List<Part> merged =
                 CompactionPolicy.selectMerge(
                     parts.getPartsByDay().getOrDefault(day, List.of()), idleTime);
-            if (!merged.isEmpty() && !plan.isFull(nodeCount)) {
+            if (!merged.isEmpty()
+                && !plan.isFull(state.nodes().size())
+                && areReadable(merged, state)) {
               plan.mergeParts(merged);
             }
           }
         });
     return plan;
+  }
+
+  private static boolean areReadable(List<Part> parts, CatalogState state) {
+    return parts.stream()
+        .flatMap(part -> part.segments().stream())
+        .allMatch(segment ->
+            segment.replicas().stream().anyMatch(nodeId -> state.getNode(nodeId).isLive()));
   }
 
   private Duration measureIdleTime(TableDay day, List<Part> baseParts) {

@@ -9,9 +9,9 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,7 @@ final class ColumnPacker {
   private int[] entriesByStart = {};
 
   PackedRows packBatch(Batch batch) {
-    int[] rows = IntStream.range(0, batch.rowCount()).toArray();
+    int[] rows = Vectors.createSequence(0, batch.rowCount());
     int[] offsets = new int[batch.columns().size()];
     batchOutput.clear();
     for (int column = 0; column < offsets.length; column++) {

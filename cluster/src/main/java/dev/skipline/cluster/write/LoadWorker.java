@@ -1,5 +1,6 @@
 package dev.skipline.cluster.write;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.cluster.catalog.state.StorageNodeInfo;
 import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.cluster.rpc.NodeAddress;
@@ -22,6 +23,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -41,6 +43,7 @@ import java.util.function.Function;
 public final class LoadWorker implements AutoCloseable {
   private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
   private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() * 2 / 5;
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
   private static final int FETCH_RESULT_BYTES = 1 << 20;
 
   private final NodeAddress address;
@@ -57,6 +60,8 @@ public final class LoadWorker implements AutoCloseable {
   private final ScheduledExecutorService cleaner =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("write-cleaner").daemon().factory());
+
+  private volatile boolean isStopping;
 
   /** Registers the handlers with {@code server}, which listens at {@code address}. */
   public LoadWorker(NodeAddress address, FileStore store, RpcClient client, RpcServer server) {
@@ -81,10 +86,22 @@ public final class LoadWorker implements AutoCloseable {
                 .thenApplyAsync(result -> replicateSegments(request, result), transfers));
     server.register(
         WriteProtocol.FETCH, request -> fetchers.submitTask(0, () -> copySlices(request)));
+    server.register(
+        WriteProtocol.VERIFY,
+        request ->
+            fetchers.submitTask(
+                0,
+                () -> {
+                  request.runIds().forEach(getSession(request.writeId())::verifyRun);
+                  return Empty.INSTANCE;
+                }));
     var _ = cleaner.scheduleWithFixedDelay(this::closeExpiredSessions, 5, 5, TimeUnit.SECONDS);
   }
 
   private Capacity renewSession(long writeId) {
+    if (isStopping && !sessions.containsKey(writeId)) {
+      throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the node is shutting down");
+    }
     sessions
         .computeIfAbsent(writeId, _ -> new WorkerSession(store.getTemporaryDirectory(), writeId))
         .renew();
@@ -125,7 +142,8 @@ public final class LoadWorker implements AutoCloseable {
             StandardOpenOption.WRITE)) {
       Channels.newOutputStream(channel.position(upload.offset())).write(upload.bytes());
     }
-    session.addUploadedBytes(upload.pieceId(), upload.bytes().length);
+    session.addUpload(
+        upload.pieceId(), CheckedRange.of(upload.offset(), upload.bytes(), upload.bytes().length));
     return Empty.INSTANCE;
   }
 
@@ -223,8 +241,14 @@ public final class LoadWorker implements AutoCloseable {
     return new BuildResult(result.fetchedRowCount(), result.segments(), failures);
   }
 
+  /** Refuses new writes and gives open ones time to end. Call it before closing the RPC server. */
   @Override
   public void close() {
+    isStopping = true;
+    long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
+    while (!sessions.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+    }
     cleaner.shutdownNow();
     workers.close();
     fetchers.close();

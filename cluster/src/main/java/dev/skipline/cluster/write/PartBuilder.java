@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.cluster.catalog.state.StorageNodeInfo;
+import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.write.WriteProtocol.BuildRequest;
 import dev.skipline.cluster.write.WriteProtocol.BuildResult;
 import dev.skipline.cluster.write.WriteProtocol.BuiltSegment;
@@ -18,7 +19,10 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.storage.manifest.Manifest;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.segment.SegmentSummary;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -61,6 +65,7 @@ final class PartBuilder {
       }
     });
     builds.awaitTasks(context);
+    verifyRuns(runsByProjection.values(), builds, context);
     long expectedCount = runsByProjection.values().stream().mapToLong(RunSet::getRowCount).sum();
     checkState(
         fetchedRowCount.get() == expectedCount,
@@ -68,6 +73,35 @@ final class PartBuilder {
         fetchedRowCount,
         expectedCount);
     return parts.stream().sorted(Comparator.comparingLong(Part::minTime)).toList();
+  }
+
+  private void verifyRuns(Collection<RunSet> runSets, TaskGroup tasks, QueryContext context) {
+    Map<NodeAddress, List<Long>> runIdsByNode = new HashMap<>();
+    for (RunSet runs : runSets) {
+      runs.findRuns(Integer.MIN_VALUE, Integer.MAX_VALUE)
+          .forEach((node, runIds) ->
+              runIdsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).addAll(runIds));
+    }
+    runIdsByNode.forEach((node, runIds) ->
+        tasks.startTask(
+            () -> {
+              try {
+                job.getClient()
+                    .callBlocking(
+                        node,
+                        WriteProtocol.VERIFY,
+                        new WriteProtocol.VerifyRequest(job.getWriteId(), runIds),
+                        WriteProtocol.WORK_TIMEOUT);
+              } catch (SqlException failure) {
+                throw SqlException.of(
+                    SqlState.CLUSTER_UNAVAILABLE,
+                    "cannot verify the sorted rows on %s: %s",
+                    node,
+                    failure.getMessage());
+              }
+            },
+            context));
+    tasks.awaitTasks(context);
   }
 
   /** The task that finishes last writes the group's manifests. */

@@ -33,6 +33,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -70,10 +71,8 @@ final class PieceSorter {
 
   SortResult sortPiece() throws IOException {
     switch (request.source()) {
-      case InputRows rows -> {
-        session.checkUploaded(request.pieceId(), rows.byteCount());
-        sortInput(rows.piece());
-      }
+      case InputRows rows ->
+          sortInput(rows.piece(), session.removeUploads(request.pieceId(), rows.byteCount()));
       case SegmentRows rows -> {
         try (Segment segment = Segment.open(store.getPath(store.getFile(rows.file().id())))) {
           var _ =
@@ -87,7 +86,7 @@ final class PieceSorter {
     return new SortResult(rowCount, runs);
   }
 
-  private void sortInput(Piece piece) throws IOException {
+  private void sortInput(Piece piece, Collection<CheckedRange> uploads) throws IOException {
     Path path = session.resolvePath("piece", request.pieceId());
     try (Arena arena = Arena.ofConfined();
         FileChannel channel = FileChannel.open(path, StandardOpenOption.DELETE_ON_CLOSE)) {
@@ -105,6 +104,7 @@ final class PieceSorter {
           sortNewRows(new PackedSource(records.layout().columns(), blocks));
         }
       }
+      CheckedRange.verifyRanges(data, uploads);
     }
   }
 
@@ -185,7 +185,7 @@ final class PieceSorter {
     int[] order = layout.sortRows(source.copyColumn(TimeSlots.COLUMN), source);
     long runId = ((long) request.pieceId() << Integer.SIZE) | runs.size();
     List<Column> columns = layout.listRunColumns();
-    long[] columnOffsets = new long[columns.size()];
+    List<CheckedRange> ranges = new ArrayList<>();
     try (FileChannel channel =
         FileChannel.open(
             session.resolvePath("run", runId),
@@ -194,20 +194,27 @@ final class PieceSorter {
             StandardOpenOption.WRITE)) {
       OutputStream file = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
       long offset = 0;
-      for (int index = 0; index < columns.size(); index++) {
+      for (Column column : columns) {
         session.checkOpen();
         output.clear();
-        packer.packColumn(source.readColumn(columns.get(index), buffer), order, output);
+        packer.packColumn(source.readColumn(column, buffer), order, output);
         RunColumn.appendCheckpoints(output, order.length);
         int length = output.alignToByte();
         file.write(output.getBytes(), 0, length);
-        columnOffsets[index] = offset;
+        ranges.add(CheckedRange.of(offset, output.getBytes(), length));
         offset += length;
       }
       file.write(new byte[PackedBits.PADDING_BYTES]);
       file.flush();
-      Run run = new Run(runId, layout, order.length, session.mapFile(channel), columnOffsets);
-      session.addRun(runId, run);
+      MemorySegment data = session.mapFile(channel);
+      Run run =
+          new Run(
+              runId,
+              layout,
+              order.length,
+              data,
+              ranges.stream().mapToLong(CheckedRange::offset).toArray());
+      session.addRun(runId, run, () -> CheckedRange.verifyRanges(data, ranges));
       runs.add(new RunSummary(runId, layout.id(), order.length, days, run.takeSamples()));
     } catch (IOException failure) {
       throw SqlException.from(failure);

@@ -14,6 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 
 /** One projection's rows of one piece, sorted by slot and key, in a mapped temporary file. */
 final class Run {
@@ -88,6 +90,18 @@ final class Run {
     long weight = Math.max(file.byteSize(), (long) rowCount * MIN_ROW_WEIGHT);
     int count = (int) Math.min(rowCount, Math.max(MIN_SAMPLE_COUNT, weight / SAMPLE_WEIGHT));
     int start = ThreadLocalRandom.current().nextInt(rowCount);
+    // A few long values can hold most of the bytes, so large text columns are weighed exactly.
+    List<RunColumn> largeColumns =
+        LongStream.of(columnOffsets)
+            .mapToObj(offset -> new RunColumn(file, offset, rowCount))
+            .filter(column -> column.countTextBytesBefore(rowCount) > weight / 8)
+            .toList();
+    LongUnaryOperator sumTextBytes =
+        end ->
+            largeColumns.stream()
+                .mapToLong(column -> column.countTextBytesBefore((int) (end * rowCount / count)))
+                .sum();
+    long evenWeight = (weight - sumTextBytes.applyAsLong(count)) / count;
     List<Sample> samples = new ArrayList<>(count);
     for (long i = 0; i < count; i++) {
       int row = (int) ((i * rowCount + start) / count);
@@ -96,7 +110,7 @@ final class Run {
           new Sample(
               slots.readNumber(row),
               Arrays.copyOf(key, Math.min(key.length, MAX_SAMPLE_KEY_BYTES)),
-              weight / count));
+              evenWeight + sumTextBytes.applyAsLong(i + 1) - sumTextBytes.applyAsLong(i)));
     }
     return samples;
   }

@@ -80,6 +80,11 @@ final class RunColumn {
     return width == Long.SIZE ? bits : bits & ((1L << width) - 1);
   }
 
+  /** Returns the text bytes of the rows before {@code row}; 0 if the text is a dictionary. */
+  int countTextBytesBefore(int row) {
+    return header.entryCount() > 0 ? 0 : findTextStart(countValuesBefore(row));
+  }
+
   boolean isNull(int row) {
     return countValuesBefore(row + 1) == countValuesBefore(row);
   }

@@ -5,17 +5,27 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 
-/** Runs write tasks in order on a bounded number of threads and within a memory limit. */
+/**
+ * Runs write tasks in order, at low priority, on a fixed number of threads and within a memory
+ * limit.
+ */
 final class WorkExecutor implements AutoCloseable {
   private final ExecutorService threads;
   private final int memoryMebibytes;
   private final Semaphore memory;
 
   WorkExecutor(String name, int threadCount, long memoryBytes) {
+    ThreadFactory factory = Thread.ofPlatform().name(name + "-", 0).daemon().factory();
     threads =
         Executors.newFixedThreadPool(
-            threadCount, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+            threadCount,
+            worker ->
+                factory.newThread(() -> {
+                  ThreadPriority.lowerCurrentThread();
+                  worker.run();
+                }));
     memoryMebibytes = (int) (memoryBytes >> 20);
     memory = new Semaphore(memoryMebibytes, true);
   }

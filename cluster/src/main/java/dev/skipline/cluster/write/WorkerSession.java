@@ -11,9 +11,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +27,8 @@ final class WorkerSession implements AutoCloseable {
   private final Path directory;
   private final Arena arena = Arena.ofShared();
   private final Map<Long, Run> runs = new ConcurrentHashMap<>();
-  private final Map<Integer, Long> uploadedBytes = new ConcurrentHashMap<>();
+  private final Map<Integer, Queue<CheckedRange>> uploadsByPiece = new ConcurrentHashMap<>();
+  private final Map<Long, Runnable> runVerifiers = new ConcurrentHashMap<>();
   private volatile long renewalNanos = System.nanoTime();
   private volatile boolean isClosed;
 
@@ -67,19 +70,31 @@ final class WorkerSession implements AutoCloseable {
     return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
   }
 
-  void addUploadedBytes(int pieceId, long byteCount) {
-    uploadedBytes.merge(pieceId, byteCount, Long::sum);
+  void addUpload(int pieceId, CheckedRange range) {
+    uploadsByPiece.computeIfAbsent(pieceId, _ -> new ConcurrentLinkedQueue<>()).add(range);
   }
 
-  /** Detects a restart during the upload, after which the piece's file would have a hole. */
-  void checkUploaded(int pieceId, long byteCount) {
-    if (!Objects.equals(uploadedBytes.remove(pieceId), byteCount)) {
+  /** Returns the piece's ranges, or throws if a restart during the upload has lost some. */
+  Collection<CheckedRange> removeUploads(int pieceId, long byteCount) {
+    Queue<CheckedRange> ranges = uploadsByPiece.remove(pieceId);
+    if (ranges == null || ranges.stream().mapToLong(CheckedRange::length).sum() != byteCount) {
       throw createMissingError();
     }
+    return ranges;
   }
 
-  void addRun(long runId, Run run) {
+  void addRun(long runId, Run run, Runnable verifier) {
     runs.put(runId, run);
+    runVerifiers.put(runId, verifier);
+  }
+
+  /** Fetches read parts of columns, so the checksums are verified after the last of them. */
+  void verifyRun(long runId) {
+    Runnable verifier = runVerifiers.get(runId);
+    if (verifier == null) {
+      throw createMissingError();
+    }
+    verifier.run();
   }
 
   Run getRun(long runId) {

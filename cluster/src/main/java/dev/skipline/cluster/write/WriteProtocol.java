@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * coordinator -> node  SORT    decodes a piece into a sorted run per projection; returns key samples
  * coordinator -> node  BUILD   merges one key range of all runs into segments, and replicates them
  * node        -> node  FETCH   returns that key range of the callee's runs
+ * coordinator -> node  VERIFY  checks that the runs were not corrupted on disk
  * coordinator -> node  CLOSE   deletes the session's temporary files
  * </pre>
  */
@@ -37,6 +38,8 @@ public final class WriteProtocol {
       new RpcMethod<>("write.build", BuildRequest.class, BuildResult.class).asBulk();
   static final RpcMethod<FetchRequest, FetchResult> FETCH =
       new RpcMethod<>("write.fetch", FetchRequest.class, FetchResult.class).asBulk();
+  static final RpcMethod<VerifyRequest, Empty> VERIFY =
+      new RpcMethod<>("write.verify", VerifyRequest.class, Empty.class);
   static final RpcMethod<Session, Empty> CLOSE =
       new RpcMethod<>("write.close", Session.class, Empty.class);
 
@@ -134,6 +137,9 @@ public final class WriteProtocol {
 
   /** Why a node did not store a file. */
   public record NodeFailure(int nodeId, SqlState state, String message) {}
+
+  /** Asks whether the runs match their checksums. */
+  public record VerifyRequest(long writeId, List<Long> runIds) {}
 
   /** Asks for the selected rows of the runs. */
   public record FetchRequest(long writeId, List<Long> runIds, Selection selection) {}
