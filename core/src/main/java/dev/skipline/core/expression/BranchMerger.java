@@ -1,8 +1,10 @@
 package dev.skipline.core.expression;
 
+import dev.skipline.core.function.Kernels;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import java.util.ArrayList;
@@ -38,11 +40,14 @@ final class BranchMerger {
     VectorBuilder concatenated = new VectorBuilder(type, rowCount + 1);
     concatenated.appendNull();
     int[] indexes = new int[rowCount];
+    long textLength = 0;
     for (int branch = 0; branch < branches.size(); branch++) {
       RowSelection selection = selections.get(branch);
       for (int i = 0; i < selection.count(); i++) {
         indexes[selection.rows()[i]] = concatenated.size() + i;
+        textLength += branches.get(branch) instanceof TextVector text ? text.getLength(i) : 0;
       }
+      Kernels.checkTextLength(textLength);
       concatenated.appendVector(branches.get(branch));
     }
     return concatenated.build().selectRows(indexes, rowCount);

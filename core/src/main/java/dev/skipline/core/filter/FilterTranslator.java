@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * operands keep their order.
  */
 public final class FilterTranslator {
+  /** Bounds planning time, since inverting a function takes up to 128 evaluations per range. */
+  private static final int MAX_INVERTED_RANGES = 1000;
+
   private FilterTranslator() {}
 
   /** Returns the rows for which {@code predicate} is TRUE. */
@@ -147,7 +150,8 @@ public final class FilterTranslator {
               value.type(), items.stream().map(item -> ((Constant) item).value()).toList()),
           expected);
     }
-    if (MonotonicFunction.of(createTest(">=", value, items.getFirst())) == null) {
+    if (items.size() > MAX_INVERTED_RANGES
+        || MonotonicFunction.of(createTest(">=", value, items.getFirst())) == null) {
       return null;
     }
     return combineFilters(
@@ -204,7 +208,8 @@ public final class FilterTranslator {
               domain.contains(
                   Domain.ofValues(call.type(), Collections.singleton(fallback.value())))));
     }
-    MonotonicFunction function = MonotonicFunction.of(call);
+    MonotonicFunction function =
+        domain.getRangeCount() > MAX_INVERTED_RANGES ? null : MonotonicFunction.of(call);
     return function == null
         ? null
         : constrainValue(function.getOperand(), function.findPreimage((LongDomain) domain));

@@ -76,14 +76,14 @@ final class DateTimeArithmetic {
     registry
         .define("age", TIMESTAMP, TIMESTAMP)
         .withResult(INTERVAL)
-        .asRowFunction(row -> computeAge(row.getLong(0), row.getLong(1)));
+        .asRowFunction(row -> computeAge(row.getLong(0), row.getLong(1), utc));
     registry
         .define("age", TIMESTAMPTZ, TIMESTAMPTZ)
         .withZone()
         .withResult(INTERVAL)
         .asRowFunctionFactory(call -> {
           ZoneOffsets zone = getZone(call);
-          return row -> computeAge(zone.toLocal(row.getLong(0)), zone.toLocal(row.getLong(1)));
+          return row -> computeAge(row.getLong(0), row.getLong(1), zone);
         });
   }
 
@@ -127,14 +127,12 @@ final class DateTimeArithmetic {
   }
 
   /** Subtracts field by field, borrowing the length of the earlier time's month. */
-  private static Interval computeAge(long end, long start) {
+  private static Interval computeAge(long end, long start, ZoneOffsets zone) {
     if (end < start) {
-      return computeElapsedFields(end, start).negate();
+      return computeAge(/* end= */ start, /* start= */ end, zone).negate();
     }
-    return computeElapsedFields(start, end);
-  }
-
-  private static Interval computeElapsedFields(long earlier, long later) {
+    long earlier = zone.toLocal(start);
+    long later = zone.toLocal(end);
     LocalDate earlierDate = Timestamps.toLocalDate(earlier);
     LocalDate laterDate = Timestamps.toLocalDate(later);
     long micros = Timestamps.getMicroOfDay(later) - Timestamps.getMicroOfDay(earlier);

@@ -63,7 +63,8 @@ public final class Kernels {
     return call.arguments().get(index).type();
   }
 
-  static int checkTextLength(long length) {
+  /** Returns {@code length}, or throws if one batch may not have that much computed text. */
+  public static int checkTextLength(long length) {
     if (length > MAX_TEXT_LENGTH) {
       throw SqlException.of(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

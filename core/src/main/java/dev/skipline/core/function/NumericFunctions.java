@@ -8,6 +8,8 @@ import static dev.skipline.core.type.TypeKind.NUMERIC;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
 import com.google.common.math.LongMath;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.type.DataType;
@@ -21,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Functions of DECIMAL and NUMERIC values, with PostgreSQL 15's result scales. */
 final class NumericFunctions {
+  /** Bounds the time of a series expansion, which a cancellation cannot interrupt. */
+  private static final int MAX_SERIES_DIGITS = 80;
+
+  private static final int GUARD_DIGITS = 20;
+
   private NumericFunctions() {}
 
   static void registerFunctions(FunctionRegistry registry) {
@@ -128,7 +135,7 @@ final class NumericFunctions {
     return computeRounded(
         exponent,
         Decimals.selectResultScale(exponent, value.scale()),
-        context -> BigDecimalMath.exp(value, context));
+        context -> BigDecimalMath.exp(value, checkPrecision(context)));
   }
 
   private static BigDecimal computeNaturalLogarithm(BigDecimal value) {
@@ -136,7 +143,7 @@ final class NumericFunctions {
     return computeRounded(
         exponent,
         Decimals.selectResultScale(exponent, value.scale()),
-        context -> BigDecimalMath.log(value, context));
+        context -> BigDecimalMath.log(value, checkPrecision(context)));
   }
 
   private static BigDecimal computeLogarithm(BigDecimal base, BigDecimal value) {
@@ -145,7 +152,7 @@ final class NumericFunctions {
         exponent,
         Decimals.selectResultScale(exponent, Math.max(base.scale(), value.scale())),
         context ->
-            BigDecimalMath.log(value, context)
+            BigDecimalMath.log(value, checkPrecision(context))
                 .divide(Decimals.checkDivisor(BigDecimalMath.log(base, context)), context));
   }
 
@@ -170,7 +177,7 @@ final class NumericFunctions {
         context ->
             isInteger
                 ? base.pow(power.intValue(), context)
-                : BigDecimalMath.pow(base, power, context));
+                : BigDecimalMath.pow(base, power, checkPrecision(context)));
   }
 
   /**
@@ -186,8 +193,20 @@ final class NumericFunctions {
     }
     return Decimals.checkNumeric(
         function
-            .apply(new MathContext(exponent + scale + 20))
+            .apply(new MathContext(exponent + scale + GUARD_DIGITS))
             .setScale(scale, RoundingMode.HALF_UP));
+  }
+
+  private static MathContext checkPrecision(MathContext context) {
+    int digitCount = context.getPrecision() - GUARD_DIGITS;
+    if (digitCount > MAX_SERIES_DIGITS) {
+      throw SqlException.of(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "numeric logarithm or exponential has %d digits; the limit is %d",
+          digitCount,
+          MAX_SERIES_DIGITS);
+    }
+    return context;
   }
 
   private static int estimateLogarithmExponent(BigDecimal value) {

@@ -21,6 +21,8 @@ import java.util.StringJoiner;
 
 /** The less common string functions, which decode each row to a {@link String}. */
 final class StringFunctions {
+  private static final int MAX_REPEATED_LENGTH = 1_000_000;
+
   private StringFunctions() {}
 
   static void registerFunctions(FunctionRegistry registry) {
@@ -126,7 +128,14 @@ final class StringFunctions {
   }
 
   private static String repeatText(String text, int count) {
-    checkTextLength((long) text.length() * count);
+    long length = (long) text.codePointCount(0, text.length()) * count;
+    if (length > MAX_REPEATED_LENGTH) {
+      throw SqlException.of(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "requested length %d exceeds %d characters",
+          length,
+          MAX_REPEATED_LENGTH);
+    }
     return text.repeat(count);
   }
 
