@@ -42,7 +42,7 @@ public final class ScanStudy {
   private static final int SEGMENT_COUNT = 12;
   private static final int SEGMENT_CHUNKS = 8;
   private static final int ROW_COUNT = SEGMENT_COUNT * SEGMENT_CHUNKS * ColumnChunk.MAX_ROWS;
-  private static final int WARMUP_ROUNDS = 4;
+  private static final int WARMUP_ROUNDS = 10;
   private static final int MEASURED_ROUNDS = 5;
   private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);

@@ -3,14 +3,18 @@ package dev.skipline.engine.aggregate;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.group.GroupTable;
 import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.partition.PackedRows;
+import dev.skipline.engine.partition.RowUnpacker;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.vector.Vectors;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -27,11 +31,11 @@ public final class Aggregator implements AutoCloseable {
   private final List<Expression> keys;
   private final boolean mergesInput;
   private final MemoryReservation memory;
+  private final List<DataType> partialTypes;
   private final GroupTable groups;
   private final List<State> states = new ArrayList<>();
   private final List<AggregateCall> calls = new ArrayList<>();
-  private final List<Accumulator> accumulatorsByCall = new ArrayList<>();
-  private int partialColumnCount;
+  private final IntArrayList statesByCall = new IntArrayList();
 
   public Aggregator(ScanOutput.Groups output, MemoryBudget budget) {
     this(output.keys(), false, budget);
@@ -52,8 +56,8 @@ public final class Aggregator implements AutoCloseable {
     this.keys = keys;
     this.mergesInput = mergesInput;
     memory = new MemoryReservation(budget);
-    groups = new GroupTable(Vectors.getTypes(keys), memory);
-    partialColumnCount = keys.size();
+    partialTypes = Vectors.getTypes(keys);
+    groups = new GroupTable(partialTypes, budget);
   }
 
   private void addAggregate(AggregateCall call, AggregateInput input) {
@@ -64,11 +68,11 @@ public final class Aggregator implements AutoCloseable {
       index++;
     }
     if (index == states.size()) {
-      states.add(new State(type, input, type.createAccumulator(memory), partialColumnCount));
+      states.add(new State(type, input, type.createAccumulator(memory), partialTypes.size()));
     }
     calls.add(call);
-    accumulatorsByCall.add(states.get(index).accumulator);
-    partialColumnCount += type.getColumnTypes().size();
+    statesByCall.add(index);
+    partialTypes.addAll(type.getColumnTypes());
   }
 
   /** Evaluates the keys, filters and arguments over {@code columns}, and aggregates the rows. */
@@ -110,13 +114,38 @@ public final class Aggregator implements AutoCloseable {
 
   /** Merges a partial batch, which may be retained but is never modified. */
   public void mergePartial(Batch partial) {
+    if (isPacked(partial)) {
+      new RowUnpacker(partialTypes).unpackRows(PackedRows.listAll(partial), this::mergePartial);
+      return;
+    }
     int rowCount = partial.rowCount();
     int[] groupIds = new int[rowCount];
     assignGroups(partial, groupIds);
     for (State state : states) {
       state.accumulator.mergeStates(
           groupIds,
-          new Batch(rowCount, partial.columns().subList(state.firstColumn, partialColumnCount)));
+          new Batch(rowCount, partial.columns().subList(state.firstColumn, partialTypes.size())));
+    }
+  }
+
+  boolean isPacked(Batch partial) {
+    return PackedRows.isPacked(partial, partialTypes);
+  }
+
+  List<DataType> getPartialTypes() {
+    return partialTypes;
+  }
+
+  /** Removes all groups and keeps room for as many. */
+  void clearGroups() {
+    int groupCount = getGroupCount();
+    if (groupCount > 0) {
+      groups.clearGroups();
+      memory.close();
+      states.replaceAll(state ->
+          new State(
+              state.type, state.input, state.type.createAccumulator(memory), state.firstColumn));
+      states.forEach(state -> state.accumulator.ensureCapacity(groupCount + groupCount / 16));
     }
   }
 
@@ -124,15 +153,9 @@ public final class Aggregator implements AutoCloseable {
     return keys;
   }
 
-  /** Allocates for {@code groupCount} groups at once, which saves the copies of growth. */
-  public void reserveGroups(int groupCount) {
-    groups.reserveGroups(groupCount);
-    states.forEach(state -> state.accumulator.ensureCapacity(groupCount));
-  }
-
   /** See {@link GroupTable#allowDuplicateKeys}. */
-  public void allowDuplicateKeys() {
-    groups.allowDuplicateKeys();
+  public void allowDuplicateKeys(boolean allowed) {
+    groups.allowDuplicateKeys(allowed);
   }
 
   public int getGroupCount() {
@@ -162,7 +185,7 @@ public final class Aggregator implements AutoCloseable {
       int count = Math.min(maxBatchRows, getGroupCount() - from);
       List<Vector> columns = new ArrayList<>(groups.getKeys(from, count).columns());
       for (int call = 0; call < calls.size(); call++) {
-        Accumulator accumulator = accumulatorsByCall.get(call);
+        Accumulator accumulator = states.get(statesByCall.getInt(call)).accumulator;
         if (isFinal) {
           columns.add(accumulator.buildResults(calls.get(call), from, count));
         } else {
@@ -236,6 +259,7 @@ public final class Aggregator implements AutoCloseable {
 
   @Override
   public void close() {
+    groups.close();
     memory.close();
   }
 }

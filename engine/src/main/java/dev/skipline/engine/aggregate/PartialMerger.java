@@ -3,11 +3,14 @@ package dev.skipline.engine.aggregate;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.sort.Sorter;
 import dev.skipline.engine.vector.Vectors;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,32 +25,38 @@ public final class PartialMerger implements AutoCloseable {
   private final Supplier<Aggregator> aggregatorFactory;
   private final ScanOutput.Groups output;
   private final MemoryBudget budget;
-  private Aggregator aggregator;
+  private final MemoryReservation resultMemory;
+  private final Aggregator aggregator;
   private @Nullable PartitionedPartials partitions;
 
   public PartialMerger(ScanOutput.Groups output, MemoryBudget budget) {
     this.output = output;
     this.budget = budget;
+    resultMemory = new MemoryReservation(budget);
     aggregatorFactory = () -> new Aggregator(output, budget);
     aggregator = aggregatorFactory.get();
   }
 
   /** Adds a partial batch, which may be retained but is never modified. */
   public void addPartial(Batch partial) {
-    if (partitions == null || !partitions.offerPartial(partial)) {
+    if (aggregator.isPacked(partial)) {
+      getPartitions().addPacked(partial);
+    } else {
       aggregator.mergePartial(partial);
     }
-    if (aggregator.getGroupCount() > MAX_UNPARTITIONED_GROUPS) {
-      if (partitions == null) {
-        partitions =
-            new PartitionedPartials(aggregatorFactory, aggregator.getKeys().size(), budget);
-      }
-      partitions.drainAggregator(aggregator);
-      aggregator = aggregatorFactory.get();
+    if (aggregator.getGroupCount() > 2 * MAX_UNPARTITIONED_GROUPS) {
+      getPartitions().drainAggregator(aggregator);
     }
     if (partitions != null) {
       partitions.mergeIfRepetitive();
     }
+  }
+
+  private PartitionedPartials getPartitions() {
+    if (partitions == null) {
+      partitions = new PartitionedPartials(aggregatorFactory, budget);
+    }
+    return partitions;
   }
 
   /**
@@ -58,7 +67,7 @@ public final class PartialMerger implements AutoCloseable {
       return aggregator.buildPartialBatches();
     }
     partitions.drainAggregator(aggregator);
-    return partitions.listBatches();
+    return partitions.getBatches();
   }
 
   public List<Batch> buildFinalBatches(Runnable checkCancellation) {
@@ -78,28 +87,38 @@ public final class PartialMerger implements AutoCloseable {
     }
     partitions.drainAggregator(aggregator);
     if (limit > MAX_UNPARTITIONED_GROUPS || PartialPartitioner.splitsByValue(output)) {
-      partitions.mergePartitions(Aggregator::buildFinalBatches, checkCancellation);
-      return partitions.listBatches();
+      List<Batch> results = new ArrayList<>();
+      mergePartitions(
+          batch -> {
+            resultMemory.addBytes(batch.estimateBytes());
+            results.add(batch);
+          },
+          checkCancellation);
+      return results;
     }
     List<DataType> types = Vectors.getTypes(output.keys());
     output.aggregates().forEach(call -> types.add(call.type()));
     try (Sorter sorter = new Sorter(types, order, limit, budget)) {
-      partitions.mergePartitions(
-          merged -> {
-            List<Batch> batches = merged.buildFinalBatches();
-            synchronized (sorter) {
-              batches.forEach(sorter::addBatch);
-            }
-            return List.of();
-          },
-          checkCancellation);
+      mergePartitions(sorter::addBatch, checkCancellation);
       return sorter.buildBatches();
     }
+  }
+
+  private void mergePartitions(Consumer<Batch> consumer, Runnable checkCancellation) {
+    getPartitions()
+        .mergePartitions(merged -> {
+          checkCancellation.run();
+          List<Batch> batches = merged.buildFinalBatches();
+          synchronized (this) {
+            batches.forEach(consumer);
+          }
+        });
   }
 
   @Override
   public void close() {
     aggregator.close();
+    resultMemory.close();
     if (partitions != null) {
       partitions.close();
     }

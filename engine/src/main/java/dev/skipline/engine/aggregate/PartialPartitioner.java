@@ -10,6 +10,9 @@ import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.collect.ListSplitter;
 import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.partition.PackedRows;
+import dev.skipline.engine.partition.RowPacker;
+import dev.skipline.engine.partition.RowUnpacker;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
@@ -34,12 +37,32 @@ public final class PartialPartitioner {
       ScanOutput.Groups groups, List<Batch> partials, int partitionCount) {
     List<List<Batch>> partitions =
         Stream.<List<Batch>>generate(ArrayList::new).limit(partitionCount).toList();
+    List<DataType> types = AggregateStates.getPartialTypes(groups);
     for (Batch partial : partials) {
-      BiConsumer<Integer, Batch> add = (index, batch) -> partitions.get(index).add(batch);
-      if (splitsByValue(groups)) {
-        splitByValue(groups, partial, partitionCount, add);
+      BiConsumer<Integer, Batch> add =
+          (index, batch) -> {
+            if (batch.rowCount() > 0) {
+              partitions.get(index).add(batch);
+            }
+          };
+      boolean isPacked = PackedRows.isPacked(partial, types);
+      if (!splitsByValue(groups)) {
+        splitByKey(
+            isPacked ? partial : RowPacker.packBatch(partial, groups.keys().size()),
+            partitionCount,
+            add);
+      } else if (isPacked) {
+        new RowUnpacker(types)
+            .unpackRows(
+                PackedRows.listAll(partial),
+                rows ->
+                    splitByValue(
+                        groups,
+                        Vectors.concatenateBatches(types, List.of(rows)),
+                        partitionCount,
+                        add));
       } else {
-        RowPartitions.of(partial, groups.keys().size(), partitionCount).forEachBatch(add);
+        splitByValue(groups, partial, partitionCount, add);
       }
     }
     return partitions;
@@ -89,6 +112,25 @@ public final class PartialPartitioner {
         && groups.aggregates().stream()
             .allMatch(
                 call -> call.function() == AggregateFunction.COUNT && !StateType.of(call).boxed());
+  }
+
+  private static void splitByKey(
+      Batch packed, int partitionCount, BiConsumer<Integer, Batch> consumer) {
+    int end = 0;
+    for (int partition = 0; partition < partitionCount; partition++) {
+      int start = end;
+      while (end < packed.rowCount()
+          && new PackedRows(packed, end).getPartition()
+                  * partitionCount
+                  / PackedRows.PARTITION_COUNT
+              == partition) {
+        end++;
+      }
+      consumer.accept(
+          partition,
+          Vectors.compactText(
+              packed.selectRows(Vectors.createSequence(start, end - start), end - start)));
+    }
   }
 
   /** Partition 0 gets every key and the plain counts; the others get the keys with values. */

@@ -3,65 +3,57 @@ package dev.skipline.engine.aggregate;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.partition.PackedRows;
+import dev.skipline.engine.partition.RowPacker;
+import dev.skipline.engine.partition.RowUnpacker;
 import dev.skipline.engine.vector.Vectors;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Partial batches, radix-partitioned by key hash so that each partition can be merged within the
- * CPU cache. Storage nodes and brokers partition alike, so a batch is scattered only once. Several
+ * Packed partial batches, which are merged one partition at a time within the CPU cache. Several
  * threads may call {@link #drainAggregator} and {@link #mergeIfRepetitive}.
  */
 public final class PartitionedPartials implements AutoCloseable {
-
-  private static final int PARTITION_COUNT = RowPartitions.FINEST_COUNT;
-  private static final int MIN_SCATTERED_ROWS = 64 * PARTITION_COUNT;
+  private static final int MIN_SAMPLED_ROWS = 1 << 20;
+  private static final int ROWS_PER_WORKER = 1 << 20;
 
   private final Supplier<Aggregator> aggregatorFactory;
-  private final int keyCount;
   private final MemoryBudget budget;
-  private final AtomicLong reservedBytes = new AtomicLong();
-  private final List<List<Batch>> partitions =
-      Stream.<List<Batch>>generate(ArrayList::new).limit(PARTITION_COUNT).toList();
+  private List<Batch> batches = new ArrayList<>();
+  private final MemoryReservation memory;
   private long rowCount;
-  private long nextSampleRowCount = 1 << 20;
+  private long nextSampleRowCount = MIN_SAMPLED_ROWS;
 
-  /** The group count of the last merged partition, which estimates that of every other. */
-  private volatile int partitionGroupCount;
-
-  public PartitionedPartials(
-      Supplier<Aggregator> aggregatorFactory, int keyCount, MemoryBudget budget) {
+  public PartitionedPartials(Supplier<Aggregator> aggregatorFactory, MemoryBudget budget) {
     this.aggregatorFactory = aggregatorFactory;
-    this.keyCount = keyCount;
     this.budget = budget;
+    memory = new MemoryReservation(budget);
   }
 
-  /** Moves the groups of {@code aggregator} here, and closes it. */
+  /** Moves the groups of {@code aggregator} here, which leaves it empty. */
   public void drainAggregator(Aggregator aggregator) {
-    try (aggregator) {
-      for (Batch partial : aggregator.buildPartialBatches(4 * Vectors.MAX_OUTPUT_ROWS)) {
-        addRows(RowPartitions.of(partial, keyCount, PARTITION_COUNT));
-      }
+    for (Batch partial : aggregator.buildPartialBatches(4 * Vectors.MAX_OUTPUT_ROWS)) {
+      addPacked(RowPacker.packBatch(partial, aggregator.getKeys().size()));
     }
+    aggregator.clearGroups();
   }
 
-  /** Adds {@code partial}, unless it would split into batches too small to be worth keeping. */
-  boolean offerPartial(Batch partial) {
-    RowPartitions rows = RowPartitions.of(partial, keyCount, PARTITION_COUNT);
-    if (partial.rowCount() < MIN_SCATTERED_ROWS && !rows.isSinglePartition()) {
-      return false;
-    }
-    addRows(rows);
-    return true;
+  synchronized void addPacked(Batch packed) {
+    memory.addBytes(packed.estimateBytes());
+    batches.add(packed);
+    PackedRows.listAll(packed).forEach(rows -> rowCount += rows.getRowCount());
   }
 
   /**
@@ -72,39 +64,39 @@ public final class PartitionedPartials implements AutoCloseable {
     if (rowCount < nextSampleRowCount) {
       return -1;
     }
-    // A node that merges its share of a distributed merge uses only some of the partitions.
-    int[] used =
-        IntStream.range(0, PARTITION_COUNT)
-            .filter(index -> !partitions.get(index).isEmpty())
-            .toArray();
-    mergePartition(used[0], Aggregator::buildPartialBatches);
-    long groupCount = (long) partitionGroupCount * used.length;
-    boolean isRepetitive = rowCount > 4 * groupCount;
+    List<List<PackedRows>> partitions = listPartitions();
+    AtomicLong groupCount = new AtomicLong();
+    mergeEach(
+        new ArrayDeque<>(partitions.subList(0, 1)),
+        sample -> groupCount.set((long) sample.getGroupCount() * partitions.size()));
+    boolean isRepetitive = rowCount > 5 * groupCount.get();
     if (isRepetitive) {
-      mergePartitions(Aggregator::buildPartialBatches, () -> {});
-      rowCount = groupCount;
+      try (PartitionedPartials merged = new PartitionedPartials(aggregatorFactory, budget)) {
+        mergePartitions(merged::drainAggregator);
+        memory.close();
+        batches = new ArrayList<>();
+        rowCount = 0;
+        merged.batches.forEach(this::addPacked);
+      }
     }
-    nextSampleRowCount = Math.max(1 << 20, Math.max(rowCount + rowCount / 4, 5 * groupCount));
-    return isRepetitive ? groupCount : -1;
+    nextSampleRowCount =
+        Math.max(MIN_SAMPLED_ROWS, Math.max(rowCount + rowCount / 4, 6 * groupCount.get()));
+    return isRepetitive ? rowCount : -1;
   }
 
-  public List<Batch> listBatches() {
-    return partitions.stream().flatMap(List::stream).toList();
+  public List<Batch> getBatches() {
+    return batches;
   }
 
-  /** Replaces the batches of each partition by the {@code output} of their merge, in parallel. */
-  void mergePartitions(Function<Aggregator, List<Batch>> output, Runnable checkCancellation) {
-    AtomicInteger nextPartition = new AtomicInteger();
-    Runnable worker =
-        () -> {
-          for (int index = nextPartition.getAndIncrement();
-              index < PARTITION_COUNT;
-              index = nextPartition.getAndIncrement()) {
-            checkCancellation.run();
-            mergePartition(index, output);
-          }
-        };
-    CompletableFuture<?>[] workers = new CompletableFuture<?>[Math.clamp(rowCount >> 19, 1, 32)];
+  /**
+   * Merges each partition and passes it to {@code consumer}, in parallel if there are many rows.
+   */
+  void mergePartitions(Consumer<Aggregator> consumer) {
+    Queue<List<PackedRows>> partitions = new ConcurrentLinkedQueue<>(listPartitions());
+    Runnable worker = () -> mergeEach(partitions, consumer);
+    CompletableFuture<?>[] workers =
+        new CompletableFuture<?>
+            [Math.clamp(rowCount / ROWS_PER_WORKER, 1, Runtime.getRuntime().availableProcessors())];
     // The caller is the last worker, so a small merge needs no other thread.
     Arrays.setAll(
         workers,
@@ -119,43 +111,30 @@ public final class PartitionedPartials implements AutoCloseable {
     }
   }
 
-  private void mergePartition(int index, Function<Aggregator, List<Batch>> output) {
-    if (partitions.get(index).isEmpty()) {
-      return;
-    }
+  private void mergeEach(Queue<List<PackedRows>> partitions, Consumer<Aggregator> consumer) {
     try (Aggregator aggregator = aggregatorFactory.get()) {
-      aggregator.reserveGroups(partitionGroupCount + partitionGroupCount / 8);
-      long freedBytes = 0;
-      for (Batch partial : partitions.get(index)) {
-        aggregator.mergePartial(partial);
-        freedBytes += partial.estimateBytes();
+      RowUnpacker unpacker = new RowUnpacker(aggregator.getPartialTypes());
+      for (List<PackedRows> rows = partitions.poll(); rows != null; rows = partitions.poll()) {
+        unpacker.unpackRows(rows, aggregator::mergePartial);
+        consumer.accept(aggregator);
+        aggregator.clearGroups();
       }
-      partitions.get(index).clear();
-      reservedBytes.addAndGet(-freedBytes);
-      budget.releaseBytes(freedBytes);
-      partitionGroupCount = aggregator.getGroupCount();
-      output.apply(aggregator).forEach(batch -> retainBatch(index, batch));
     }
   }
 
-  private void addRows(RowPartitions rows) {
-    rows.forEachBatch(this::addBatch);
-  }
-
-  private synchronized void addBatch(int partition, Batch batch) {
-    retainBatch(partition, batch);
-    rowCount += batch.rowCount();
-  }
-
-  private void retainBatch(int partition, Batch batch) {
-    long byteCount = batch.estimateBytes();
-    budget.reserveBytes(byteCount);
-    reservedBytes.addAndGet(byteCount);
-    partitions.get(partition).add(batch);
+  private List<List<PackedRows>> listPartitions() {
+    List<List<PackedRows>> partitions =
+        Stream.<List<PackedRows>>generate(ArrayList::new)
+            .limit(PackedRows.PARTITION_COUNT)
+            .toList();
+    for (Batch packed : batches) {
+      PackedRows.listAll(packed).forEach(rows -> partitions.get(rows.getPartition()).add(rows));
+    }
+    return partitions.stream().filter(partition -> !partition.isEmpty()).toList();
   }
 
   @Override
   public void close() {
-    budget.releaseBytes(reservedBytes.getAndSet(0));
+    memory.close();
   }
 }

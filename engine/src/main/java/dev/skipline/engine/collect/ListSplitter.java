@@ -21,8 +21,11 @@ public final class ListSplitter {
     int[][] ends = new int[partitionCount][rowCount];
     int[] sizes = new int[partitionCount];
     for (int row = 0; row < rowCount; row++) {
+      ByteRange list = new ByteRange(lists.bytes(), lists.starts()[row], lists.ends()[row]);
       splitList(
-          new ByteRange(lists.bytes(), lists.starts()[row], lists.ends()[row]),
+          !holdsText && LongBitmap.isSerializedBitmap(list)
+              ? LongBitmap.deserialize(list).listValues()
+              : list,
           holdsText,
           bytes,
           sizes);
@@ -48,7 +51,7 @@ public final class ListSplitter {
       if (size > targets[partition].length - sizes[partition]) {
         targets[partition] = ByteArrays.grow(targets[partition], sizes[partition] + size);
       }
-      System.arraycopy(list.bytes(), offset, targets[partition], sizes[partition], size);
+      Vectors.copyText(list.bytes(), offset, targets[partition], sizes[partition], size);
       sizes[partition] += size;
       offset += size;
     }

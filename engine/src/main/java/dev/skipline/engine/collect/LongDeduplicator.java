@@ -2,63 +2,11 @@ package dev.skipline.engine.collect;
 
 import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.storage.io.LittleEndian;
-import java.util.List;
 
-/** Removes duplicate longs, through a bitmap when their range is small enough. */
+/** Removes duplicate longs. */
 final class LongDeduplicator extends Deduplicator {
   LongDeduplicator(MemoryReservation memory) {
     super(memory);
-  }
-
-  @Override
-  ByteRange removeDuplicates(List<ByteRange> ranges, int byteCount) {
-    long maxWordCount = Math.max(byteCount / Long.BYTES, Math.min(byteCount, 1 << 17));
-    long[] bounds = {Long.MAX_VALUE, Long.MIN_VALUE};
-    for (ByteRange range : ranges) {
-      widenBounds(range, bounds);
-      if ((bounds[1] - bounds[0]) >>> 6 >= maxWordCount) {
-        return super.removeDuplicates(ranges, byteCount);
-      }
-    }
-    int wordCount = (int) ((bounds[1] - bounds[0]) >>> 6) + 1;
-    long[] bitmap = clearTable(wordCount);
-    ranges.forEach(range -> setBits(range, bounds[0], bitmap));
-    return listBits(bitmap, wordCount, bounds[0]);
-  }
-
-  private static void widenBounds(ByteRange range, long[] bounds) {
-    long min = bounds[0];
-    long max = bounds[1];
-    for (int offset = range.start(); offset < range.end(); offset += Long.BYTES) {
-      long value = LittleEndian.getLong(range.bytes(), offset);
-      min = Math.min(min, value);
-      max = Math.max(max, value);
-    }
-    bounds[0] = min;
-    bounds[1] = max;
-  }
-
-  private static void setBits(ByteRange range, long min, long[] bitmap) {
-    byte[] bytes = range.bytes();
-    for (int offset = range.start(), end = range.end(); offset < end; offset += Long.BYTES) {
-      long bit = LittleEndian.getLong(bytes, offset) - min;
-      bitmap[(int) (bit >>> 6)] |= 1L << bit;
-    }
-  }
-
-  private static ByteRange listBits(long[] bitmap, int wordCount, long min) {
-    int count = 0;
-    for (int word = 0; word < wordCount; word++) {
-      count += Long.bitCount(bitmap[word]);
-    }
-    byte[] entries = new byte[count * Long.BYTES];
-    int offset = 0;
-    for (int word = 0; word < wordCount; word++) {
-      for (long bits = bitmap[word]; bits != 0; bits &= bits - 1, offset += Long.BYTES) {
-        LittleEndian.putLong(entries, offset, min + 64L * word + Long.numberOfTrailingZeros(bits));
-      }
-    }
-    return new ByteRange(entries, 0, offset);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.skipline.engine.collect;
 
 import dev.skipline.engine.group.ValueHashes;
 import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
 
 /** Removes duplicate {@link TextEntries}. */
@@ -28,7 +29,7 @@ final class TextDeduplicator extends Deduplicator {
     while (offset < range.end()) {
       int size = TextEntries.readSize(range.bytes(), offset);
       int partition = selectPartition(range.bytes(), offset, size, bits);
-      System.arraycopy(range.bytes(), offset, target, offsets[partition], size);
+      Vectors.copyText(range.bytes(), offset, target, offsets[partition], size);
       offsets[partition] += size;
       offset += size;
     }
@@ -57,7 +58,7 @@ final class TextDeduplicator extends Deduplicator {
       }
       if (slots[slot] == 0) {
         slots[slot] = hash + end + 1;
-        System.arraycopy(entries, offset, entries, end, size);
+        Vectors.copyText(entries, offset, entries, end, size);
         end += size;
       }
       offset += size;

@@ -1,6 +1,7 @@
 package dev.skipline.engine.collect;
 
 import dev.skipline.core.vector.TextVector;
+import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.io.LittleEndian;
 
 /** A serialized string: a length byte, or 255 and the length as a long, then the bytes. */
@@ -19,7 +20,7 @@ final class TextEntries {
     if (length >= LONG_LENGTH_MARKER) {
       LittleEndian.putLong(target, offset + 1, length);
     }
-    System.arraycopy(
+    Vectors.copyText(
         text.bytes(), text.starts()[row], target, offset + countBytes(length) - length, length);
   }
 

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * little-endian longs, or {@link TextEntries}.
  *
  * <p>A set is a list too. Additions are appended, and duplicates are removed in bulk: often while
- * that shrinks the list, and rarely once it does not. A serialized set may thus hold duplicates.
+ * that shrinks the list, and rarely once it does not. A serialized set may thus hold duplicates. A
+ * set of longs becomes a {@link LongBitmap} once it is dense enough.
  */
 public final class ValueLists {
   private static final int BYTES_PER_GROUP = 128;
@@ -34,6 +35,7 @@ public final class ValueLists {
     /** The entries before those of {@link #page}. */
     final List<ByteRange> ranges = new ArrayList<>();
 
+    @Nullable LongBitmap bitmap;
     long rangeBytes;
     byte[] page = ByteArrays.EMPTY_ARRAY;
     int pageSize;
@@ -90,8 +92,10 @@ public final class ValueLists {
     for (int row = 0; row < count; row++) {
       if (nulls == null || !nulls[row]) {
         ValueList list = lists[groupIds[row]];
-        int offset = allocateBytes(list, Long.BYTES);
-        LittleEndian.putLong(list.page, offset, values[row]);
+        if (list.bitmap == null || !list.bitmap.offerValue(values[row])) {
+          int offset = allocateBytes(list, Long.BYTES);
+          LittleEndian.putLong(list.page, offset, values[row]);
+        }
       }
     }
   }
@@ -111,15 +115,19 @@ public final class ValueLists {
     for (int row = 0; row < serialized.size(); row++) {
       ValueList list = lists[groupIds[row]];
       int length = serialized.getLength(row);
-      if (length < MIN_SHARED_BYTES) {
+      ByteRange range =
+          new ByteRange(serialized.bytes(), serialized.starts()[row], serialized.ends()[row]);
+      if (!holdsText && LongBitmap.isSerializedBitmap(range)) {
+        list.closePage();
+        uniteBitmaps(list, List.of(LongBitmap.deserialize(range)));
+      } else if (length < MIN_SHARED_BYTES) {
         int offset = allocateBytes(list, length);
         System.arraycopy(serialized.bytes(), serialized.starts()[row], list.page, offset, length);
       } else {
         // The sender has removed the duplicates that are cheap to remove.
         compactAbove(list, Math.max(list.nextCompactionBytes, MAX_DEFERRED_BYTES / groupCount));
         chargeBytes(list, length);
-        list.addRange(
-            new ByteRange(serialized.bytes(), serialized.starts()[row], serialized.ends()[row]));
+        list.addRange(range);
       }
     }
   }
@@ -152,6 +160,10 @@ public final class ValueLists {
     if (deduplicator == null || byteCount <= Math.max(thresholdBytes, list.compactedBytes)) {
       return;
     }
+    if (!holdsText && uniteBitmaps(list, List.of())) {
+      return;
+    }
+    byteCount = checkSize(list.rangeBytes);
     chargeBytes(list, byteCount);
     ByteRange distinct = deduplicator.removeDuplicates(list.ranges, byteCount);
     chargeBytes(list, distinct.bytes().length - list.chargedBytes);
@@ -167,7 +179,37 @@ public final class ValueLists {
                 + Math.min(MAX_DEFERRED_BYTES, (list.isRepetitive ? 4 : 24) * list.rangeBytes));
   }
 
-  private static int checkSize(long byteCount) {
+  /**
+   * Moves the values of a list with a closed page, and {@code added}, into one bitmap if they are
+   * dense enough, and otherwise into its ranges. Returns whether they are.
+   */
+  private boolean uniteBitmaps(ValueList list, List<LongBitmap> added) {
+    List<LongBitmap> bitmaps = new ArrayList<>(added);
+    if (list.bitmap != null) {
+      bitmaps.add(list.bitmap);
+    }
+    memory.checkAvailable(list.chargedBytes);
+    list.bitmap = LongBitmap.findUnion(bitmaps, list.ranges, list.rangeBytes);
+    if (list.bitmap == null) {
+      bitmaps.forEach(bitmap -> appendValues(list, bitmap));
+      return false;
+    }
+    long bitmapBytes = (long) list.bitmap.words().length * Long.BYTES;
+    chargeBytes(list, bitmapBytes - list.chargedBytes);
+    list.ranges.clear();
+    list.rangeBytes = 0;
+    list.compactedBytes = 0;
+    list.isRepetitive = true;
+    list.nextCompactionBytes = Math.max(FIRST_COMPACTION_BYTES, bitmapBytes);
+    return true;
+  }
+
+  private void appendValues(ValueList list, LongBitmap bitmap) {
+    chargeBytes(list, (long) bitmap.countValues() * Long.BYTES);
+    list.addRange(bitmap.listValues());
+  }
+
+  static int checkSize(long byteCount) {
     if (byteCount > MAX_LIST_BYTES) {
       throw new SqlException(
           SqlState.OUT_OF_MEMORY, "values collected by an aggregate exceed 1 GiB");
@@ -180,24 +222,27 @@ public final class ValueLists {
     int[] starts = new int[count];
     int[] ends = new int[count];
     int byteCount = 0;
+    List<ByteRange> ranges = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       ValueList list = lists[from + i];
       compactAbove(list, list.isRepetitive ? 0 : Long.MAX_VALUE);
       starts[i] = byteCount;
-      byteCount = checkSize(byteCount + list.rangeBytes);
+      for (ByteRange range : list.bitmap == null ? list.ranges : List.of(list.bitmap.serialize())) {
+        ranges.add(range);
+        byteCount = checkSize((long) byteCount + range.getLength());
+      }
       ends[i] = byteCount;
     }
     memory.checkAvailable(byteCount);
     byte[] bytes = new byte[byteCount];
-    for (int i = 0; i < count; i++) {
-      ByteRange.copyAll(lists[from + i].ranges, bytes, starts[i]);
-    }
+    ByteRange.copyAll(ranges, bytes, 0);
     return new TextVector(count, bytes, starts, ends, null);
   }
 
   public int countValues(int group) {
     compactAbove(lists[group], 0);
-    int count = 0;
+    LongBitmap bitmap = lists[group].bitmap;
+    int count = bitmap == null ? 0 : bitmap.countValues();
     for (ByteRange range : lists[group].ranges) {
       count +=
           holdsText
@@ -213,7 +258,9 @@ public final class ValueLists {
   public Vector readValues(int group, DataType type) {
     int count = countValues(group);
     memory.checkAvailable(lists[group].rangeBytes + 16L * count);
-    byte[] bytes = new byte[(int) lists[group].rangeBytes];
+    LongBitmap bitmap = lists[group].bitmap;
+    byte[] bytes =
+        bitmap == null ? new byte[(int) lists[group].rangeBytes] : bitmap.listValues().bytes();
     ByteRange.copyAll(lists[group].ranges, bytes, 0);
     if (!holdsText) {
       long[] keys = new long[count];

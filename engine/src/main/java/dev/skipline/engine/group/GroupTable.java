@@ -100,19 +100,24 @@ public final class GroupTable implements AutoCloseable {
     return soleInterner == null ? toFixedWidth(columns.get(column), values, true) : values;
   }
 
-  public void reserveGroups(int groupCount) {
-    if (soleInterner == null) {
-      table.ensureCapacity(groupCount);
-    } else if (soleInterner instanceof TextInterner text) {
-      text.ensureCapacity(groupCount);
+  /** Removes all groups. Vectors returned earlier stay valid. */
+  public void clearGroups() {
+    table.clearKeys();
+    for (KeyColumn column : columns) {
+      if (column.interner != null) {
+        column.interner.clearValues();
+      }
     }
   }
 
-  /** Lets {@link #addKeys} skip the lookup and create a group for every row. Call it before use. */
-  public void allowDuplicateKeys() {
-    table.disableLookups();
+  /**
+   * Lets {@link #addKeys} skip the lookup and create a group for every row. The table must be
+   * empty.
+   */
+  public void allowDuplicateKeys(boolean allowed) {
+    table.setAppendsOnly(allowed);
     if (soleInterner instanceof TextInterner text) {
-      text.disableLookups();
+      text.setAppendsOnly(allowed);
     }
   }
 

@@ -14,11 +14,13 @@ final class ObjectInterner implements ValueInterner {
   private static final int BYTES_PER_VALUE = 128;
 
   private final MemoryReservation memory;
-  private final VectorBuilder distinctValues;
+  private final DataType type;
+  private VectorBuilder distinctValues;
   private final Object2IntOpenCustomHashMap<@Nullable Object> idsByValue =
       new Object2IntOpenCustomHashMap<>(new SqlEquality());
 
   ObjectInterner(DataType type, MemoryReservation memory) {
+    this.type = type;
     this.memory = memory;
     distinctValues = new VectorBuilder(type, 0);
     idsByValue.defaultReturnValue(-1);
@@ -36,6 +38,13 @@ final class ObjectInterner implements ValueInterner {
         distinctValues.appendValue(value);
       }
     }
+  }
+
+  @Override
+  public void clearValues() {
+    memory.addBytes((long) -BYTES_PER_VALUE * distinctValues.size());
+    distinctValues = new VectorBuilder(type, 0);
+    idsByValue.clear();
   }
 
   @Override

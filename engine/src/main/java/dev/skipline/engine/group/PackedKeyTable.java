@@ -28,8 +28,15 @@ final class PackedKeyTable {
     this.memory = memory;
   }
 
-  void disableLookups() {
-    appendsOnly = true;
+  void setAppendsOnly(boolean appendsOnly) {
+    this.appendsOnly = appendsOnly;
+  }
+
+  void clearKeys() {
+    if (!appendsOnly) {
+      Arrays.fill(slots, 0);
+    }
+    keyCount = 0;
   }
 
   int getKeyCount() {
@@ -51,43 +58,71 @@ final class PackedKeyTable {
       keyCount += count;
       return;
     }
-    if (width == 1) {
-      for (int i = 0; i < count; i++) {
-        ids[offset + i] = findKey(input[i]);
-      }
-    } else if (width == 2) {
-      for (int i = 0; i < count; i++) {
-        ids[offset + i] = findKey(input[2 * i], input[2 * i + 1]);
-      }
+    if (insert && width == 1) {
+      addNarrowKeys(input, count, ids, offset);
+    } else if (insert && width == 2) {
+      addWideKeys(input, count, ids, offset);
     } else {
-      Arrays.fill(ids, offset, offset + count, -1);
-    }
-    for (int i = 0; i < count; i++) {
-      if (ids[offset + i] < 0) {
+      for (int i = 0; i < count; i++) {
         ids[offset + i] = mapKey(input, i * width, insert);
       }
     }
   }
 
-  private int findKey(long key) {
+  /**
+   * Adds keys of one word. Whether a key is new is unpredictable, so both cases run the same stores
+   * and only a collision branches.
+   */
+  private void addNarrowKeys(long[] input, int count, int[] ids, int offset) {
     long[] table = slots;
-    for (int slot = (int) (mixWord(0, key) >>> -slotBits); ; slot++) {
-      long entry = table[slot & (table.length - 1)];
-      if ((entry & ~ID_MASK) == key || entry == 0) {
-        return (int) (entry & ID_MASK) - 1;
+    long[] keyWords = keys;
+    int nextId = keyCount;
+    for (int i = 0; i < count; i++) {
+      long key = input[i];
+      int index = (int) (mixWord(0, key) >>> -slotBits);
+      long entry = table[index];
+      while (areBothNonzero(entry, (entry & ~ID_MASK) ^ key)) {
+        index = (index + 1) & (table.length - 1);
+        entry = table[index];
       }
+      long newMask = ((entry & ID_MASK) - 1) >> 63;
+      entry |= (key + nextId + 1) & newMask;
+      table[index] = entry;
+      keyWords[nextId] = key;
+      nextId -= (int) newMask;
+      ids[offset + i] = (int) (entry & ID_MASK) - 1;
     }
+    keyCount = nextId;
   }
 
-  private int findKey(long first, long second) {
+  /** Like {@link #addNarrowKeys}, for keys of two words. */
+  private void addWideKeys(long[] input, int count, int[] ids, int offset) {
     long[] table = slots;
-    int index = 2 * (int) (mixWord(mixWord(0, first), second) >>> -slotBits);
-    for (; ; index = (index + 2) & (table.length - 1)) {
+    long[] keyWords = keys;
+    int nextId = keyCount;
+    for (int i = 0; i < count; i++) {
+      long first = input[2 * i];
+      long second = input[2 * i + 1];
+      int index = 2 * (int) (mixWord(mixWord(0, first), second) >>> -slotBits);
       long entry = table[index];
-      if ((((entry & ~ID_MASK) ^ first) | (table[index + 1] ^ second)) == 0 || entry == 0) {
-        return (int) (entry & ID_MASK) - 1;
+      while (areBothNonzero(entry, ((entry & ~ID_MASK) ^ first) | (table[index + 1] ^ second))) {
+        index = (index + 2) & (table.length - 1);
+        entry = table[index];
       }
+      long newMask = ((entry & ID_MASK) - 1) >> 63;
+      entry |= (first + nextId + 1) & newMask;
+      table[index] = entry;
+      table[index + 1] = second;
+      keyWords[2 * nextId] = first;
+      keyWords[2 * nextId + 1] = second;
+      nextId -= (int) newMask;
+      ids[offset + i] = (int) (entry & ID_MASK) - 1;
     }
+    keyCount = nextId;
+  }
+
+  private static boolean areBothNonzero(long left, long right) {
+    return ((left | -left) & (right | -right)) < 0;
   }
 
   private int mapKey(long[] input, int start, boolean insert) {

@@ -3,6 +3,7 @@ package dev.skipline.engine.group;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
 
 /** Interns strings in one byte array, indexed by a linear-probing table. */
@@ -26,16 +27,21 @@ final class TextInterner implements ValueInterner {
     this.memory = memory;
   }
 
-  void disableLookups() {
-    appendsOnly = true;
+  void setAppendsOnly(boolean appendsOnly) {
+    this.appendsOnly = appendsOnly;
   }
 
-  void ensureCapacity(int capacity) {
-    starts = memory.growArray(starts, capacity);
-    ends = memory.growArray(ends, capacity);
-    if (!appendsOnly && 2 * capacity > slots.length) {
-      growSlots(4L * Integer.highestOneBit(capacity));
+  @Override
+  public void clearValues() {
+    if (!appendsOnly) {
+      Arrays.fill(slots, 0);
     }
+    Arrays.fill(nulls, false);
+    // Selections of the values share the old bytes.
+    bytes = new byte[bytes.length];
+    byteCount = 0;
+    valueCount = 0;
+    nullId = -1;
   }
 
   @Override
@@ -97,7 +103,7 @@ final class TextInterner implements ValueInterner {
       starts = memory.growArray(starts, valueCount + 1L);
       ends = memory.growArray(ends, valueCount + 1L);
     }
-    System.arraycopy(source, start, bytes, byteCount, length);
+    Vectors.copyText(source, start, bytes, byteCount, length);
     starts[valueCount] = byteCount;
     byteCount += length;
     ends[valueCount] = byteCount;

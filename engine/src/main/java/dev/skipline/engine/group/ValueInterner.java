@@ -12,6 +12,8 @@ interface ValueInterner {
 
   int getValueCount();
 
+  void clearValues();
+
   /** Returns the values indexed by ID, without copying them. */
   Vector getValues();
 }

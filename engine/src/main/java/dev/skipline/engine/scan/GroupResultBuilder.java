@@ -16,6 +16,9 @@ final class GroupResultBuilder implements ResultBuilder {
   /** The most groups for which one large table is cheaper than partitioning repeated keys. */
   private static final int MAX_TABLE_GROUPS = 1 << 19;
 
+  /** Larger batches hold collected values, which a merge on this node would hardly shrink. */
+  private static final long MAX_MERGED_BATCH_BYTES = 3 << 20;
+
   private final Supplier<Aggregator> aggregatorFactory;
   private final MemoryBudget memory;
 
@@ -23,6 +26,11 @@ final class GroupResultBuilder implements ResultBuilder {
   private final List<Batch> partials = new ArrayList<>();
 
   private int unpartitionedLaneCount;
+  private volatile int maxGroupCount = PartialMerger.MAX_UNPARTITIONED_GROUPS;
+
+  /** Whether a lane has found that keys hardly repeat. */
+  private volatile boolean skipsTable;
+
   private @Nullable PartitionedPartials partitions;
 
   GroupResultBuilder(Supplier<Aggregator> aggregatorFactory, MemoryBudget memory) {
@@ -37,7 +45,10 @@ final class GroupResultBuilder implements ResultBuilder {
 
   @Override
   public synchronized List<Batch> buildResult(ChunkReader reader, SegmentSource segments) {
-    if (unpartitionedLaneCount > 1 && partitions == null) {
+    if (unpartitionedLaneCount > 1
+        && partitions == null
+        && partials.stream()
+            .allMatch(partial -> partial.estimateBytes() < MAX_MERGED_BATCH_BYTES)) {
       Aggregator merged = aggregatorFactory.get();
       while (!partials.isEmpty()) {
         Batch partial = partials.removeLast();
@@ -47,7 +58,7 @@ final class GroupResultBuilder implements ResultBuilder {
       addUnpartitioned(merged);
     }
     if (partitions != null) {
-      partials.addAll(partitions.listBatches());
+      partials.addAll(partitions.getBatches());
     }
     return partials;
   }
@@ -62,9 +73,9 @@ final class GroupResultBuilder implements ResultBuilder {
     }
   }
 
-  private synchronized PartitionedPartials getPartitions(int keyCount) {
+  private synchronized PartitionedPartials getPartitions() {
     if (partitions == null) {
-      partitions = new PartitionedPartials(aggregatorFactory, keyCount, memory);
+      partitions = new PartitionedPartials(aggregatorFactory, memory);
     }
     return partitions;
   }
@@ -75,13 +86,13 @@ final class GroupResultBuilder implements ResultBuilder {
    */
   private final class GroupCollector implements Collector {
     private final ChunkReader reader;
-    private Aggregator aggregator = aggregatorFactory.get();
+    private final Aggregator aggregator = aggregatorFactory.get();
     private ChunkAggregator chunkAggregator;
     private long rowCount;
-    private int maxGroupCount = PartialMerger.MAX_UNPARTITIONED_GROUPS;
 
     GroupCollector(ChunkReader reader) {
       this.reader = reader;
+      aggregator.allowDuplicateKeys(skipsTable);
       chunkAggregator = new ChunkAggregator(aggregator, reader);
     }
 
@@ -90,29 +101,41 @@ final class GroupResultBuilder implements ResultBuilder {
       chunkAggregator.addRows(selection);
       rowCount += selection.countRows();
       int groupCount = aggregator.getGroupCount();
-      if (groupCount < (rowCount > 4L * groupCount ? MAX_TABLE_GROUPS : maxGroupCount)) {
+      if (groupCount < selectGroupLimit((double) rowCount / groupCount)) {
         return;
       }
       long totalGroupCount = moveToPartitions();
-      aggregator = aggregatorFactory.get();
       if (totalGroupCount >= 0 && totalGroupCount < MAX_TABLE_GROUPS / 2) {
         maxGroupCount = MAX_TABLE_GROUPS;
-      } else if (rowCount < 2L * groupCount) {
-        aggregator.allowDuplicateKeys();
       }
-      aggregator.reserveGroups(Math.min(groupCount, maxGroupCount));
+      skipsTable = maxGroupCount < MAX_TABLE_GROUPS && rowCount < 2L * groupCount;
+      aggregator.allowDuplicateKeys(skipsTable);
       chunkAggregator = new ChunkAggregator(aggregator, reader);
       rowCount = 0;
     }
 
+    private int selectGroupLimit(double rowsPerGroup) {
+      if (rowsPerGroup > 4) {
+        return MAX_TABLE_GROUPS;
+      }
+      // One chunk of almost unique keys is evidence enough, except in a rollup, where keys repeat
+      // only from one time bucket to the next.
+      return rowsPerGroup < 1.3 && !skipsTable && !aggregator.mergesInput()
+          ? maxGroupCount / 2
+          : maxGroupCount;
+    }
+
     private long moveToPartitions() {
-      PartitionedPartials shared = getPartitions(aggregator.getKeys().size());
+      PartitionedPartials shared = getPartitions();
       shared.drainAggregator(aggregator);
       return shared.mergeIfRepetitive();
     }
 
     @Override
     public void flushRows() {
+      if (skipsTable) {
+        moveToPartitions();
+      }
       addUnpartitioned(aggregator);
     }
   }

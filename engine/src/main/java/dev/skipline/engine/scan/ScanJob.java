@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * adds lanes only while cores are idle and the remaining work outweighs the cost of merging.
  */
 final class ScanJob {
-  private static final long MIN_LANE_NANOS = 10_000_000;
+  private static final long MIN_LANE_NANOS = 20_000_000;
 
   private final ChunkQueue chunks;
   private final boolean pruning;

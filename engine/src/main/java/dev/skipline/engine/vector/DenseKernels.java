@@ -9,6 +9,7 @@ import static dev.skipline.storage.encoding.Species.LONGS;
 import static dev.skipline.storage.encoding.Species.LONG_LANES;
 
 import dev.skipline.core.type.SortKeys;
+import java.util.Arrays;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -217,6 +218,14 @@ public final class DenseKernels {
         states[slots[i]] = key;
       }
     }
+  }
+
+  /** Returns the maximum of {@code keys[0..count)}, or the minimum if {@code inversion} is -1. */
+  public static long findGreatest(long[] keys, int count, long inversion) {
+    long[] lanes = new long[LONG_LANES];
+    Arrays.fill(lanes, Long.MIN_VALUE);
+    keepGreatestInLanes(keys, count, inversion, lanes);
+    return Arrays.stream(lanes).max().orElseThrow() ^ inversion;
   }
 
   private static void keepGreatestInLanes(long[] keys, int count, long inversion, long[] states) {

@@ -10,6 +10,7 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.storage.io.LittleEndian;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -95,6 +96,20 @@ public final class Vectors {
     }
   }
 
+  /**
+   * Like {@link System#arraycopy}, which costs several times as much for the 8 to 16 bytes of a
+   * typical identifier.
+   */
+  public static void copyText(byte[] source, int start, byte[] target, int offset, int length) {
+    if (length >= Long.BYTES && length <= 2 * Long.BYTES) {
+      long tail = LittleEndian.getLong(source, start + length - Long.BYTES);
+      LittleEndian.putLong(target, offset, LittleEndian.getLong(source, start));
+      LittleEndian.putLong(target, offset + length - Long.BYTES, tail);
+    } else {
+      System.arraycopy(source, start, target, offset, length);
+    }
+  }
+
   public static int countNulls(Vector vector) {
     return vector.nulls() == null ? 0 : DenseKernels.countFlags(vector.nulls(), vector.size());
   }
@@ -136,7 +151,7 @@ public final class Vectors {
     int[] ends = new int[text.size()];
     int offset = 0;
     for (int row = 0; row < text.size(); row++) {
-      System.arraycopy(text.bytes(), text.starts()[row], bytes, offset, text.getLength(row));
+      copyText(text.bytes(), text.starts()[row], bytes, offset, text.getLength(row));
       starts[row] = offset;
       offset += text.getLength(row);
       ends[row] = offset;

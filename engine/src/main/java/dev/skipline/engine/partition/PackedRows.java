@@ -1,0 +1,63 @@
+package dev.skipline.engine.partition;
+
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.TextVector;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The rows of a partial batch whose keys hash to one partition, in a compact form: row {@code
+ * index} of a <i>packed batch</i>. Millions of groups are kept and sent this way, because it takes
+ * a few bytes per row and a few objects per batch.
+ *
+ * <p>A packed batch has a TEXT column of <i>cells</i> and a BIGINT column with the partition times
+ * 2^32 plus the row count. The latter repeats if the original has two columns too, so that the
+ * column count tells the forms apart. A cell is read from its end, and holds for each original
+ * column:
+ *
+ * <pre>
+ * the bytes of all strings, if the column is TEXT
+ * a NULL flag byte per row, if there are flags
+ * per row the value, raw double bits or string length, less the base, in width bytes
+ * base (8 bytes), width (1 byte), whether there are flags (1 byte)
+ * </pre>
+ *
+ * An OBJECT column is packed as the TEXT of its encoded values.
+ */
+public record PackedRows(Batch batch, int index) {
+  static final int PARTITION_BITS = 9;
+  public static final int PARTITION_COUNT = 1 << PARTITION_BITS;
+
+  /** Follows the numbers, so that each can be accessed as a whole long. */
+  static final int TRAILER_BYTES = 10;
+
+  public static boolean isPacked(Batch batch, List<DataType> originalTypes) {
+    return batch.columns().size() != originalTypes.size();
+  }
+
+  public int getPartition() {
+    return (int) (getHeader() >>> 32);
+  }
+
+  public int getRowCount() {
+    return (int) getHeader();
+  }
+
+  TextVector getCells() {
+    return (TextVector) batch.getColumn(0);
+  }
+
+  private long getHeader() {
+    return ((LongVector) batch.columns().getLast()).values()[index];
+  }
+
+  public static List<PackedRows> listAll(Batch packed) {
+    List<PackedRows> rows = new ArrayList<>(packed.rowCount());
+    for (int index = 0; index < packed.rowCount(); index++) {
+      rows.add(new PackedRows(packed, index));
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,182 @@
+package dev.skipline.engine.partition;
+
+import dev.skipline.core.codec.RecordCodec;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.DoubleVector;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ObjectVector;
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.engine.group.ValueHashes;
+import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.io.LittleEndian;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Radix-partitions a batch into {@link PackedRows}. Every node assigns a key to the same partition.
+ */
+public final class RowPacker {
+  /** The row numbers ordered by partition. */
+  private final int[] rows;
+
+  /** The end in {@link #rows} of each partition that has any. */
+  private final IntArrayList ends = new IntArrayList();
+
+  private final LongArrayList headers = new LongArrayList();
+
+  private RowPacker(long[] hashes) {
+    int[] offsets = new int[PackedRows.PARTITION_COUNT];
+    rows = sortByPartition(hashes, offsets);
+    for (int partition = 0, start = 0; partition < offsets.length; start = offsets[partition++]) {
+      if (offsets[partition] > start) {
+        ends.add(offsets[partition]);
+        headers.add(((long) partition << 32) + offsets[partition] - start);
+      }
+    }
+  }
+
+  /**
+   * Returns the packed form of {@code batch}, whose first {@code keyCount} columns are its keys.
+   */
+  public static Batch packBatch(Batch batch, int keyCount) {
+    RowPacker packer =
+        new RowPacker(ValueHashes.hashRows(batch.columns().subList(0, keyCount), batch.rowCount()));
+    Vector cells = packer.packColumns(batch.columns().stream().map(ColumnLayout::of).toList());
+    Vector headers = LongVector.of(packer.headers.toLongArray());
+    return new Batch(
+        cells.size(),
+        batch.columns().size() == 2 ? List.of(cells, headers, headers) : List.of(cells, headers));
+  }
+
+  private static int[] sortByPartition(long[] hashes, int[] offsets) {
+    for (long hash : hashes) {
+      offsets[(int) (hash >>> (Long.SIZE - PackedRows.PARTITION_BITS))]++;
+    }
+    Vectors.convertCountsToOffsets(offsets);
+    int[] sorted = new int[hashes.length];
+    for (int row = 0; row < hashes.length; row++) {
+      sorted[offsets[(int) (hashes[row] >>> (Long.SIZE - PackedRows.PARTITION_BITS))]++] = row;
+    }
+    return sorted;
+  }
+
+  private int getStart(int cell) {
+    return cell == 0 ? 0 : ends.getInt(cell - 1);
+  }
+
+  private record ColumnLayout(
+      @Nullable TextVector text, boolean @Nullable [] nulls, long[] numbers, long base, int width) {
+    static ColumnLayout of(Vector original) {
+      Vector column = original instanceof ObjectVector objects ? encodeObjects(objects) : original;
+      long[] numbers = toNumbers(column);
+      long base = DenseKernels.findGreatest(numbers, column.size(), -1);
+      long range = DenseKernels.findGreatest(numbers, column.size(), 0) - base;
+      return new ColumnLayout(
+          column instanceof TextVector text ? text : null,
+          column.nulls(),
+          numbers,
+          base,
+          Long.BYTES - Long.numberOfLeadingZeros(range) / Byte.SIZE);
+    }
+  }
+
+  private static Vector encodeObjects(ObjectVector column) {
+    VectorBuilder encoded = new VectorBuilder(DataType.TEXT, column.size());
+    for (int row = 0; row < column.size(); row++) {
+      ByteBuffer message =
+          RecordCodec.encode(ObjectVector.class, column.selectRows(new int[] {row}, 1));
+      byte[] bytes = new byte[message.remaining()];
+      message.get(bytes);
+      encoded.appendText(bytes, 0, bytes.length);
+    }
+    return encoded.build();
+  }
+
+  private Vector packColumns(List<ColumnLayout> columns) {
+    int cellCount = ends.size();
+    int[] starts = new int[cellCount];
+    long byteCount = 0;
+    for (int cell = 0; cell < cellCount; cell++) {
+      starts[cell] = (int) byteCount;
+      for (ColumnLayout column : columns) {
+        byteCount += countBytes(column, getStart(cell), ends.getInt(cell));
+      }
+    }
+    byte[] bytes = new byte[Math.toIntExact(byteCount)];
+    int[] offsets = starts.clone();
+    // One column at a time, so that the source of the random reads stays in the cache.
+    for (ColumnLayout column : columns) {
+      for (int cell = 0; cell < cellCount; cell++) {
+        offsets[cell] =
+            writeColumn(column, getStart(cell), ends.getInt(cell), bytes, offsets[cell]);
+      }
+    }
+    return new TextVector(cellCount, bytes, starts, offsets, null);
+  }
+
+  private long countBytes(ColumnLayout column, int from, int to) {
+    long byteCount =
+        PackedRows.TRAILER_BYTES + (to - from) * (column.width + (column.nulls == null ? 0L : 1L));
+    for (int i = from; column.text != null && i < to; i++) {
+      byteCount += column.numbers[rows[i]];
+    }
+    return byteCount;
+  }
+
+  private int writeColumn(ColumnLayout column, int from, int to, byte[] target, int offset) {
+    int end = column.text == null ? offset : writeText(column.text, from, to, target, offset);
+    for (int i = from; column.nulls != null && i < to; i++) {
+      target[end++] = (byte) (column.nulls[rows[i]] ? 1 : 0);
+    }
+    if (column.width > 0) {
+      end = writeNumbers(column.numbers, from, to, column.base, column.width, target, end);
+    }
+    LittleEndian.putLong(target, end, column.base);
+    target[end + Long.BYTES] = (byte) column.width;
+    target[end + Long.BYTES + 1] = (byte) (column.nulls == null ? 0 : 1);
+    return end + PackedRows.TRAILER_BYTES;
+  }
+
+  private static long[] toNumbers(Vector column) {
+    if (column instanceof LongVector longs) {
+      return longs.values();
+    }
+    long[] numbers = new long[column.size()];
+    if (column instanceof TextVector text) {
+      for (int row = 0; row < numbers.length; row++) {
+        numbers[row] = text.getLength(row);
+      }
+    } else {
+      double[] values = ((DoubleVector) column).values();
+      for (int row = 0; row < numbers.length; row++) {
+        numbers[row] = Double.doubleToRawLongBits(values[row]);
+      }
+    }
+    return numbers;
+  }
+
+  private int writeText(TextVector text, int from, int to, byte[] target, int offset) {
+    int end = offset;
+    for (int i = from; i < to; i++) {
+      int length = text.getLength(rows[i]);
+      Vectors.copyText(text.bytes(), text.starts()[rows[i]], target, end, length);
+      end += length;
+    }
+    return end;
+  }
+
+  private int writeNumbers(
+      long[] numbers, int from, int to, long base, int width, byte[] target, int offset) {
+    for (int i = from; i < to; i++) {
+      LittleEndian.putLong(target, offset + (i - from) * width, numbers[rows[i]] - base);
+    }
+    return offset + (to - from) * width;
+  }
+}
