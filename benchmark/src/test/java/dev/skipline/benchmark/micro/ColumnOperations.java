@@ -19,9 +19,9 @@ final class ColumnOperations {
   private final Column column;
   private final Domain domain;
   private final long[] bitmap = new long[ColumnChunk.MAX_ROWS / Long.SIZE];
-  private final long[] longs = new long[ColumnChunk.PAGE_ROWS];
-  private final double[] doubles = new double[ColumnChunk.PAGE_ROWS];
-  private final int[] codes = new int[ColumnChunk.PAGE_ROWS];
+  private final long[] longs = new long[2 * ColumnChunk.PAGE_ROWS];
+  private final double[] doubles = new double[2 * ColumnChunk.PAGE_ROWS];
+  private final int[] codes = new int[2 * ColumnChunk.PAGE_ROWS];
   private final SplittableRandom random = new SplittableRandom(1);
 
   ColumnOperations(Segment segment, Column column) {
@@ -38,6 +38,15 @@ final class ColumnOperations {
                 .toList());
   }
 
+  /** Fills the row bitmap of a whole chunk and returns its page mask. */
+  static long selectAllRows(int rowCount, long[] bitmap) {
+    int wordCount = Math.ceilDiv(rowCount, Long.SIZE);
+    Arrays.fill(bitmap, 0, wordCount, -1L);
+    Arrays.fill(bitmap, wordCount, ColumnChunk.countPages(rowCount) * ColumnChunk.PAGE_WORDS, 0);
+    bitmap[wordCount - 1] >>>= -rowCount;
+    return ColumnChunk.getAllPages(rowCount);
+  }
+
   ColumnChunk openChunk(int chunk) {
     return segment.openColumn(chunk, column.id(), column.type());
   }
@@ -46,14 +55,9 @@ final class ColumnOperations {
   long filterRows() {
     long pages = 0;
     for (int chunk = 0; chunk < segment.getChunkCount(); chunk++) {
-      int rowCount = segment.getRowCount(chunk);
-      Arrays.fill(bitmap, 0, rowCount / Long.SIZE, -1L);
-      Arrays.fill(
-          bitmap,
-          rowCount / Long.SIZE,
-          ColumnChunk.countPages(rowCount) * ColumnChunk.PAGE_WORDS,
-          0);
-      pages += openChunk(chunk).retainMatches(domain, ColumnChunk.getAllPages(rowCount), bitmap);
+      pages +=
+          openChunk(chunk)
+              .retainMatches(domain, selectAllRows(segment.getRowCount(chunk), bitmap), bitmap);
     }
     return pages;
   }
@@ -63,15 +67,19 @@ final class ColumnOperations {
     long result = 0;
     for (int chunk = 0; chunk < segment.getChunkCount(); chunk++) {
       ColumnChunk reader = openChunk(chunk);
-      for (int from = 0; from < reader.getRowCount(); from += ColumnChunk.PAGE_ROWS) {
-        int to = Math.min(reader.getRowCount(), from + ColumnChunk.PAGE_ROWS);
+      for (long pages = selectAllRows(reader.getRowCount(), bitmap);
+          pages != 0;
+          pages &= pages - 1) {
+        long page = Long.lowestOneBit(pages);
         switch (column.type().getRepresentation()) {
-          case LONG -> reader.readLongs(from, to, longs);
-          case DOUBLE -> reader.readDoubles(from, to, doubles);
+          case LONG -> reader.readLongs(page, bitmap, longs, null);
+          case DOUBLE -> reader.readDoubles(page, bitmap, doubles, null);
           default -> {
             if (reader.getCodeCount() > 0) {
-              reader.readCodes(from, to, codes);
+              reader.readCodes(page, bitmap, codes);
             } else {
+              int from = Long.numberOfTrailingZeros(page) * ColumnChunk.PAGE_ROWS;
+              int to = Math.min(reader.getRowCount(), from + ColumnChunk.PAGE_ROWS);
               result += reader.readVector(from, to).estimateBytes();
             }
           }

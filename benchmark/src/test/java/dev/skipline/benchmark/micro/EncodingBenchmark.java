@@ -1,5 +1,6 @@
 package dev.skipline.benchmark.micro;
 
+import dev.skipline.benchmark.data.CallFields;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.encoding.ColumnChunk;
@@ -43,7 +44,8 @@ public class EncodingBenchmark extends Microbenchmark {
   public void writeSegment() throws IOException {
     column = SampleRows.findColumn(columnName);
     chunks =
-        new SampleRows(40, 2 * ROW_COUNT, ROW_COUNT).createChunks(column, ColumnChunk.MAX_ROWS);
+        new SampleRows(CallFields.TOWER_ID, 40, 2 * ROW_COUNT, ROW_COUNT)
+            .createChunks(column, ColumnChunk.MAX_ROWS);
     path = Files.createTempFile("skipline", ".segment");
     SampleRows.writeSegment(path, List.of(column), _ -> chunks, true);
     segment = Segment.open(path);

@@ -2,6 +2,7 @@ package dev.skipline.benchmark.micro;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.benchmark.data.CallFields;
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.LoadFileFormat;
 import dev.skipline.core.schema.Column;
@@ -35,7 +36,7 @@ public final class EncodingStudy {
   public static void main(String[] arguments) throws Exception {
     int columnCount = Integer.parseInt(arguments[0]);
     int loadRowCount = Integer.parseInt(arguments[1]);
-    SampleRows rows = new SampleRows(columnCount, loadRowCount, 1 << 19);
+    SampleRows rows = new SampleRows(CallFields.TOWER_ID, columnCount, loadRowCount, 1 << 19);
     Path directory = Files.createTempDirectory("skipline-study");
     long[] parquetBytes = measureParquet(rows.getDataset(), directory);
     System.out.println(

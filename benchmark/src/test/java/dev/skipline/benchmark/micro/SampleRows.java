@@ -24,7 +24,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** Rows of the first generated load in the base layout's order: by tower, then by time. */
+/** Rows of the first generated load sorted by one field, then by time. */
 final class SampleRows {
   /** The load of 09:00, which has the mean row count. */
   static final int LOAD_INDEX = 9;
@@ -33,15 +33,15 @@ final class SampleRows {
   private final int[] order;
 
   /** Keeps the first {@code rowCount} rows, in sort order, of the load's own hour. */
-  SampleRows(int columnCount, int loadRowCount, int rowCount) {
+  SampleRows(Field sortKey, int columnCount, int loadRowCount, int rowCount) {
     dataset = createDataset(columnCount, loadRowCount);
-    long[] towers = generateCodes(dataset, CallFields.TOWER_ID);
+    long[] keys = generateCodes(dataset, sortKey);
     long[] times = generateCodes(dataset, CallFields.START_TIME);
     int[] rows =
         IntStream.range(0, loadRowCount)
             .filter(row -> times[row] >= dataset.getStartMillis(LOAD_INDEX))
             .toArray();
-    LongArrays.radixSortIndirect(rows, towers, times, 0, rows.length, false);
+    LongArrays.radixSortIndirect(rows, keys, times, 0, rows.length, false);
     order = Arrays.copyOf(rows, Math.min(rows.length, rowCount));
   }
 

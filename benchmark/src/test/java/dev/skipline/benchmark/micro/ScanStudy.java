@@ -1,6 +1,7 @@
 package dev.skipline.benchmark.micro;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.skipline.benchmark.data.CallFields;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.schema.Column;
@@ -87,7 +88,8 @@ public final class ScanStudy {
   }
 
   private static void writeSegments(Path directory) throws IOException {
-    SampleRows rows = new SampleRows(40, ROW_COUNT + ROW_COUNT / 20, ROW_COUNT);
+    SampleRows rows =
+        new SampleRows(CallFields.TOWER_ID, 40, ROW_COUNT + ROW_COUNT / 20, ROW_COUNT);
     List<Column> columns = IntStream.range(0, 40).mapToObj(SampleRows::getColumn).toList();
     List<List<Vector>> chunks =
         columns.stream().map(column -> rows.createChunks(column, ColumnChunk.MAX_ROWS)).toList();

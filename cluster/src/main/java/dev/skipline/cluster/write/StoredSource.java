@@ -32,10 +32,12 @@ final class StoredSource implements ColumnSource {
       int chunkRowCount = segment.getRowCount(chunk);
       IntStream rows = IntStream.range(0, chunkRowCount);
       if (keptLoads != null) {
-        long[] loads = new long[chunkRowCount];
-        segment
-            .openColumn(chunk, Column.LOAD_NUMBER.id(), DataType.BIGINT)
-            .readLongs(0, chunkRowCount, loads);
+        long[] loads =
+            ((LongVector)
+                    segment
+                        .openColumn(chunk, Column.LOAD_NUMBER.id(), DataType.BIGINT)
+                        .readVector(0, chunkRowCount))
+                .values();
         rows = rows.filter(row -> keptLoads.contains(loads[row]));
       }
       rowsByChunk[chunk] = rows.toArray();

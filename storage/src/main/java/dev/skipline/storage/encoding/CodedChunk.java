@@ -192,24 +192,6 @@ abstract sealed class CodedChunk implements ColumnChunk
   }
 
   @Override
-  public final void readNulls(int from, int to, boolean[] output) {
-    if (codes.nullCount() == 0) {
-      Arrays.fill(output, 0, to - from, false);
-    } else {
-      ArrayKernels.markEqual(loadCodes(from, to), to - from, codes.nullCode(), output);
-    }
-  }
-
-  @Override
-  public final void readNulls(int[] rows, int count, boolean[] output) {
-    if (codes.nullCount() == 0) {
-      Arrays.fill(output, 0, count, false);
-    } else {
-      ArrayKernels.markEqual(loadCodes(rows, count), count, codes.nullCode(), output);
-    }
-  }
-
-  @Override
   public int getCodeCount() {
     if (codes.minCode() < 0 || codes.nullCode() < 0 || codes.nullCode() > MAX_ROWS) {
       return 0;
@@ -222,8 +204,7 @@ abstract sealed class CodedChunk implements ColumnChunk
     return NO_SHARED_DICTIONARY;
   }
 
-  @Override
-  public final void readCodes(int from, int to, int[] output) {
+  final void readCodes(int from, int to, int[] output) {
     codes.sequence().readInts(from, to, output, 0);
   }
 
@@ -250,27 +231,7 @@ abstract sealed class CodedChunk implements ColumnChunk
   }
 
   @Override
-  public void readLongs(int from, int to, long[] output) {
-    throw createTextReadError();
-  }
-
-  @Override
-  public void readLongs(int[] rows, int count, long[] output) {
-    throw createTextReadError();
-  }
-
-  @Override
   public int readLongs(long pages, long[] bitmap, long[] output, boolean @Nullable [] nulls) {
-    throw createTextReadError();
-  }
-
-  @Override
-  public void readDoubles(int from, int to, double[] output) {
-    throw createTextReadError();
-  }
-
-  @Override
-  public void readDoubles(int[] rows, int count, double[] output) {
     throw createTextReadError();
   }
 

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * bit at or past the row count. A <i>page mask</i> has one bit for each page; the bitmap words of
  * pages outside the mask are neither read nor written.
  *
- * <p>Each read has two forms: the rows {@code from} (inclusive) to {@code to} (exclusive), or the
- * strictly ascending rows {@code rows[0..count)}. Both write to {@code output} from index 0. A NULL
- * row is read as 0.
+ * <p>Reads select the rows {@code from} (inclusive) to {@code to} (exclusive), the strictly
+ * ascending {@code rows[0..count)}, or the rows of a page mask and a row bitmap. The last form
+ * returns the row count, and its {@code output} must have room for that count plus one page.
  */
 public interface ColumnChunk {
   int PAGE_ROWS = 1024;
@@ -53,30 +53,15 @@ public interface ColumnChunk {
    */
   long retainMatches(Domain domain, long pages, long[] bitmap);
 
-  /** Reads a LONG column. */
-  void readLongs(int from, int to, long[] output);
-
-  void readLongs(int[] rows, int count, long[] output);
-
   /**
-   * Reads the rows that {@code pages} and {@code bitmap} select, and returns their count. {@code
-   * output} must have room for that count plus one page.
+   * Reads a LONG column. A NULL row is read as 0.
    *
    * @param nulls receives the NULL flags unless it is null
    */
   int readLongs(long pages, long[] bitmap, long[] output, boolean @Nullable [] nulls);
 
-  /** Reads a DOUBLE column. */
-  void readDoubles(int from, int to, double[] output);
-
-  void readDoubles(int[] rows, int count, double[] output);
-
+  /** Like {@link #readLongs}, for a DOUBLE column. */
   int readDoubles(long pages, long[] bitmap, double[] output, boolean @Nullable [] nulls);
-
-  /** Reads whether each row is NULL. */
-  void readNulls(int from, int to, boolean[] output);
-
-  void readNulls(int[] rows, int count, boolean[] output);
 
   /** Reads a column of any type into a new vector that does not refer to the file. */
   Vector readVector(int from, int to);
@@ -96,8 +81,6 @@ public interface ColumnChunk {
    * differs.
    */
   int getDictionaryId();
-
-  void readCodes(int from, int to, int[] output);
 
   void readCodes(int[] rows, int count, int[] output);
 

@@ -96,10 +96,6 @@ final class NumberChunk extends CodedChunk {
     return dictionary == null && divisor == 1 && codes.nullCount() == 0;
   }
 
-  private DoubleFormat getDoubleFormat() {
-    return requireNonNull(doubleFormat, "a LONG column cannot be read as doubles");
-  }
-
   private long getKey(long code) {
     return base + divisor * (dictionary == null ? code : dictionary.get((int) code));
   }
@@ -142,36 +138,17 @@ final class NumberChunk extends CodedChunk {
     }
   }
 
-  private void convertToDoubles(long[] rowCodes, int count, double[] output) {
-    convertToKeys(rowCodes, count);
-    getDoubleFormat().decodeKeys(rowCodes, count, output);
-  }
-
   /** Returns the values of {@code rowCodes}, taking ownership of the array. */
   private Vector convertToVector(long[] rowCodes) {
     int count = rowCodes.length;
     boolean[] nulls = findNulls(rowCodes, count);
+    convertToKeys(rowCodes, count);
     if (doubleFormat == null) {
-      convertToKeys(rowCodes, count);
       return new LongVector(count, rowCodes, nulls);
     }
     double[] values = new double[count];
-    convertToDoubles(rowCodes, count, values);
+    doubleFormat.decodeKeys(rowCodes, count, values);
     return new DoubleVector(count, values, nulls);
-  }
-
-  @Override
-  public void readLongs(int from, int to, long[] output) {
-    codes.sequence().readLongs(from, to, isOffsetOnly() ? base : 0, output, 0);
-    if (!isOffsetOnly()) {
-      convertToKeys(output, to - from);
-    }
-  }
-
-  @Override
-  public void readLongs(int[] rows, int count, long[] output) {
-    codes.sequence().gatherLongs(rows, count, output);
-    convertToKeys(output, count);
   }
 
   @Override
@@ -192,20 +169,11 @@ final class NumberChunk extends CodedChunk {
   }
 
   @Override
-  public void readDoubles(int from, int to, double[] output) {
-    convertToDoubles(loadCodes(from, to), to - from, output);
-  }
-
-  @Override
-  public void readDoubles(int[] rows, int count, double[] output) {
-    convertToDoubles(loadCodes(rows, count), count, output);
-  }
-
-  @Override
   public int readDoubles(long pages, long[] bitmap, double[] output, boolean @Nullable [] nulls) {
     long[] keys = ReadBuffers.get().getCodes(Long.bitCount(pages) * PAGE_ROWS);
     int count = readLongs(pages, bitmap, keys, nulls);
-    getDoubleFormat().decodeKeys(keys, count, output);
+    requireNonNull(doubleFormat, "a LONG column cannot be read as doubles")
+        .decodeKeys(keys, count, output);
     return count;
   }
 

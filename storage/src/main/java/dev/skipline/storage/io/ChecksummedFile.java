@@ -4,6 +4,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.io.IOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
@@ -11,7 +12,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -30,6 +35,9 @@ public final class ChecksummedFile implements AutoCloseable {
   static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
   private static final int TRAILER_BYTES = 12;
   private static final int MAX_BLOCKS_PER_READ = 16;
+  private static final int CHECKSUMS_PER_READ = 4096;
+  private static final long RESIDENCY_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int RESIDENCY_SAMPLE_SIZE = 8;
   private static final ThreadLocal<BlockReader> READERS = ThreadLocal.withInitial(BlockReader::new);
 
   private final Path path;
@@ -41,6 +49,8 @@ public final class ChecksummedFile implements AutoCloseable {
 
   /** One bit per block. A racing update can only lose a bit, which repeats a verification. */
   private final int[] verifiedBlocks;
+
+  private volatile long residencyCheckTime = System.nanoTime();
 
   @SuppressWarnings("MustBeClosedChecker") // The arena lives until close().
   public ChecksummedFile(Path path) throws IOException {
@@ -121,6 +131,11 @@ public final class ChecksummedFile implements AutoCloseable {
   public <T> T readGuarded(Supplier<T> reader) {
     try (BlockReader _ = READERS.get()) {
       try {
+        long now = System.nanoTime();
+        if (now - residencyCheckTime > RESIDENCY_CHECK_INTERVAL_NANOS) {
+          residencyCheckTime = now;
+          resetIfEvicted();
+        }
         return reader.get();
       } finally {
         // The JVM delivers the InternalError of a fault asynchronously, at the latest in this call.
@@ -135,6 +150,33 @@ public final class ChecksummedFile implements AutoCloseable {
   public synchronized void close() {
     if (arena.scope().isAlive()) {
       arena.close();
+    }
+  }
+
+  /**
+   * Forgets all verifications if a sampled block has left the page cache. The next access to it
+   * then verifies what the disk returns, instead of taking a page fault that reads far ahead.
+   */
+  private void resetIfEvicted() {
+    MemorySegment memory = MemorySegment.ofBuffer(mapping);
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    int[] words =
+        IntStream.range(0, verifiedBlocks.length)
+            .filter(word -> verifiedBlocks[word] != 0)
+            .toArray();
+    for (int i = 0; i < Math.min(RESIDENCY_SAMPLE_SIZE, words.length); i++) {
+      int word = words[random.nextInt(words.length)];
+      int rotation = random.nextInt(Integer.SIZE);
+      int bit =
+          (rotation
+                  + Integer.numberOfTrailingZeros(
+                      Integer.rotateRight(verifiedBlocks[word], rotation)))
+              % Integer.SIZE;
+      int block = word * Integer.SIZE + bit;
+      if (isVerified(block) && !memory.asSlice((long) block << BLOCK_SHIFT, 1).isLoaded()) {
+        Arrays.fill(verifiedBlocks, 0);
+        return;
+      }
     }
   }
 
@@ -184,6 +226,7 @@ public final class ChecksummedFile implements AutoCloseable {
     int length = Math.min(blockCount << BLOCK_SHIFT, contentLength - offset);
     ByteBuffer blocks;
     try {
+      loadChecksums(firstBlock);
       blocks = READERS.get().readRange(this, offset, length);
     } catch (IOException e) {
       throw translateFailure(e);
@@ -195,6 +238,20 @@ public final class ChecksummedFile implements AutoCloseable {
       }
       verifiedBlocks[block >>> 5] |= 1 << block;
     }
+  }
+
+  /** Brings the checksums near {@code block} into the page cache, unless an earlier read has. */
+  private void loadChecksums(int block) throws IOException {
+    int firstBlock = block & -CHECKSUMS_PER_READ;
+    int endWord = Math.min(verifiedBlocks.length, (firstBlock + CHECKSUMS_PER_READ) / Integer.SIZE);
+    for (int word = firstBlock / Integer.SIZE; word < endWord; word++) {
+      if (verifiedBlocks[word] != 0) {
+        return;
+      }
+    }
+    int offset = contentLength + firstBlock * Integer.BYTES;
+    int length = (CHECKSUMS_PER_READ + MAX_BLOCKS_PER_READ) * Integer.BYTES;
+    READERS.get().readRange(this, offset, Math.min(length, mapping.capacity() - offset));
   }
 
   private static int computeChecksum(ByteBuffer bytes, int offset, int length) {

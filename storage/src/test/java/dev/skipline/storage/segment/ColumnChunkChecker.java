@@ -11,7 +11,6 @@ import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -45,21 +44,11 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
   private void checkRangeRead(ColumnChunk chunk, int from, int to) {
     int[] rows = IntStream.range(from, to).toArray();
     checkRows(chunk.readVector(from, to), rows);
-    checkArrayRead(
-        rows,
-        nulls -> chunk.readNulls(from, to, nulls),
-        longs -> chunk.readLongs(from, to, longs),
-        doubles -> chunk.readDoubles(from, to, doubles));
   }
 
   private void checkGather(ColumnChunk chunk, int[] rows) {
     int count = rows.length;
     checkRows(chunk.readVector(rows, count), rows);
-    checkArrayRead(
-        rows,
-        nulls -> chunk.readNulls(rows, count, nulls),
-        longs -> chunk.readLongs(rows, count, longs),
-        doubles -> chunk.readDoubles(rows, count, doubles));
     if (chunk.getCodeCount() > 0) {
       int[] codes = new int[count];
       chunk.readCodes(rows, count, codes);
@@ -78,10 +67,12 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
     if (expected instanceof LongVector) {
       long[] values = new long[capacity];
       checkRows(new LongVector(chunk.readLongs(pages, bitmap, values, nulls), values, nulls), rows);
+      checkEach(rows.length, "zero in a NULL row", i -> !nulls[i] || values[i] == 0);
     } else if (expected instanceof DoubleVector) {
       double[] values = new double[capacity];
       checkRows(
           new DoubleVector(chunk.readDoubles(pages, bitmap, values, nulls), values, nulls), rows);
+      checkEach(rows.length, "zero in a NULL row", i -> !nulls[i] || values[i] == 0);
     }
     if (chunk.getCodeCount() > 0) {
       int[] codes = new int[capacity];
@@ -89,36 +80,16 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
     }
   }
 
-  private void checkArrayRead(
-      int[] rows,
-      Consumer<boolean[]> nullReader,
-      Consumer<long[]> longReader,
-      Consumer<double[]> doubleReader) {
-    boolean[] nulls = new boolean[rows.length];
-    long[] longs = new long[rows.length];
-    double[] doubles = new double[rows.length];
-    nullReader.accept(nulls);
-    if (expected instanceof LongVector) {
-      longReader.accept(longs);
-      checkRows(new LongVector(rows.length, longs, nulls), rows);
-    } else if (expected instanceof DoubleVector) {
-      doubleReader.accept(doubles);
-      checkRows(new DoubleVector(rows.length, doubles, nulls), rows);
-    }
-    checkEach(rows.length, "NULL flag", i -> nulls[i] == expected.isNull(rows[i]));
-    checkEach(
-        rows.length, "zero in a NULL row", i -> !nulls[i] || (longs[i] == 0 && doubles[i] == 0));
-  }
-
   private void checkCodes(ColumnChunk chunk) {
     if (chunk.getCodeCount() == 0) {
       return;
     }
     int rowCount = expected.size();
+    int[] rows = IntStream.range(0, rowCount).toArray();
     int[] codes = new int[rowCount];
-    chunk.readCodes(0, rowCount, codes);
+    chunk.readCodes(rows, rowCount, codes);
     Vector dictionary = chunk.readDictionary();
-    checkRows(dictionary.selectRows(codes, rowCount), IntStream.range(0, rowCount).toArray());
+    checkRows(dictionary.selectRows(codes, rowCount), rows);
     checkEach(
         dictionary.size() - 1,
         "dictionary order",
