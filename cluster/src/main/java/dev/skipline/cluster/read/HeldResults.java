@@ -75,6 +75,10 @@ final class HeldResults {
         : new ReadProtocol.Scanned(entry.result);
   }
 
+  boolean containsResult(UUID resultId) {
+    return entries.getIfPresent(resultId) != null;
+  }
+
   void discardResult(UUID resultId) {
     entries.invalidate(resultId);
   }

@@ -3,6 +3,7 @@ package dev.skipline.cluster.read;
 import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
@@ -15,15 +16,24 @@ import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 
 /** A storage node's share of a distributed merge: one hash partition of every held result. */
-record PartitionMerge(ReadProtocol.MergeRequest request, RpcClient client, QueryContext context) {
+record PartitionMerge(
+    ReadProtocol.MergeRequest request,
+    HeldResults results,
+    RpcClient client,
+    QueryContext context) {
   private static final int MAX_CONCURRENT_FETCHES = 16;
   private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(1);
 
+  /** More runnable merges than cores would take CPU time from short scans and finish no sooner. */
+  private static final Semaphore CORES =
+      new Semaphore(Runtime.getRuntime().availableProcessors(), true);
+
   private record Fetch(UUID resultId, CompletableFuture<ReadProtocol.Partition> partition) {}
 
-  ReadProtocol.Body mergePartition(HeldResults results) {
+  ReadProtocol.Body mergePartition() {
     // Each node starts at another source, so that all sources send at once.
     List<ReadProtocol.Source> sources = new ArrayList<>(request.sources());
     Collections.rotate(
@@ -37,7 +47,8 @@ record PartitionMerge(ReadProtocol.MergeRequest request, RpcClient client, Query
         }
         Fetch fetch = fetches.removeFirst();
         try {
-          context.awaitResult(fetch.partition()).partials().forEach(merger::addPartial);
+          List<Batch> partials = context.awaitResult(fetch.partition()).partials();
+          runOnCore(() -> partials.forEach(merger::addPartial));
         } catch (SqlException failure) {
           if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE) {
             throw failure;
@@ -45,25 +56,34 @@ record PartitionMerge(ReadProtocol.MergeRequest request, RpcClient client, Query
           return new ReadProtocol.SourceLost(fetch.resultId());
         }
       }
-      return results.packResult(
-          new ScanResult(
-              List.of(request.query().buildFinalBatches(merger, context)), 0, ScanStatistics.ZERO));
+      List<Batch> groups = new ArrayList<>();
+      runOnCore(() -> groups.addAll(request.query().buildFinalBatches(merger, context)));
+      return results.packResult(new ScanResult(List.of(groups), 0, ScanStatistics.ZERO));
     } finally {
       fetches.forEach(fetch -> fetch.partition().cancel(false));
     }
   }
 
+  private static void runOnCore(Runnable task) {
+    CORES.acquireUninterruptibly();
+    try {
+      task.run();
+    } finally {
+      CORES.release();
+    }
+  }
+
   private Fetch startFetch(ReadProtocol.Source source) {
+    var fetch =
+        new ReadProtocol.PartitionRequest(
+            source.resultId(),
+            request.query().groups(),
+            request.partitionIndex(),
+            request.partitionCount());
     return new Fetch(
         source.resultId(),
-        client.call(
-            source.address(),
-            ReadProtocol.FETCH_PARTITION,
-            new ReadProtocol.PartitionRequest(
-                source.resultId(),
-                request.query().groups(),
-                request.partitionIndex(),
-                request.partitionCount()),
-            FETCH_TIMEOUT));
+        results.containsResult(source.resultId())
+            ? CompletableFuture.completedFuture(results.getPartition(fetch))
+            : client.call(source.address(), ReadProtocol.FETCH_PARTITION, fetch, FETCH_TIMEOUT));
   }
 }

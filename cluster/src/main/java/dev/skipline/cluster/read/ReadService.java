@@ -124,7 +124,8 @@ public final class ReadService implements AutoCloseable {
     QueryContext context = new QueryContext(false, false, createQueryBudget());
     CompletableFuture<Reply> reply =
         RpcServer.runBlocking(() ->
-            createReply(new PartitionMerge(request, client, context).mergePartition(heldResults)));
+            createReply(
+                new PartitionMerge(request, heldResults, client, context).mergePartition()));
     var _ =
         reply.whenComplete((_, _) -> {
           context.cancel(new SqlException(SqlState.QUERY_CANCELED, "merge was cancelled"));

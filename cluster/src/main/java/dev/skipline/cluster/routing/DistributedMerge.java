@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * them; other nodes each fetch and merge one hash partition and return its final groups.
  */
 final class DistributedMerge implements Dispatcher.Protocol<Integer> {
-  private static final long BYTES_PER_PARTITION = 16 << 20;
+  private static final long BYTES_PER_PARTITION = 6 << 20;
   private static final int MAX_PARTITION_COUNT = 256;
   private static final int MAX_ATTEMPT_COUNT = 4;
 
@@ -129,10 +129,10 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
     return new StoredFile(new FileId(0, partition), 0, 0, candidates);
   }
 
-  /** Merging a byte costs about as much as scanning a row. */
+  /** Merging a byte costs about as much as scanning four rows. */
   @Override
   public long getRowCount(Integer partition) {
-    return BYTES_PER_PARTITION;
+    return 4 * BYTES_PER_PARTITION;
   }
 
   @Override

@@ -41,7 +41,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   private static final int EXPORT_REQUEST_COUNT = 4;
 
   /** Partial aggregates expected to exceed this size in all are merged on storage nodes. */
-  private static final long MAX_LOCAL_MERGE_BYTES = 48 << 20;
+  private static final long MAX_LOCAL_MERGE_BYTES = 24 << 20;
 
   private record RemoteResult(NodeAddress address, long byteCount, List<ScanTask> tasks) {}
 

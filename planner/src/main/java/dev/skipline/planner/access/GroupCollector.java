@@ -2,7 +2,6 @@ package dev.skipline.planner.access;
 
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.QueryContext;
@@ -149,9 +148,9 @@ final class GroupCollector implements AutoCloseable {
     /** Passes the partials to the query, and to the cache if they are complete. */
     void flushPartials() {
       if (complete && partials.size() > 1) {
-        try (Aggregator aggregator = new Aggregator(groups, context.getMemory())) {
-          partials.forEach(aggregator::mergePartial);
-          partials = aggregator.buildPartialBatches();
+        try (PartialMerger partMerger = new PartialMerger(groups, context.getMemory())) {
+          partials.forEach(partMerger::addPartial);
+          partials = partMerger.buildPartialBatches();
         }
       }
       if (complete) {
