@@ -52,8 +52,18 @@ statement is bound again with its parameters as constants, so parameters fold an
 
 ## Exponential statements
 
-The nesting limit alone does not bound the work. Nested `BETWEEN`, simple `CASE` and `NULLIF` repeat an
+The nesting limit alone does not bound the work. Nested `BETWEEN`, simple `CASE` and `IN` repeat an
 operand; CTEs that each reference the previous one twice double the plan; and merging
-`SELECT x - x AS x FROM (...)` into its consumer doubles the expression. The first three count against
+`SELECT x - x AS x FROM (...)` into its consumer doubles the expression. The first two kinds count against
 one budget of expanded nodes. The optimizer merges a subquery only while that adds at most 20,000 nodes
 and otherwise leaves the operator on the broker. `StatementLimitsTest` has these cases.
+
+## Mutation run
+
+28,738 statements, made by replacing, deleting or inserting tokens in the queries under
+`integration-tests/src/test/resources/sql`, ran once on a cluster and on PostgreSQL 15. None gave an
+internal error. Both refused 23,937 and both answered 4,587; 147 ran only on PostgreSQL and 67 only on
+Skipline. One example per source query or error message was inspected. The differing answers among them
+came from ties, unordered `array_agg` and the documented scale of mixed numerics. The run found three
+missing checks, now in the corpus: an alias equal to another table's name, a repeated `USING` column, and
+a fractional offset of `lag`. Reserved words as labels without `AS` remain unsupported.

@@ -23,3 +23,5 @@ SELECT h, count(id) FROM generate_series(timestamptz '2026-12-31 22:00', '2027-0
 SELECT count(*) FROM calls, (SELECT max(start_time) m FROM calls) s WHERE start_time > m - interval '3 hours'
 SELECT id, label FROM calls JOIN (VALUES ('k0', 'zero'), ('k1', 'one'), (NULL, 'none')) v(kind, label) USING (kind)
 SELECT cost, region, count(*) FROM calls c FULL JOIN repairs r ON c.tower = r.tower FULL JOIN towers t ON t.tower = c.seconds GROUP BY 1, 2
+SELECT * FROM towers calls, calls
+SELECT * FROM calls JOIN towers USING (tower, tower)

@@ -48,3 +48,4 @@ SELECT id, CASE WHEN seconds > 0 THEN (SELECT 100 / c.seconds) ELSE -1 END, coal
 SELECT id, seconds = 0 OR (SELECT 100 / c.seconds) > 2, NOT (seconds <> 0 AND (SELECT 100 / c.seconds) > 2) FROM calls c
 SELECT tower, (WITH r AS (SELECT max(cost) m FROM repairs WHERE tower = t.tower) SELECT a.m + (SELECT m FROM r) FROM r a) FROM towers t
 SELECT id FROM calls c WHERE seconds IN (SELECT cost FROM repairs WHERE tower = c.tower)
+SELECT count(DISTINCT (SELECT random() WHERE c.dropped)) > 9, EXISTS (SELECT) FROM calls c

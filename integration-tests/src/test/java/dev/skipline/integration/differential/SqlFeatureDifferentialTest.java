@@ -1,5 +1,7 @@
 package dev.skipline.integration.differential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Lists;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,8 +113,12 @@ class SqlFeatureDifferentialTest extends DifferentialTestBase {
       axes.add(choice);
     }
     try (DifferentialSession session = openSession()) {
-      Lists.cartesianProduct(axes)
-          .forEach(parts -> session.compareRows(template.formatted(parts.toArray())));
+      for (List<String> parts : Lists.cartesianProduct(axes)) {
+        String sql = template.formatted(parts.toArray());
+        Throwable postgresError =
+            session.compareOutcomes(sql, DifferentialSession.Mode.UNCACHED).error();
+        assertThat(postgresError).as(sql).isNull();
+      }
     }
   }
 }

@@ -105,12 +105,12 @@ class StatementTest extends SqlTestBase {
   }
 
   @Test
-  void readsMaterializedViewInItsOwnTimeZone() throws Exception {
+  void readsMaterializedViewAsDefinedAtCreation() throws Exception {
     executeSql("CREATE TABLE events (at timestamptz, n int) WITH (time_column = 'at')");
     cluster.copyCsv(
         "events", "2027-01-01 14:00Z,1\n2027-01-01 16:00Z,2\n2027-01-01 17:00Z,4\n".repeat(10_000));
     executeSql(
-        "SET TIME ZONE 'Asia/Tokyo'; CREATE MATERIALIZED VIEW daily AS SELECT at::date AS day, sum(n) + 1 AS total FROM events GROUP BY 1; SET TIME ZONE 'UTC'; SET skipline.cache = off");
+        "SET TIME ZONE 'Asia/Tokyo'; CREATE MATERIALIZED VIEW daily AS SELECT at::date AS day, sum(n) + 1 AS total FROM events GROUP BY day; ALTER TABLE events ADD day int; SET TIME ZONE 'UTC'; SET skipline.cache = off");
     assertThat(queryRows("SELECT day, total FROM daily ORDER BY 1"))
         .containsExactly("2027-01-01|10001", "2027-01-02|60001");
     assertThat(explainAnalyze("TABLE daily").get("projections")).hasToString("[\"daily\"]");
@@ -261,6 +261,10 @@ class StatementTest extends SqlTestBase {
         "large (id)",
         IntStream.range(0, 1_100_000).mapToObj(id -> id + "\n").collect(Collectors.joining()));
     assertFails(admin, "0A000", "SELECT * FROM large x JOIN large y USING (id)");
+    assertThat(
+            queryRows(
+                "SELECT count(*) FROM large WHERE id IN (SELECT 2 * id FROM large WHERE id < 1000000)"))
+        .containsExactly("550000");
     JsonNode figures =
         explainAnalyze("SELECT * FROM large x JOIN large y ON y.id = x.id + 500000 WHERE x.id < 3");
     assertThat(figures.required("rows_returned").asInt()).isEqualTo(3);

@@ -114,7 +114,7 @@ public final class BindContext {
   Expression createCall(String name, List<Expression> arguments) {
     Expression call = factory.createCall(name, arguments);
     // These may repeat an operand, so nesting them would double the expression at each level.
-    if (name.equals("nullif") || name.equals("in") || name.equals("any")) {
+    if (name.equals("in") || name.equals("any")) {
       countCalls(call);
     }
     return parameters.inferTypes(call);
@@ -122,7 +122,8 @@ public final class BindContext {
 
   private void countCalls(Expression expression) {
     if (expression instanceof Call call) {
-      countNodes(call.arguments().size());
+      // A long IN list is cheap to traverse and may be the result of a subquery.
+      countNodes(1 + call.arguments().size() / 16);
       call.arguments().forEach(this::countCalls);
     }
   }

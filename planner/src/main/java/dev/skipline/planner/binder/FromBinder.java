@@ -13,17 +13,17 @@ import dev.skipline.planner.pgcatalog.ComputedTable;
 import dev.skipline.planner.plan.Plan;
 import dev.skipline.planner.plan.PlanExpressions;
 import dev.skipline.planner.sql.FromItem;
+import dev.skipline.planner.sql.Identifiers;
 import dev.skipline.planner.sql.JoinKind;
 import dev.skipline.planner.sql.Node;
 import dev.skipline.planner.sql.Query;
 import dev.skipline.planner.sql.RelationName;
 import dev.skipline.planner.sql.SqlErrors;
+import dev.skipline.planner.sql.SqlLimits;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Binds FROM clauses. */
 final class FromBinder {
@@ -140,7 +140,12 @@ final class FromBinder {
   private Relation bindJoin(FromItem.Join join) {
     Relation left = bindItem(join.left());
     Relation right = createRightBinder(left, join.right()).bindItem(join.right());
+    SqlLimits.checkCount(
+        countTables(left.plan()) + countTables(right.plan()),
+        SqlLimits.MAX_JOINED_TABLES,
+        "tables in a FROM clause");
     checkDistinctRelations(left, right);
+    Identifiers.checkDistinctColumns(join.usingColumns());
     List<Relation.NamedColumn> columns =
         PlanExpressions.concatenate(left.columns(), right.columns());
     List<Expression> conditions = new ArrayList<>();
@@ -188,6 +193,12 @@ final class FromBinder {
     return new FromBinder(context, new EnclosingScope(resolver, enclosing.commonTables()));
   }
 
+  private static long countTables(Plan plan) {
+    return plan instanceof Plan.Join join
+        ? countTables(join.left()) + countTables(join.right())
+        : 1;
+  }
+
   private static Expression getUsingColumn(Relation relation, String name, String side) {
     Expression column = relation.findColumn(new Node.ColumnName(null, name));
     if (column == null) {
@@ -201,14 +212,14 @@ final class FromBinder {
   }
 
   private static void checkDistinctRelations(Relation left, Relation right) {
-    Set<@Nullable RelationName> leftNames = new HashSet<>();
-    left.columns().forEach(column -> leftNames.add(column.relation()));
-    for (Relation.NamedColumn column : right.columns()) {
-      if (column.relation() != null && leftNames.contains(column.relation())) {
-        throw SqlException.of(
-            SqlState.DUPLICATE_ALIAS,
-            "table name \"%s\" specified more than once",
-            column.relation().name());
+    Set<RelationName> rightNames = right.listNames();
+    for (RelationName first : left.listNames()) {
+      for (RelationName second : rightNames) {
+        if (first.name().equals(second.name())
+            && (first.schema() == null || second.schema() == null || first.equals(second))) {
+          throw SqlException.of(
+              SqlState.DUPLICATE_ALIAS, "table name \"%s\" specified more than once", first.name());
+        }
       }
     }
   }

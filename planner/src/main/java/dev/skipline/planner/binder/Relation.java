@@ -9,6 +9,9 @@ import dev.skipline.planner.sql.Node;
 import dev.skipline.planner.sql.RelationName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A bound FROM item: its plan and the names under which its columns are visible. */
@@ -58,6 +61,13 @@ record Relation(Plan plan, List<NamedColumn> columns) {
       renamed.add(new NamedColumn(relation, name, column.value, false));
     }
     return new Relation(plan, renamed);
+  }
+
+  Set<RelationName> listNames() {
+    return columns.stream()
+        .map(NamedColumn::relation)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
   }
 
   List<NamedColumn> expandStar(@Nullable String qualifier) {

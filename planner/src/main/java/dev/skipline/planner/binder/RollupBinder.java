@@ -1,5 +1,7 @@
 package dev.skipline.planner.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
@@ -17,9 +19,11 @@ import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.plan.Plan;
 import dev.skipline.planner.plan.PlanContext;
 import dev.skipline.planner.plan.PlanExpressions;
+import dev.skipline.planner.sql.QueryBody;
 import dev.skipline.planner.sql.SqlErrors;
 import dev.skipline.planner.sql.SqlParser;
 import dev.skipline.planner.sql.SqlStatement;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 
@@ -30,8 +34,8 @@ public final class RollupBinder {
   /** Returns the change that creates the rollup of {@code view}. */
   public static SchemaChange bindDefinition(
       SqlStatement.CreateView view, BindingEnvironment environment) {
-    BoundQuery query =
-        new BindContext(environment, Parameters.ofTypes(List.of(), 0)).bindQuery(view.query());
+    BindContext context = new BindContext(environment, Parameters.ofTypes(List.of(), 0));
+    BoundQuery query = context.bindQuery(view.query());
     if (!(query.plan() instanceof Plan.Project project
         && project.input() instanceof Plan.Aggregate aggregate
         && aggregate.input() instanceof Plan.Scan scan
@@ -59,10 +63,18 @@ public final class RollupBinder {
         throw SqlErrors.createUnsupportedError("a materialized view key of type " + key.type());
       }
     }
-    return new SchemaChange.CreateProjection(
-        scan.table().schema().id(),
+    var rollup =
         new Projection.Rollup(
-            0, view.name().name(), false, groups.keys(), groups.aggregates(), view.queryText()));
+            0, view.name().name(), false, groups.keys(), groups.aggregates(), view.queryText());
+    try {
+      bindView(rollup, context);
+    } catch (SqlException failure) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a materialized view must not name a column that has no effect on its result",
+          failure);
+    }
+    return new SchemaChange.CreateProjection(scan.table().schema().id(), rollup);
   }
 
   /**
@@ -70,16 +82,29 @@ public final class RollupBinder {
    * aggregates replace those of the text, because they carry the creating session's time zone.
    */
   static BoundQuery bindView(Projection.Rollup rollup, BindContext context) {
-    BoundQuery query = context.bindQuery(SqlParser.parseQuery(rollup.definition()));
+    var stored = new ScanOutput.Groups(rollup.keys(), rollup.aggregates());
+    var select = (QueryBody.Select) SqlParser.parseQuery(rollup.definition()).body();
+    Relation table =
+        new FromBinder(context, EnclosingScope.NONE).bindItem(requireNonNull(select.from()));
+    var scan = (Plan.Scan) table.plan();
+    ScanOutput.Groups groups = shiftColumnIds(stored, scan.idOffset());
+    // A column added later must not change the meaning of * or of an output name in GROUP BY.
+    BitSet columnIds = PlanExpressions.collectColumnIds(PlanExpressions.listInputs(groups));
+    Relation input =
+        new Relation(
+            scan,
+            table.columns().stream()
+                .filter(column -> PlanExpressions.readsOnly(column.value(), columnIds))
+                .toList());
+    BoundQuery query =
+        new SelectBinder(context, select, input, EnclosingScope.NONE).bindSelect(List.of());
     var project = (Plan.Project) query.plan();
     var aggregate = (Plan.Aggregate) project.input();
-    var scan = (Plan.Scan) aggregate.input();
     if (aggregate.groups().keys().size() != rollup.keys().size()
         || aggregate.groups().aggregates().size() != rollup.aggregates().size()) {
       throw SqlErrors.createUnsupportedError("reading \"" + rollup.name() + "\" in this time zone");
     }
-    ScanOutput.Groups groups =
-        shiftColumnIds(new ScanOutput.Groups(rollup.keys(), rollup.aggregates()), scan.idOffset());
+
     Plan plan =
         new Plan.Project(
             new Plan.Aggregate(scan, groups, aggregate.outputs()),

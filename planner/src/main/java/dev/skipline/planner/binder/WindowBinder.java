@@ -90,17 +90,14 @@ final class WindowBinder {
     int count = arguments.size();
     List<Expression> coerced =
         switch (kind) {
-          case NTILE ->
-              count == 1
-                  ? List.of(context.coerceToType(arguments.getFirst(), DataType.INTEGER))
-                  : null;
+          case NTILE -> count == 1 ? List.of(coerceCount(arguments.getFirst())) : null;
           case FIRST_VALUE, LAST_VALUE ->
               count == 1 ? List.of(context.resolveUnknownType(arguments.getFirst())) : null;
           case NTH_VALUE ->
               count == 2
                   ? List.of(
                       context.resolveUnknownType(arguments.getFirst()),
-                      context.coerceToType(arguments.getLast(), DataType.INTEGER))
+                      coerceCount(arguments.getLast()))
                   : null;
           case LAG, LEAD -> count >= 1 && count <= 3 ? completeOffsetArguments(arguments) : null;
           default -> count == 0 ? arguments : null;
@@ -114,9 +111,7 @@ final class WindowBinder {
   private List<Expression> completeOffsetArguments(List<Expression> arguments) {
     Expression value = arguments.getFirst();
     Expression offset =
-        arguments.size() > 1
-            ? context.coerceToType(arguments.get(1), DataType.INTEGER)
-            : new Constant(1L, DataType.INTEGER);
+        arguments.size() > 1 ? coerceCount(arguments.get(1)) : new Constant(1L, DataType.INTEGER);
     Expression defaultValue =
         arguments.size() > 2 ? arguments.get(2) : new Constant(null, value.type());
     DataType type = context.factory.findCommonType(List.of(value.type(), defaultValue.type()));
@@ -172,5 +167,13 @@ final class WindowBinder {
     return new SqlException(
         SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
         "frame offset must be a constant that is neither NULL nor negative");
+  }
+
+  private Expression coerceCount(Expression count) {
+    if (!count.type().kind().isInteger() && !count.type().equals(DataType.UNKNOWN)) {
+      throw SqlException.of(
+          SqlState.UNDEFINED_FUNCTION, "no window function takes a count of type %s", count.type());
+    }
+    return context.createCast(count, DataType.INTEGER);
   }
 }

@@ -28,7 +28,6 @@ import dev.skipline.planner.plan.Plan;
 import dev.skipline.planner.plan.PlanContext;
 import dev.skipline.planner.sql.Query;
 import dev.skipline.planner.sql.RelationName;
-import dev.skipline.planner.sql.SqlParser;
 import dev.skipline.storage.part.Table;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -158,7 +157,9 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
               statement.session.manager.computedTables.values(),
               rollup ->
                   describeQuery(
-                      SqlParser.parseQuery(rollup.definition()), Parameters.ofTypes(List.of(), 0)));
+                      Query.ofTable(
+                          new RelationName(RelationName.PUBLIC_SCHEMA, rollup.name()), List.of()),
+                      Parameters.ofTypes(List.of(), 0)));
     }
     return catalog;
   }

@@ -14,16 +14,15 @@ import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.plan.PlanExpressions;
+import dev.skipline.planner.sql.Identifiers;
 import dev.skipline.planner.sql.RelationName;
 import dev.skipline.planner.sql.SqlLimits;
 import dev.skipline.planner.sql.SqlParser;
 import dev.skipline.planner.sql.SqlStatement;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves and validates the tables, columns and options that DDL and COPY name. */
@@ -43,7 +42,7 @@ final class TableDefinitions {
   }
 
   static List<Column> resolveColumns(List<Column> columns, List<String> names) {
-    checkDistinctNames(names);
+    Identifiers.checkDistinctColumns(names);
     Map<String, Column> columnsByName = Maps.uniqueIndex(columns, Column::name);
     List<Column> resolved = new ArrayList<>();
     for (String name : names) {
@@ -62,7 +61,7 @@ final class TableDefinitions {
     for (SqlStatement.ColumnDefinition column : create.columns()) {
       columns.add(new Column(columns.size() + 1, column.name(), getStoredType(column)));
     }
-    checkDistinctNames(Lists.transform(columns, Column::name));
+    Identifiers.checkDistinctColumns(Lists.transform(columns, Column::name));
     Map<String, String> options = create.options();
     checkOptions(options, List.of(TIME_COLUMN, CLUSTER_BY, RETENTION_DAYS));
     List<Column> timeColumns = resolveOptionColumns(columns, options.get(TIME_COLUMN));
@@ -99,7 +98,8 @@ final class TableDefinitions {
 
   static SchemaChange bindCreateIndex(
       TableSchema table, String name, SqlStatement.CreateIndex create) {
-    checkDistinctNames(PlanExpressions.concatenate(create.keyColumns(), create.includedColumns()));
+    Identifiers.checkDistinctColumns(
+        PlanExpressions.concatenate(create.keyColumns(), create.includedColumns()));
     List<Integer> keyIds = listKeyIds(resolveColumns(table.columns(), create.keyColumns()));
     List<Integer> includedIds =
         resolveColumns(table.columns(), create.includedColumns()).stream().map(Column::id).toList();
@@ -154,16 +154,6 @@ final class TableDefinitions {
             "table option \"%s\" is not one of %s",
             name,
             validNames);
-      }
-    }
-  }
-
-  private static void checkDistinctNames(List<String> names) {
-    Set<String> seen = new HashSet<>();
-    for (String name : names) {
-      if (!seen.add(name)) {
-        throw SqlException.of(
-            SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once", name);
       }
     }
   }

@@ -1,5 +1,9 @@
 package dev.skipline.planner.sql;
 
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -34,5 +38,15 @@ public final class Identifiers {
     return PLAIN_NAME.matcher(name).matches() && !isReserved(name)
         ? name
         : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  public static void checkDistinctColumns(List<String> names) {
+    Set<String> seen = new HashSet<>();
+    for (String name : names) {
+      if (!seen.add(name)) {
+        throw SqlException.of(
+            SqlState.DUPLICATE_COLUMN, "column \"%s\" specified more than once", name);
+      }
+    }
   }
 }

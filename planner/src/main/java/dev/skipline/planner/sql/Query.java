@@ -30,7 +30,7 @@ public record Query(
   /**
    * Returns a query for {@code columnNames} of {@code table}, or for all columns if it is empty.
    */
-  static Query ofTable(RelationName table, List<String> columnNames) {
+  public static Query ofTable(RelationName table, List<String> columnNames) {
     return of(QueryBody.Select.ofColumns(new FromItem.Named(table), columnNames));
   }
 }

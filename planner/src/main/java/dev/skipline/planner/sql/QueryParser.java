@@ -214,7 +214,9 @@ final class QueryParser {
             : List.of();
     boolean distinct = distinctOn.isEmpty() && !tokens.accept("all") && tokens.accept("distinct");
     List<QueryBody.SelectItem> items =
-        !distinct && tokens.isAt("from") ? List.of() : tokens.readList(this::parseSelectItem);
+        !distinct && (tokens.isAt("from") || tokens.isAt("where") || tokens.isAt(")"))
+            ? List.of()
+            : tokens.readList(this::parseSelectItem);
     tokens.rejectKeywords("into");
     FromItem from = tokens.accept("from") ? parseFromList() : null;
     Node where = tokens.accept("where") ? expressions.parseExpression() : null;

@@ -226,9 +226,7 @@ public final class SqlParser {
     if (tokens.accept("transaction", "isolation", "level")) {
       return "transaction_isolation";
     }
-    return tokens.accept("session", "authorization")
-        ? "session_authorization"
-        : tokens.readRelationName().toString();
+    return tokens.readRelationName().toString();
   }
 
   private SqlStatement parseBegin(String tag) {

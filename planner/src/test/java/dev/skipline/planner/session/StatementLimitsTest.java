@@ -49,7 +49,7 @@ class StatementLimitsTest extends SessionFixture {
         "SELECT " + nestText("(", "(id > 0)", " BETWEEN false AND true)", 60) + " FROM calls",
         SqlState.STATEMENT_TOO_COMPLEX);
     assertFails(
-        "SELECT " + nestText("nullif(", "charge", ", 1)", 60) + " FROM calls",
+        "SELECT " + nestText("(", "(id > 0)", " IN (id > 1, id > 2))", 60) + " FROM calls",
         SqlState.STATEMENT_TOO_COMPLEX);
     String doublings =
         IntStream.range(1, 40)
@@ -95,5 +95,20 @@ class StatementLimitsTest extends SessionFixture {
     runSql("SET statement_timeout = '50ms'");
     assertFails("SELECT pg_sleep(600)", SqlState.QUERY_CANCELED);
     assertFails("SELECT count(*) FROM calls a, calls b, calls c, calls d", SqlState.QUERY_CANCELED);
+  }
+
+  @Test
+  void plansJoinsUpToTableLimit() {
+    for (String kind : List.of("INNER", "LEFT", "FULL")) {
+      String sql =
+          "SELECT count(*) FROM towers t0"
+              + IntStream.range(1, SqlLimits.MAX_JOINED_TABLES)
+                  .mapToObj(index ->
+                      " %s JOIN towers t%d ON t%<d.tower = t%d.tower"
+                          .formatted(kind, index, index - 1))
+                  .collect(Collectors.joining());
+      assertThat(runSql(sql)).containsExactly("3");
+      assertFails(sql + ", calls", SqlState.PROGRAM_LIMIT_EXCEEDED);
+    }
   }
 }
