@@ -1,6 +1,6 @@
 # The baseline
 
-The first build that ran the main job end to end was commit `5efbbe0`; the tag `baseline` follows it by a few commits that add the tests below. Later versions are measured against the tag.
+The first build that ran the main job end to end was commit `5efbbe0`; the tag `baseline` (`7deb560`) follows it by a few commits. Later versions are measured against the tag.
 
 ## Conditions
 

@@ -27,9 +27,10 @@ async function openClickHouse() {
 
 async function openDuckDb() {
   const { DuckDBInstance } = await import("@duckdb/node-api");
+  // That optimizer rule makes sorted searches five times as slow; see journal/peer-comparison.md.
   const instance = await DuckDBInstance.create(
     join(dataDirectory, "records.duckdb"),
-    { threads: "1", memory_limit: "12GB" },
+    { threads: "1", disabled_optimizers: "partitioned_execution", memory_limit: "12GB" },
   );
   return async () => {
     const connection = await instance.connect();

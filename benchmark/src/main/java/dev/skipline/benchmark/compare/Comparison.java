@@ -2,6 +2,7 @@ package dev.skipline.benchmark.compare;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Lists;
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.driver.Workers;
 import dev.skipline.benchmark.query.Query;
@@ -35,8 +36,8 @@ final class Comparison {
   @Option(
       names = "--warmup",
       paramLabel = "SECONDS",
-      defaultValue = "60",
-      description = "Each engine first runs the mix this long with caches off.")
+      defaultValue = "20",
+      description = "Each engine also runs the mix this long with caches off, unmeasured.")
   private int warmupSeconds;
 
   @Option(
@@ -49,7 +50,7 @@ final class Comparison {
   @Option(
       names = "--cache-warmup-queries",
       paramLabel = "N",
-      defaultValue = "10000",
+      defaultValue = "60000",
       description = "Unmeasured queries that fill each engine's caches.")
   private int cacheWarmupQueryCount;
 
@@ -57,7 +58,8 @@ final class Comparison {
       names = "--class-queries",
       paramLabel = "N",
       defaultValue = "200",
-      description = "Queries in each run of a long class; short classes run five times as many.")
+      description =
+          "Queries in each run of a class; the three most frequent run ten times as many.")
   private int classQueryCount;
 
   @Option(
@@ -106,7 +108,14 @@ final class Comparison {
             querySeed != null ? querySeed : System.currentTimeMillis(),
             OptionalInt.empty(),
             labelPrefix);
+    List<Query> warmupQueries = createQueries(workload, loadCount, cacheWarmupQueryCount);
+    List<Query> cachedMixQueries = createQueries(workload, loadCount, runCount * mixQueryCount);
     for (Engine engine : engines.values()) {
+      List<Query> queries = engine.selectCacheWarmup(warmupQueries, cachedMixQueries);
+      Workers.runTasks(
+          clientCount,
+          queries.size(),
+          index -> engine.executeQuery(engine.renderQuery(queries.get(index)), true));
       warmUpEngine(engine, workload, loadCount);
     }
     System.out.printf(
@@ -117,18 +126,20 @@ final class Comparison {
     printFixedCosts(engines);
     for (String label : workload.listLabels(loadCount, reportsTemplates)) {
       Workload selected = workload.selectLabel(label);
-      boolean isShort = selected.createQuery(0, loadCount).queryClass().isShort();
-      printRow(label, engines, selected, loadCount, classQueryCount * (isShort ? 5 : 1), false);
+      boolean isFrequent = selected.createQuery(0, loadCount).queryClass().percent() > 10;
+      printRow(
+          label,
+          engines,
+          createQueries(selected, loadCount, runCount * classQueryCount * (isFrequent ? 10 : 1)),
+          false);
     }
-    printRow("mix, caches off", engines, workload, loadCount, mixQueryCount, false);
-    List<Query> warmupQueries = createQueries(workload, loadCount, cacheWarmupQueryCount);
-    for (Engine engine : engines.values()) {
-      Workers.runTasks(
-          clientCount,
-          warmupQueries.size(),
-          index -> engine.executeQuery(engine.renderQuery(warmupQueries.get(index)), true));
-    }
-    printRow("mix, caches on", engines, workload, loadCount, mixQueryCount, true);
+    printRow(
+        "mix, caches off",
+        engines,
+        createQueries(workload, loadCount, runCount * mixQueryCount),
+        false);
+
+    printRow("mix, caches on", engines, cachedMixQueries, true);
     System.out.printf(
         "Compared %d pairs of answers: %d differ%n", comparedAnswerCount, differenceCount);
     return differenceCount == 0;
@@ -167,19 +178,13 @@ final class Comparison {
   }
 
   private void printRow(
-      String title,
-      Map<String, Engine> engines,
-      Workload workload,
-      int loadCount,
-      int queryCount,
-      boolean useCache)
+      String title, Map<String, Engine> engines, List<Query> allQueries, boolean useCache)
       throws IOException, SQLException, InterruptedException {
-    if (queryCount == 0) {
+    if (allQueries.isEmpty()) {
       return;
     }
     Map<String, List<Measurement>> measurements = new LinkedHashMap<>();
-    for (int run = 0; run < runCount; run++) {
-      List<Query> queries = createQueries(workload, loadCount, queryCount);
+    for (List<Query> queries : Lists.partition(allQueries, allQueries.size() / runCount)) {
       Measurement first = null;
       for (Map.Entry<String, Engine> engine : engines.entrySet()) {
         Measurement measurement = measureQueries(engine.getValue(), queries, useCache);

@@ -22,6 +22,13 @@ interface Engine extends AutoCloseable {
   List<List<@Nullable String>> executeQuery(String sql, boolean useCache)
       throws IOException, SQLException, InterruptedException;
 
+  /**
+   * Returns those of {@code warmup} whose cache entries can affect the {@code measured} queries.
+   */
+  default List<Query> selectCacheWarmup(List<Query> warmup, List<Query> measured) {
+    return warmup;
+  }
+
   /** Returns the user and system CPU time of all the engine's processes. */
   double getCpuSeconds() throws IOException;
 

@@ -25,6 +25,7 @@ import dev.skipline.benchmark.query.SqlRenderer;
 import dev.skipline.benchmark.query.TimeWindow;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -171,6 +172,12 @@ abstract class PeerEngine implements Engine {
   public List<List<@Nullable String>> executeQuery(String sql, boolean useCache)
       throws IOException, SQLException {
     return process.executeSql(sql, useCache);
+  }
+
+  /** The cache is keyed by SQL text, so only identical queries matter. */
+  @Override
+  public List<Query> selectCacheWarmup(List<Query> warmup, List<Query> measured) {
+    return warmup.stream().filter(new HashSet<>(measured)::contains).distinct().toList();
   }
 
   @Override
