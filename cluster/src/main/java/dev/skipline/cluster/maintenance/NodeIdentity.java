@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 record NodeIdentity(String clusterId, int nodeId) {
   private static final String FILE_NAME = "identity.properties";
+  private static final String PENDING_NAME = "identity-pending";
   private static final Pattern FILE_CONTENT =
       Pattern.compile("cluster_id=([-\\w]+)\nnode_id=(\\d{1,9})\n");
   private static final Pattern DIRECTORY_NAME = Pattern.compile("identity_([-\\w]+)_(\\d{1,9})");
@@ -42,9 +43,22 @@ record NodeIdentity(String clusterId, int nodeId) {
         : null;
   }
 
+  /**
+   * Records that a directory was empty before its node began to listen. A load that was placed on
+   * the node's previous disk may upload files before the registration ends.
+   */
+  static void markPending(Path dataDirectory, boolean isEmpty) throws IOException {
+    if (!isEmpty && !Files.exists(dataDirectory.resolve(PENDING_NAME))) {
+      throw new IOException(
+          dataDirectory + " holds files but no node identity; empty it to join the cluster");
+    }
+    DurableFiles.createDirectories(dataDirectory.resolve(PENDING_NAME));
+  }
+
   void writeTo(Path dataDirectory) throws IOException {
     DurableFiles.createDirectories(dataDirectory.resolve("identity_" + clusterId + "_" + nodeId));
     String content = "cluster_id=" + clusterId + "\nnode_id=" + nodeId + "\n";
     DurableFiles.writeFile(dataDirectory.resolve(FILE_NAME), content.getBytes(UTF_8));
+    Files.deleteIfExists(dataDirectory.resolve(PENDING_NAME));
   }
 }

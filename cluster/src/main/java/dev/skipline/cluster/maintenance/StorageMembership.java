@@ -65,6 +65,9 @@ public final class StorageMembership implements AutoCloseable {
     this.store = store;
     catalog = new CatalogConnection(client, config.catalogMembers(), RETRY_INTERVAL);
     identity = NodeIdentity.readFrom(config.dataDirectory());
+    if (identity == null) {
+      NodeIdentity.markPending(config.dataDirectory(), store.listFiles().isEmpty());
+    }
     MarkerStore.registerHandlers(server, config.dataDirectory());
     server.registerBlocking(GET_INVENTORY, this::listInventory);
   }
@@ -115,11 +118,7 @@ public final class StorageMembership implements AutoCloseable {
   private int registerNode() throws IOException {
     CatalogProtocol.LeaderUpdate cluster = catalog.findLeader(CALL_TIMEOUT).update();
     NodeIdentity stored = identity;
-    if (stored == null && !store.listFiles().isEmpty()) {
-      throw new IOException(
-          config.dataDirectory()
-              + " holds files but no node identity; empty it to join the cluster");
-    }
+
     if (cluster.clusterId().isEmpty()) {
       throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the catalog is not initialized");
     }
