@@ -28,6 +28,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,8 @@ public final class ExpressionFactory {
           entry("substr", "substring"),
           entry("transaction_timestamp", "now"),
           entry("trim", "btrim"));
+
+  private static final Pattern LITERAL_REGEX = Pattern.compile("(\\^?)([a-zA-Z0-9 /-]*)(\\$?)");
 
   private final CastBinder casts;
   private final OperatorBinder operators;
@@ -179,6 +183,7 @@ public final class ExpressionFactory {
       case "=", "<>", "<", "<=", ">", ">=", "is_distinct" ->
           operators.createComparison(name, arguments);
       case "+", "-", "*", "/", "%" -> createArithmetic(name, arguments);
+      case "~", "~*" -> createLiteralSearch(name.equals("~") ? "like" : "ilike", first, second);
       case "!~", "!~*", "!~~", "!~~*" ->
           createCall("not", createCall(name.substring(1), arguments));
       case "||" ->
@@ -264,6 +269,23 @@ public final class ExpressionFactory {
     // An untyped operand takes the other's type where the operator exists for two of that type.
     boolean acceptsEqualTypes = name.equals("-") || (name.equals("+") && kinds.contains(INTERVAL));
     return resolveOverload(name, acceptsEqualTypes ? casts.resolveOperands(operands) : operands);
+  }
+
+  /**
+   * Binds a regular expression that is only an optionally anchored literal as LIKE, which prunes.
+   */
+  private @Nullable Expression createLiteralSearch(
+      String likeName, Expression text, Expression pattern) {
+    Matcher matcher =
+        pattern instanceof Constant(String regex, _) ? LITERAL_REGEX.matcher(regex) : null;
+    if (matcher == null || !matcher.matches() || text.type().kind() != TEXT) {
+      return null;
+    }
+    String likePattern =
+        ("".equals(matcher.group(1)) ? "%" : "")
+            + matcher.group(2)
+            + ("".equals(matcher.group(3)) ? "%" : "");
+    return createCall(likeName, text, new Constant(likePattern, DataType.TEXT));
   }
 
   private Expression createExtract(Expression fieldName, Expression source) {

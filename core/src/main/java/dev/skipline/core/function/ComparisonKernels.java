@@ -16,6 +16,7 @@ import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.TextDomain;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.SortKeys;
 import dev.skipline.core.type.ValueOrder;
 import dev.skipline.core.vector.DoubleVector;
@@ -27,6 +28,7 @@ import dev.skipline.core.vector.VectorBuilder;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -189,6 +191,9 @@ final class ComparisonKernels {
   }
 
   private static Kernel createExtremum(DataType type, int direction) {
+    if (type.getRepresentation() == Representation.LONG) {
+      return (arguments, rowCount) -> computeLongExtremum(arguments, rowCount, direction >> 1);
+    }
     return (arguments, rowCount) -> {
       VectorBuilder output = new VectorBuilder(type, rowCount);
       for (int row = 0; row < rowCount; row++) {
@@ -204,6 +209,27 @@ final class ComparisonKernels {
       }
       return output.build();
     };
+  }
+
+  /** Returns each row's maximum or, with an {@code inversion} of -1, its minimum. */
+  private static Vector computeLongExtremum(Vector[] arguments, int rowCount, long inversion) {
+    long[] output = new long[rowCount];
+    boolean[] nulls = new boolean[rowCount];
+    Arrays.fill(output, Long.MIN_VALUE ^ inversion);
+    Arrays.fill(nulls, true);
+    boolean mayBeNull = true;
+    for (Vector argument : arguments) {
+      long[] input = getLongs(argument);
+      boolean[] inputNulls =
+          Objects.requireNonNullElseGet(argument.nulls(), () -> new boolean[rowCount]);
+      mayBeNull &= argument.nulls() != null;
+      for (int row = 0; row < rowCount; row++) {
+        long best = Math.max(output[row] ^ inversion, input[row] ^ inversion) ^ inversion;
+        output[row] ^= (output[row] ^ best) & ((inputNulls[row] ? 1 : 0) - 1);
+        nulls[row] &= inputNulls[row];
+      }
+    }
+    return new LongVector(rowCount, output, mayBeNull ? nulls : null);
   }
 
   /** Every argument after the first is a constant that is not NULL. */

@@ -1,10 +1,8 @@
 package dev.skipline.core.type;
 
-import static dev.skipline.core.type.AsciiText.appendCharacter;
 import static dev.skipline.core.type.AsciiText.appendDigits;
 import static dev.skipline.core.type.AsciiText.appendString;
 import static dev.skipline.core.type.Timestamps.MICROS_PER_HOUR;
-import static dev.skipline.core.type.Timestamps.MICROS_PER_MINUTE;
 import static dev.skipline.core.type.Timestamps.MICROS_PER_SECOND;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
@@ -17,28 +15,37 @@ import java.util.List;
 final class DateTimePrinter {
   private static final List<String> INTERVAL_UNITS = List.of(" year", " mon", " day");
 
+  private static final int MAX_TIMESTAMP_BYTES = "29999-12-31 23:59:59.999999+00:00:01".length();
+
   private DateTimePrinter() {}
 
   static void appendDateTime(ByteArrayList output, TypeKind kind, long value, ZoneOffsets zone) {
     long offset = kind == TypeKind.TIMESTAMPTZ ? zone.getOffset(value) : 0;
     LocalDate date =
         LocalDate.ofEpochDay(kind == TypeKind.DATE ? value : Timestamps.toEpochDay(value + offset));
-    appendDigits(output, Timestamps.toYearOfEra(date.getYear()), 4);
-    appendField(output, '-', date.getMonthValue());
-    appendField(output, '-', date.getDayOfMonth());
+    int position = output.size();
+    byte[] bytes = AsciiText.extendOutput(output, MAX_TIMESTAMP_BYTES);
+    int year = Timestamps.toYearOfEra(date.getYear());
+    int yearDigitCount = year < 10_000 ? 4 : 5;
+    ByteWords.writeDigits(bytes, position, year, yearDigitCount);
+    position = writeField(bytes, position + yearDigitCount, '-', date.getMonthValue());
+    position = writeField(bytes, position, '-', date.getDayOfMonth());
     if (kind != TypeKind.DATE) {
-      appendCharacter(output, ' ');
-      appendTime(output, Timestamps.getMicroOfDay(value + offset));
+      long time = Timestamps.getMicroOfDay(value + offset);
+      position = writeField(bytes, position, ' ', (int) (time / MICROS_PER_HOUR));
+      position = writeMinutesAndSeconds(bytes, position, time % MICROS_PER_HOUR);
     }
     if (kind == TypeKind.TIMESTAMPTZ) {
-      appendField(output, offset < 0 ? '-' : '+', offset / MICROS_PER_HOUR);
-      if (offset % MICROS_PER_HOUR != 0) {
-        appendField(output, ':', offset / MICROS_PER_MINUTE % 60);
+      int seconds = (int) (Math.abs(offset) / MICROS_PER_SECOND);
+      position = writeField(bytes, position, offset < 0 ? '-' : '+', seconds / 3600);
+      if (seconds % 3600 != 0) {
+        position = writeField(bytes, position, ':', seconds / 60 % 60);
       }
-      if (offset % MICROS_PER_MINUTE != 0) {
-        appendField(output, ':', offset / MICROS_PER_SECOND % 60);
+      if (seconds % 60 != 0) {
+        position = writeField(bytes, position, ':', seconds % 60);
       }
     }
+    output.removeElements(position, output.size());
     if (date.getYear() <= 0) {
       appendString(output, " BC");
     }
@@ -70,26 +77,39 @@ final class DateTimePrinter {
 
   private static void appendTime(ByteArrayList output, long micros) {
     appendDigits(output, micros / MICROS_PER_HOUR, 2);
-    appendField(output, ':', micros / MICROS_PER_MINUTE % 60);
-    appendField(output, ':', micros / MICROS_PER_SECOND % 60);
-    long fraction = micros % MICROS_PER_SECOND;
-    if (fraction != 0) {
-      int digitCount = 6;
-      for (; fraction % 10 == 0; fraction /= 10) {
-        digitCount--;
-      }
-      appendCharacter(output, '.');
-      appendDigits(output, fraction, digitCount);
-    }
+    int start = output.size();
+    int end =
+        writeMinutesAndSeconds(
+            AsciiText.extendOutput(output, MAX_TIMESTAMP_BYTES), start, micros % MICROS_PER_HOUR);
+    output.removeElements(end, output.size());
   }
 
-  /** Appends {@code prefix} and the two digits of {@code value}. */
-  private static void appendField(ByteArrayList output, char prefix, long value) {
-    int magnitude = (int) Math.abs(value);
-    int start = output.size();
-    byte[] bytes = AsciiText.extendOutput(output, 3);
+  /** Writes {@code :MM:SS} and any fraction at {@code start}, and returns the end. */
+  private static int writeMinutesAndSeconds(byte[] bytes, int start, long microOfHour) {
+    int seconds = (int) (microOfHour / MICROS_PER_SECOND);
+    int position =
+        writeField(bytes, writeField(bytes, start, ':', seconds / 60), ':', seconds % 60);
+    int fraction = (int) (microOfHour % MICROS_PER_SECOND);
+    if (fraction == 0) {
+      return position;
+    }
+    bytes[position] = '.';
+    ByteWords.writeDigits(bytes, position + 1, fraction, 6);
+    int end = position + 7;
+    while (bytes[end - 1] == '0') {
+      end--;
+    }
+    return end;
+  }
+
+  /**
+   * Writes {@code prefix} and the two digits of {@code value} at {@code start}, and returns the
+   * end.
+   */
+  private static int writeField(byte[] bytes, int start, char prefix, int value) {
     bytes[start] = (byte) prefix;
-    bytes[start + 1] = (byte) ('0' + magnitude / 10);
-    bytes[start + 2] = (byte) ('0' + magnitude % 10);
+    bytes[start + 1] = (byte) ('0' + value / 10);
+    bytes[start + 2] = (byte) ('0' + value % 10);
+    return start + 3;
   }
 }

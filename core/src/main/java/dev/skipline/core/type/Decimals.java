@@ -116,6 +116,16 @@ public final class Decimals {
   }
 
   private static int getLeadingDigit(BigDecimal value) {
-    return value.abs().scaleByPowerOfTen(-4 * getWeight(value)).intValue();
+    int droppedDigits = value.scale() + 4 * getWeight(value);
+    if (value.precision() > DataType.MAX_DECIMAL_PRECISION) {
+      return value.abs().scaleByPowerOfTen(value.scale() - droppedDigits).intValue();
+    }
+    long unscaled = Math.abs(value.scaleByPowerOfTen(value.scale()).longValue());
+    return (int)
+        (unscaled == 0
+            ? 0
+            : droppedDigits < 0
+                ? unscaled * getPowerOfTen(-droppedDigits)
+                : unscaled / getPowerOfTen(droppedDigits));
   }
 }
