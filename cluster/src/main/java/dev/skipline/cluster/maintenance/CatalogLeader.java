@@ -190,6 +190,10 @@ public final class CatalogLeader implements AutoCloseable {
     if (!healthChanges.isEmpty()) {
       LOGGER.info("Storage node health changes: {}", healthChanges);
       term.commitCommand(new CatalogCommand.SetNodeHealth(healthChanges));
+      if (term.getState().nodes().values().stream().noneMatch(StorageNodeInfo::isLive)) {
+        LOGGER.warn("No storage node reaches this leader; letting another member try");
+        term.abandonTerm();
+      }
     }
     for (long writeId : leases.listExpiredWrites(state)) {
       LOGGER.info("Aborting abandoned write {}", writeId);

@@ -30,11 +30,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/**
- * Three catalog members and some file-serving storage nodes in this JVM, on real sockets and disks.
- */
+/** Catalog members and some file-serving storage nodes in this JVM, on real sockets and disks. */
 public final class InProcessCluster implements AutoCloseable {
   public static final ClusterSecret SECRET =
       new ClusterSecret("the secret of an in-process cluster");
@@ -50,9 +49,17 @@ public final class InProcessCluster implements AutoCloseable {
   private final RpcClient rpc = new RpcClient(SECRET);
 
   public InProcessCluster(Path directory, int storageNodeCount) throws Exception {
+    this(directory, 3, storageNodeCount);
+  }
+
+  public InProcessCluster(Path directory, int memberCount, int storageNodeCount) throws Exception {
     this.directory = directory;
-    Stream.of("catalog-1", "catalog-2", "catalog-3").map(this::getAddress).forEach(members::add);
-    startNodes("catalog-1", "catalog-2", "catalog-3");
+    String[] names =
+        IntStream.rangeClosed(1, memberCount)
+            .mapToObj(number -> "catalog-" + number)
+            .toArray(String[]::new);
+    Stream.of(names).map(this::getAddress).forEach(members::add);
+    startNodes(names);
     for (int nodeId = 1; nodeId <= storageNodeCount; nodeId++) {
       startNodes("storage-" + nodeId);
     }

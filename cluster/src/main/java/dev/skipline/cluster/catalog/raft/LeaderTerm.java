@@ -82,6 +82,11 @@ public record LeaderTerm(RaftMember member, long term) {
     member.getTransport().setHistoryVerified(true);
   }
 
+  /** Stops sending heartbeats, so that the other members elect a leader. */
+  public void abandonTerm() {
+    member.abandonTerm(term);
+  }
+
   /** Changes the membership by joint consensus, once each new member has caught up. */
   public void setMembers(List<NodeAddress> members) {
     member.setMembers(members);

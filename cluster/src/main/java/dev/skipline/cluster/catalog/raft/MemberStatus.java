@@ -1,9 +1,9 @@
 package dev.skipline.cluster.catalog.raft;
 
-import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcMethod;
 import java.util.List;
+import java.util.Set;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
@@ -11,11 +11,17 @@ import org.apache.ratis.server.protocol.TermIndex;
  *
  * @param voterSets the membership in its log: two sets during a change, otherwise one
  */
-public record MemberStatus(
-    long term, long lastLogTerm, long lastLogIndex, List<List<NodeAddress>> voterSets) {
+record MemberStatus(
+    long term,
+    long lastLogTerm,
+    long lastLogIndex,
+    List<List<NodeAddress>> voterSets,
+    Set<Long> fenceTokens) {
+  /** Announces a restart, with a new token if the caller has not heard from every member. */
+  record RecoveryRequest(Set<Long> fenceTokens) {}
 
-  static final RpcMethod<Empty, MemberStatus> RECOVER =
-      new RpcMethod<>("raft.recover", Empty.class, MemberStatus.class);
+  static final RpcMethod<RecoveryRequest, MemberStatus> RECOVER =
+      new RpcMethod<>("raft.recover", RecoveryRequest.class, MemberStatus.class);
 
   TermIndex getLastEntry() {
     return TermIndex.valueOf(lastLogTerm, lastLogIndex);

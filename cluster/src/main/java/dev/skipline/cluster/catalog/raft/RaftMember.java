@@ -40,6 +40,7 @@ public final class RaftMember implements AutoCloseable {
   private final RpcClient rpc;
   private final CatalogStateMachine stateMachine = new CatalogStateMachine();
   private final ClientId clientId = ClientId.randomId();
+  private final Fences fences = new Fences(this::getCurrentTerm);
   private final RaftTransport transport;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -48,7 +49,7 @@ public final class RaftMember implements AutoCloseable {
   RaftMember(NodeConfig config, Path directory, RpcClient rpc) throws IOException {
     this.rpc = rpc;
     self = config.address();
-    transport = new RaftTransport(rpc, self, stateMachine);
+    transport = new RaftTransport(rpc, self, stateMachine, fences);
     Parameters parameters = new Parameters();
     parameters.put(ClusterRpcType.TRANSPORT_PARAMETER, transport, RaftTransport.class);
     server =
@@ -74,7 +75,23 @@ public final class RaftMember implements AutoCloseable {
   }
 
   void recoverFloor() throws InterruptedException {
-    transport.setFloor(RecoveryFloor.fetchFloor(rpc, self, getStatus()));
+    transport.setFloor(RecoveryFloor.fetchFloor(rpc, self, getStatus(), fences));
+  }
+
+  MemberStatus handleRecovery(MemberStatus.RecoveryRequest request) {
+    fences.addTokens(request.fenceTokens());
+    if (findLeaderTerm() == null) {
+      transport.setHistoryVerified(false);
+    }
+    return getStatus();
+  }
+
+  void abandonTerm(long term) {
+    fences.abandonTerm(term);
+  }
+
+  private long getCurrentTerm() {
+    return division.getInfo().getCurrentTerm();
   }
 
   RaftTransport getTransport() {
@@ -104,7 +121,7 @@ public final class RaftMember implements AutoCloseable {
           "catalog member %s has restarted and is waiting to hear from the other members",
           self);
     }
-    return Math.max(floor.term(), division.getInfo().getCurrentTerm());
+    return Math.max(floor.term(), getCurrentTerm());
   }
 
   /** Returns whether this member leads {@code term} and has applied all earlier terms' commits. */
@@ -114,7 +131,7 @@ public final class RaftMember implements AutoCloseable {
   }
 
   public @Nullable LeaderTerm findLeaderTerm() {
-    long term = division.getInfo().getCurrentTerm();
+    long term = getCurrentTerm();
     return isLeader(term) ? new LeaderTerm(this, term) : null;
   }
 
@@ -124,14 +141,14 @@ public final class RaftMember implements AutoCloseable {
         : "recovering";
   }
 
-  MemberStatus getStatus() {
+  private MemberStatus getStatus() {
     TermIndex lastEntry = getLastEntry();
-    DivisionInfo info = division.getInfo();
     return new MemberStatus(
-        transport.findFloor() == null ? info.getCurrentTerm() : getTerm(),
+        transport.findFloor() == null ? getCurrentTerm() : getTerm(),
         lastEntry.getTerm(),
         lastEntry.getIndex(),
-        getVoterSets());
+        getVoterSets(),
+        fences.getTokens());
   }
 
   List<List<NodeAddress>> getVoterSets() {

@@ -46,14 +46,7 @@ public final class RaftSupervisor implements AutoCloseable {
         RaftTransport.INSTALL_SNAPSHOT,
         request -> member.getTransport().handleInstallSnapshot(request));
 
-    server.registerBlocking(
-        MemberStatus.RECOVER,
-        _ -> {
-          if (member.findLeaderTerm() == null) {
-            member.getTransport().setHistoryVerified(false);
-          }
-          return member.getStatus();
-        });
+    server.registerBlocking(MemberStatus.RECOVER, request -> member.handleRecovery(request));
     thread.start();
   }
 

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -58,12 +59,14 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
    */
   record Envelope(byte[] message, boolean historyVerified) {}
 
-  static final RpcMethod<Envelope, byte[]> REQUEST_VOTE =
-      new RpcMethod<>("raft.requestVote", Envelope.class, byte[].class);
-  static final RpcMethod<Envelope, byte[]> APPEND_ENTRIES =
-      new RpcMethod<>("raft.appendEntries", Envelope.class, byte[].class);
-  static final RpcMethod<Envelope, byte[]> INSTALL_SNAPSHOT =
-      new RpcMethod<>("raft.installSnapshot", Envelope.class, byte[].class);
+  record Reply(byte[] message, Set<Long> fenceTokens) {}
+
+  static final RpcMethod<Envelope, Reply> REQUEST_VOTE =
+      new RpcMethod<>("raft.requestVote", Envelope.class, Reply.class);
+  static final RpcMethod<Envelope, Reply> APPEND_ENTRIES =
+      new RpcMethod<>("raft.appendEntries", Envelope.class, Reply.class);
+  static final RpcMethod<Envelope, Reply> INSTALL_SNAPSHOT =
+      new RpcMethod<>("raft.installSnapshot", Envelope.class, Reply.class);
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
   private static final long LIVENESS_CHECK_MILLIS = 100;
@@ -71,12 +74,14 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private final RpcClient rpc;
   private final NodeAddress self;
   private final CatalogStateMachine stateMachine;
+  private final Fences fences;
   private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
   private volatile @Nullable RaftServer server;
   private volatile @Nullable RecoveryFloor floor;
   private volatile boolean historyVerified;
 
-  RaftTransport(RpcClient rpc, NodeAddress self, CatalogStateMachine stateMachine) {
+  RaftTransport(RpcClient rpc, NodeAddress self, CatalogStateMachine stateMachine, Fences fences) {
+    this.fences = fences;
     this.rpc = rpc;
     this.self = self;
     this.stateMachine = stateMachine;
@@ -98,17 +103,17 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     this.historyVerified = historyVerified;
   }
 
-  byte[] handleRequestVote(Envelope envelope) throws IOException {
+  Reply handleRequestVote(Envelope envelope) throws IOException {
     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(envelope.message());
     checkFloor(acceptsCandidate(request));
     RequestVoteReplyProto reply = requireNonNull(server).requestVote(request);
     if (!request.getPreVote()) {
       stateMachine.getDirectorySync().syncVote();
     }
-    return reply.toByteArray();
+    return new Reply(reply.toByteArray(), fences.getTokens());
   }
 
-  byte[] handleAppendEntries(Envelope envelope) throws IOException {
+  Reply handleAppendEntries(Envelope envelope) throws IOException {
     AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(envelope.message());
     checkFloor(acceptsLeader(request.getLeaderTerm()));
     AppendEntriesReplyProto reply = requireNonNull(server).appendEntries(request);
@@ -116,17 +121,17 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
       stateMachine.getDirectorySync().syncLog(request.getLeaderTerm());
       historyVerified = envelope.historyVerified();
     }
-    return reply.toByteArray();
+    return new Reply(reply.toByteArray(), fences.getTokens());
   }
 
-  byte[] handleInstallSnapshot(Envelope envelope) throws IOException {
+  Reply handleInstallSnapshot(Envelope envelope) throws IOException {
     InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(envelope.message());
     checkFloor(acceptsLeader(request.getLeaderTerm()));
     InstallSnapshotReplyProto reply = requireNonNull(server).installSnapshot(request);
     if (request.getSnapshotChunk().getDone()) {
       stateMachine.getDirectorySync().syncSnapshots();
     }
-    return reply.toByteArray();
+    return new Reply(reply.toByteArray(), fences.getTokens());
   }
 
   private boolean acceptsLeader(long term) {
@@ -158,8 +163,10 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     if (!request.getPreVote()) {
       stateMachine.getDirectorySync().syncVote();
     }
+    // A pre-vote carries the old term, and must succeed for the member to get past it.
+    long term = request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm();
     return RequestVoteReplyProto.parseFrom(
-        callPeer(REQUEST_VOTE, request.getServerRequest(), request));
+        callPeer(REQUEST_VOTE, term, request.getServerRequest(), request));
   }
 
   @Override
@@ -168,7 +175,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     FollowerInfo follower = findFollower(request.getServerRequest());
     var reply =
         AppendEntriesReplyProto.parseFrom(
-            callPeer(APPEND_ENTRIES, request.getServerRequest(), request));
+            callPeer(APPEND_ENTRIES, request.getLeaderTerm(), request.getServerRequest(), request));
     if (follower != null
         && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
         && reply.getNextIndex() <= follower.getMatchIndex()) {
@@ -186,7 +193,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
       throw new IllegalStateException("the latest snapshot is damaged");
     }
     return InstallSnapshotReplyProto.parseFrom(
-        callPeer(INSTALL_SNAPSHOT, request.getServerRequest(), request));
+        callPeer(INSTALL_SNAPSHOT, request.getLeaderTerm(), request.getServerRequest(), request));
   }
 
   @Override
@@ -196,15 +203,18 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   private byte[] callPeer(
-      RpcMethod<Envelope, byte[]> method, RaftRpcRequestProto header, MessageLite message)
+      RpcMethod<Envelope, Reply> method, long term, RaftRpcRequestProto header, MessageLite message)
       throws IOException {
+    fences.checkTerm(term);
     NodeAddress peer = RaftSettings.toAddress(RaftPeerId.valueOf(header.getReplyId()));
-    CompletableFuture<byte[]> call =
+    CompletableFuture<Reply> call =
         rpc.call(peer, method, new Envelope(message.toByteArray(), historyVerified), CALL_TIMEOUT);
     try {
       while (true) {
         try {
-          return call.get(LIVENESS_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+          Reply reply = call.get(LIVENESS_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+          fences.checkReply(term, reply.fenceTokens());
+          return reply.message();
         } catch (TimeoutException _) {
           // Ratis sends no heartbeat during an append, so a slow fsync would depose the leader.
           FollowerInfo follower = findFollower(header);

@@ -1,16 +1,17 @@
 package dev.skipline.cluster.catalog.raft;
 
-import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcClient;
-import dev.skipline.core.error.SqlException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
@@ -33,34 +34,54 @@ record RecoveryFloor(long term, TermIndex lastEntry, boolean voter) {
   private static final int ROUNDS_PER_LOG_MESSAGE = 100;
 
   /** Asks the other members until enough have answered. Recovering members answer too. */
-  static RecoveryFloor fetchFloor(RpcClient rpc, NodeAddress self, MemberStatus ownStatus)
+  static RecoveryFloor fetchFloor(
+      RpcClient rpc, NodeAddress self, MemberStatus ownStatus, Fences fences)
       throws InterruptedException {
     Map<NodeAddress, MemberStatus> statuses = new HashMap<>();
     for (int round = 1; ; round++) {
-      Map<NodeAddress, CompletableFuture<MemberStatus>> calls = new HashMap<>();
-      findNewestStatus(ownStatus, statuses).voterSets().stream()
-          .flatMap(List::stream)
-          .filter(member -> !member.equals(self) && !statuses.containsKey(member))
-          .forEach(member ->
-              calls.put(
-                  member, rpc.call(member, MemberStatus.RECOVER, Empty.INSTANCE, STATUS_TIMEOUT)));
-      for (Map.Entry<NodeAddress, CompletableFuture<MemberStatus>> call : calls.entrySet()) {
-        try {
-          statuses.put(call.getKey(), call.getValue().get());
-        } catch (ExecutionException failure) {
-          if (round % ROUNDS_PER_LOG_MESSAGE == 0) {
-            LOGGER.warn(
-                "Waiting for other catalog members before voting: {}",
-                SqlException.from(failure).getMessage());
-          }
-        }
+      statuses.putAll(fetchStatuses(rpc, listUnheardMembers(self, ownStatus, statuses), Set.of()));
+      Set<NodeAddress> unheard = listUnheardMembers(self, ownStatus, statuses);
+      if (!unheard.isEmpty() && findFloor(self, ownStatus, statuses) != null) {
+        var fenced =
+            fetchStatuses(rpc, statuses.keySet(), Set.of(ThreadLocalRandom.current().nextLong()));
+        // A member that took the token but did not answer is neither heard from nor fenced.
+        statuses = fenced.size() == statuses.size() ? fenced : new HashMap<>();
       }
       RecoveryFloor floor = findFloor(self, ownStatus, statuses);
       if (floor != null) {
+        statuses.values().forEach(status -> fences.addTokens(status.fenceTokens()));
         return floor;
+      }
+      if (round % ROUNDS_PER_LOG_MESSAGE == 0) {
+        LOGGER.warn("Waiting to hear from catalog members {} before voting", unheard);
       }
       Thread.sleep(RETRY_INTERVAL);
     }
+  }
+
+  private static Set<NodeAddress> listUnheardMembers(
+      NodeAddress self, MemberStatus ownStatus, Map<NodeAddress, MemberStatus> others) {
+    return findNewestStatus(ownStatus, others).voterSets().stream()
+        .flatMap(List::stream)
+        .filter(member -> !member.equals(self) && !others.containsKey(member))
+        .collect(Collectors.toSet());
+  }
+
+  private static Map<NodeAddress, MemberStatus> fetchStatuses(
+      RpcClient rpc, Set<NodeAddress> members, Set<Long> fenceTokens) throws InterruptedException {
+    var request = new MemberStatus.RecoveryRequest(fenceTokens);
+    Map<NodeAddress, CompletableFuture<MemberStatus>> calls = new HashMap<>();
+    members.forEach(member ->
+        calls.put(member, rpc.call(member, MemberStatus.RECOVER, request, STATUS_TIMEOUT)));
+    Map<NodeAddress, MemberStatus> statuses = new HashMap<>();
+    for (Map.Entry<NodeAddress, CompletableFuture<MemberStatus>> call : calls.entrySet()) {
+      try {
+        statuses.put(call.getKey(), call.getValue().get());
+      } catch (ExecutionException failure) {
+        LOGGER.debug("No status from {}", call.getKey(), failure);
+      }
+    }
+    return statuses;
   }
 
   /** Returns null if {@code others} could all be outside some quorum that includes {@code self}. */
