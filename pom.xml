@@ -21,6 +21,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <output.directory>target</output.directory>
+    <!-- The number of test classes that run at once. -->
+    <test.forks>1</test.forks>
     <prometheus.version>1.10.0</prometheus.version>
     <ratis.version>3.3.1</ratis.version>
     <slf4j.version>2.0.20</slf4j.version>
@@ -135,6 +137,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>"@${maven.multiModuleProjectDirectory}/server/src/main/resources/jvm.options"</argLine>
+          <forkCount>${test.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

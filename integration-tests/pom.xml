@@ -7,10 +7,6 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>skipline-integration-tests</artifactId>
-  <properties>
-    <!-- The number of test classes that run at once. -->
-    <integration.forks>1</integration.forks>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.skipline</groupId>
@@ -37,14 +33,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>${integration.forks}</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

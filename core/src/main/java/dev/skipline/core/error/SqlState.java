@@ -66,6 +66,7 @@ public enum SqlState {
   TOO_MANY_CONNECTIONS("53300"),
   PROGRAM_LIMIT_EXCEEDED("54000"),
   STATEMENT_TOO_COMPLEX("54001"),
+  OBJECT_NOT_IN_PREREQUISITE_STATE("55000"),
   QUERY_CANCELED("57014"),
   ADMIN_SHUTDOWN("57P01"),
   /** A node, a quorum or every replica is unreachable; the client may retry. */

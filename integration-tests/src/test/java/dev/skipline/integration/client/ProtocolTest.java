@@ -65,6 +65,16 @@ class ProtocolTest {
   }
 
   @Test
+  void keepsTheUnnamedStatementAfterDeallocateAll() throws IOException {
+    client.sendParse("", "DEALLOCATE ALL");
+    client.sendBind("", "");
+    client.sendMessage('E', "", 0);
+    client.sendMessage('D', 'S', "");
+    client.sendMessage('E', "", 0);
+    assertThat(client.synchronize()).isEqualTo("1 2 C:DEALLOCATE ALL t n E:55000 Z:I");
+  }
+
+  @Test
   void suspendsPortalsUntilTheTransactionEnds() throws IOException {
     client.runQuery("BEGIN");
     client.sendParse("statement", "SELECT id FROM numbers WHERE id < 3 ORDER BY id");

@@ -28,8 +28,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
-/** A cluster with TLS, a low connection limit and, on its second broker, a short login timeout. */
+/** A cluster with TLS, a low connection limit and, on two of its brokers, short timeouts. */
 class SecuredClusterTest {
   private static final int MAX_CONNECTIONS = 10;
 
@@ -55,13 +56,14 @@ class SecuredClusterTest {
     cluster =
         TestCluster.start(
             3,
-            2,
+            3,
             List.of(),
             List.of(
                 "--tls-certificate-file=" + certificateFile,
                 "--tls-key-file=" + keyFile,
                 "broker:--max-connections=" + MAX_CONNECTIONS,
-                "broker-2:--login-timeout=1"));
+                "broker-2:--login-timeout=1",
+                "broker-3:--stall-timeout=1"));
     SharedCluster.createNumbersTable(cluster);
   }
 
@@ -133,6 +135,37 @@ class SecuredClusterTest {
       httpClient.sendBytes((char) 22);
       assertThat(sqlClient.readResponse()).isEqualTo(WireClient.CLOSED);
       assertThat(httpClient.readResponse()).endsWith(WireClient.CLOSED);
+    }
+  }
+
+  @Test
+  void closesOnlyConnectionsThatStallAStatement() throws Exception {
+    try (Connection idle = cluster.connect("broker-3");
+        Connection fetching = cluster.connect("broker-3");
+        Connection loading = cluster.connect("broker-3");
+        Connection exporting = cluster.connect("broker-3");
+        Statement statement = fetching.createStatement()) {
+      idle.setAutoCommit(false);
+      TestCluster.executeSql(idle, "SELECT count(*) FROM numbers");
+      fetching.setAutoCommit(false);
+      statement.setFetchSize(1);
+      assertThat(statement.executeQuery("SELECT * FROM numbers").next()).isTrue();
+      loading.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY numbers FROM STDIN");
+      exporting
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyOut(
+              "COPY (SELECT a.* FROM numbers a JOIN numbers b ON a.bucket = b.bucket) TO STDOUT");
+      try (Connection observer = cluster.connect("broker-3")) {
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() ->
+                TestCluster.queryRows(
+                        observer,
+                        "SELECT 1 FROM system.queries WHERE state = 'running' AND pid <> pg_backend_pid()")
+                    .isEmpty());
+      }
+      assertThat(idle.isValid(60)).isTrue();
     }
   }
 

@@ -164,6 +164,8 @@ public final class SqlCommand implements Callable<Integer> {
         jdbcStatement.setFetchSize(FETCH_ROW_COUNT);
         if (jdbcStatement.execute(statement.text())) {
           printResult(jdbcStatement.getResultSet());
+        } else if (format == OutputFormat.TABLE && !statement.keywords().isEmpty()) {
+          output.write("OK\n");
         }
       } finally {
         if (beginsTransaction && !connection.isClosed()) {

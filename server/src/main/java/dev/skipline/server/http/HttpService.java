@@ -40,12 +40,16 @@ public final class HttpService implements AutoCloseable {
 
   /** Starts serving liveness. Readiness fails until {@link #setReadinessCheck} is called. */
   public static HttpService start(
-      InetSocketAddress address, @Nullable SSLContext tlsContext, Duration requestTimeout)
+      InetSocketAddress address,
+      @Nullable SSLContext tlsContext,
+      Duration requestTimeout,
+      Duration responseTimeout)
       throws IOException {
     // The JDK server takes these settings only as system properties.
     System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
     System.setProperty("sun.net.httpserver.maxIdleConnections", Integer.toString(MAX_CONNECTIONS));
     System.setProperty("sun.net.httpserver.maxReqTime", Long.toString(requestTimeout.toSeconds()));
+    System.setProperty("sun.net.httpserver.maxRspTime", Long.toString(responseTimeout.toSeconds()));
     System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
     System.setProperty("sun.net.httpserver.nodelay", "true");
     HttpServer server = tlsContext == null ? HttpServer.create() : createTlsServer(tlsContext);

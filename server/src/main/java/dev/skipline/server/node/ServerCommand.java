@@ -51,7 +51,11 @@ public final class ServerCommand implements Callable<Integer> {
     Runtime.getRuntime().addShutdownHook(new Thread(this::closeServices, "shutdown"));
     SSLContext tlsContext = options.loadClientTlsContext();
     HttpService http =
-        HttpService.start(options.getHttpAddress(), tlsContext, options.getLoginTimeout());
+        HttpService.start(
+            options.getHttpAddress(),
+            tlsContext,
+            options.getLoginTimeout(),
+            options.getStallTimeout());
     MetricsEndpoint.register(http, options.readMetricsToken(), null);
     if (options.role == Role.BROKER) {
       startBroker(config, http, tlsContext);
@@ -93,7 +97,11 @@ public final class ServerCommand implements Callable<Integer> {
     PostgresServer postgres =
         PostgresServer.start(
             new PostgresServer.Config(
-                sqlAddress, tlsContext, options.maxConnections, options.getLoginTimeout()),
+                sqlAddress,
+                tlsContext,
+                options.maxConnections,
+                options.getLoginTimeout(),
+                options.getStallTimeout()),
             brokerServices);
     services.push(http);
     services.push(postgres);

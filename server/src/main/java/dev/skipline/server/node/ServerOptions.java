@@ -137,6 +137,13 @@ final class ServerOptions {
   int loginTimeoutSeconds = 30;
 
   @Option(
+      names = "--stall-timeout",
+      paramLabel = "SECONDS",
+      description =
+          "The time an unfinished statement waits for its client, and the limit on an HTTP response. Default: ${DEFAULT-VALUE}.")
+  int stallTimeoutSeconds = 3600;
+
+  @Option(
       names = "--ready-file",
       paramLabel = "FILE",
       description = "A file to create once the node is serving.")
@@ -144,6 +151,8 @@ final class ServerOptions {
 
   NodeConfig createNodeConfig() throws IOException {
     checkArgument(replicaCount > 0, "--replicas must be positive, not %s", replicaCount);
+    checkArgument(
+        stallTimeoutSeconds > 0, "--stall-timeout must be positive, not %s", stallTimeoutSeconds);
     checkArgument(maxConnections > 0, "--max-connections must be positive, not %s", maxConnections);
     checkArgument(
         queryLogMebibytes > 0, "--query-log-mib must be positive, not %s", queryLogMebibytes);
@@ -186,6 +195,10 @@ final class ServerOptions {
 
   InetSocketAddress getHttpAddress() {
     return new InetSocketAddress(bindHost, httpPort != 0 ? httpPort : port + 1);
+  }
+
+  Duration getStallTimeout() {
+    return Duration.ofSeconds(stallTimeoutSeconds);
   }
 
   Duration getLoginTimeout() {

@@ -38,6 +38,7 @@ final class ClientConnection implements Runnable {
   private final PostgresServer server;
   private final BrokerServices services;
   private final Socket socket;
+  private final StallTracker stalls = new StallTracker();
   private volatile ClientInput input;
   private volatile Phase phase = Phase.LOGIN;
   private volatile long phaseStartNanos = System.nanoTime();
@@ -53,9 +54,7 @@ final class ClientConnection implements Runnable {
     this.socket = socket;
     socket.setTcpNoDelay(true);
     socket.setKeepAlive(true);
-    input = new ClientInput(socket);
-    reader = new MessageReader(input);
-    writer = new MessageWriter(socket.getOutputStream());
+    attachStreams(socket);
   }
 
   @Override
@@ -79,11 +78,14 @@ final class ClientConnection implements Runnable {
     }
   }
 
-  /** Enforces the login timeout, detects a disconnect and ends an idle session at shutdown. */
-  void checkState(Duration loginTimeout) {
+  /** Enforces timeouts, detects a disconnect and ends an idle session at shutdown. */
+  void checkState(PostgresServer.Config config) {
     Phase currentPhase = phase;
     long elapsedNanos = System.nanoTime() - phaseStartNanos;
-    if (currentPhase == Phase.LOGIN && elapsedNanos > loginTimeout.toNanos()) {
+    if (currentPhase == Phase.LOGIN && elapsedNanos > config.loginTimeout().toNanos()) {
+      closeSocket();
+    } else if (stalls.isStalled(config.stallTimeout())) {
+      LOGGER.warn("Closing the stalled connection of {}", socket.getRemoteSocketAddress());
       closeSocket();
     } else if (currentPhase == Phase.ACTIVE && elapsedNanos > DISCONNECT_PROBE_DELAY_NANOS) {
       Thread.startVirtualThread(this::cancelIfDisconnected);
@@ -136,20 +138,19 @@ final class ClientConnection implements Runnable {
         return parseStartupMessage(code, body);
       } else if (code == SSL_REQUEST && tlsContext != null) {
         socket.getOutputStream().write('S');
-        startTls(tlsContext);
+        attachStreams(tlsContext.getSocketFactory().createSocket(socket, null, true));
+        isEncrypted = true;
       } else {
         socket.getOutputStream().write('N');
       }
     }
   }
 
-  /** Replaces the reader, so that no byte received in plain text counts as encrypted. */
-  private void startTls(SSLContext context) throws IOException {
-    Socket tlsSocket = context.getSocketFactory().createSocket(socket, null, true);
-    input = new ClientInput(tlsSocket);
-    reader = new MessageReader(input);
-    writer = new MessageWriter(tlsSocket.getOutputStream());
-    isEncrypted = true;
+  /** Discards buffered input, so that no byte received in plain text counts as encrypted. */
+  private void attachStreams(Socket transport) throws IOException {
+    input = new ClientInput(transport);
+    reader = new MessageReader(stalls.trackInput(input));
+    writer = new MessageWriter(stalls.trackOutput(transport.getOutputStream()));
   }
 
   private Map<String, String> parseStartupMessage(int version, MessageBody body)
@@ -204,7 +205,8 @@ final class ClientConnection implements Runnable {
 
   private void serveSession(String userName, Map<String, String> parameters) throws IOException {
     try (Session opened = services.sessions().openSession(userName, parameters);
-        QueryProtocol protocol = new QueryProtocol(opened, reader, writer, services.metrics())) {
+        QueryProtocol protocol =
+            new QueryProtocol(opened, reader, writer, services.metrics(), stalls)) {
       int secretKey = server.registerSession(opened);
       try {
         session = opened;

@@ -91,6 +91,10 @@ final class NamedObjects<T> {
     }
   }
 
+  void removeNamed() {
+    objects.keySet().stream().filter(name -> !name.isEmpty()).toList().forEach(this::remove);
+  }
+
   void clear() {
     objects.values().forEach(closer);
     objects.clear();

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A statement with bound parameters, and the position reached in its result. */
 final class Portal implements AutoCloseable {
   private final Session session;
+  private final StallTracker stalls;
   private final PreparedStatement statement;
   private final List<Expression.Constant> parameters;
   private final FormatCodes resultFormats;
@@ -35,11 +36,13 @@ final class Portal implements AutoCloseable {
   /** {@code size} is what counts against the session's limit. */
   Portal(
       Session session,
+      StallTracker stalls,
       PreparedStatement statement,
       List<Expression.Constant> parameters,
       FormatCodes resultFormats,
       int size) {
     this.session = session;
+    this.stalls = stalls;
     this.statement = statement;
     this.parameters = parameters;
     this.resultFormats = resultFormats;
@@ -80,7 +83,8 @@ final class Portal implements AutoCloseable {
       throws IOException {
     StatementResult started = startStatement();
     if (isClosed && !(started instanceof StatementResult.Rows)) {
-      throw new SqlException(SqlState.INVALID_CURSOR_NAME, "the portal has already been executed");
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal has already been executed");
     }
     String tag =
         switch (started) {
@@ -98,6 +102,7 @@ final class Portal implements AutoCloseable {
   @Override
   public void close() {
     if (!isClosed && result != null) {
+      stalls.endStatement();
       result.close();
     }
     isClosed = true;
@@ -108,6 +113,7 @@ final class Portal implements AutoCloseable {
     if (result == null) {
       startNanos = System.nanoTime();
       result = session.executeStatement(requireNonNull(statement.getParsed()), parameters);
+      stalls.beginStatement();
       if (result instanceof StatementResult.Rows rows) {
         statement.checkResultColumns(rows.columns());
       }

@@ -36,7 +36,8 @@ public final class PostgresServer implements AutoCloseable {
       InetSocketAddress address,
       @Nullable SSLContext tlsContext,
       int maxSessions,
-      Duration loginTimeout) {}
+      Duration loginTimeout,
+      Duration stallTimeout) {}
 
   private record CancelTarget(Session session, int secretKey) {}
 
@@ -136,11 +137,12 @@ public final class PostgresServer implements AutoCloseable {
     }
     connections.add(connection);
     try {
-      Thread.ofPlatform()
-          .daemon()
-          .name("pgwire-session")
-          .stackSize(BrokerServices.SESSION_STACK_BYTES)
-          .start(() -> runConnection(connection));
+      // Virtual threads are an experiment that saves stack memory; see journal/client-protocol.md.
+      Thread.Builder threads =
+          Boolean.getBoolean("skipline.virtualSessions")
+              ? Thread.ofVirtual()
+              : Thread.ofPlatform().daemon().stackSize(BrokerServices.SESSION_STACK_BYTES);
+      threads.name("pgwire-session").start(() -> runConnection(connection));
     } catch (OutOfMemoryError failure) {
       connections.remove(connection);
       connection.closeSocket();
@@ -159,7 +161,7 @@ public final class PostgresServer implements AutoCloseable {
   private void monitorConnections() {
     while (!isClosing || !connections.isEmpty()) {
       for (ClientConnection connection : connections) {
-        connection.checkState(config.loginTimeout());
+        connection.checkState(config);
       }
       Uninterruptibles.sleepUninterruptibly(CHECK_INTERVAL);
     }

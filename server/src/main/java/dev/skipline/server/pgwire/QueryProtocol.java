@@ -38,6 +38,7 @@ final class QueryProtocol implements AutoCloseable {
   private final MessageReader reader;
   private final MessageWriter writer;
   private final StatementMetrics metrics;
+  private final StallTracker stalls;
   private final NamedObjects<PreparedStatement> statements = NamedObjects.forStatements();
   private final NamedObjects<Portal> portals = NamedObjects.forPortals();
 
@@ -48,11 +49,16 @@ final class QueryProtocol implements AutoCloseable {
   private @Nullable Portal portalToDescribe;
 
   QueryProtocol(
-      Session session, MessageReader reader, MessageWriter writer, StatementMetrics metrics) {
+      Session session,
+      MessageReader reader,
+      MessageWriter writer,
+      StatementMetrics metrics,
+      StallTracker stalls) {
     this.session = session;
     this.reader = reader;
     this.writer = writer;
     this.metrics = metrics;
+    this.stalls = stalls;
   }
 
   /** Handles the message whose header has been read. Returns whether ReadyForQuery is due. */
@@ -130,7 +136,8 @@ final class QueryProtocol implements AutoCloseable {
     }
     for (int index = 0; index < parsed.size(); index++) {
       PreparedStatement statement = new PreparedStatement(parsed.get(index), NO_OIDS);
-      try (Portal portal = new Portal(session, statement, List.of(), FormatCodes.ALL_TEXT, 0)) {
+      try (Portal portal =
+          new Portal(session, stalls, statement, List.of(), FormatCodes.ALL_TEXT, 0)) {
         if (portal.getResultColumns() != null) {
           portal.describeResult(writer, true);
         }
@@ -172,7 +179,12 @@ final class QueryProtocol implements AutoCloseable {
     portals.put(
         portalName,
         new Portal(
-            session, statement, parameters, resultFormats, body.getLength() + statement.getSize()));
+            session,
+            stalls,
+            statement,
+            parameters,
+            resultFormats,
+            body.getLength() + statement.getSize()));
     writer.writeEmptyMessage(MessageWriter.BIND_COMPLETE);
   }
 
@@ -233,7 +245,7 @@ final class QueryProtocol implements AutoCloseable {
         statements.get(name);
         statements.remove(name);
       }
-      case SqlStatement.Deallocate _, SqlStatement.DiscardAll _ -> statements.clear();
+      case SqlStatement.Deallocate _, SqlStatement.DiscardAll _ -> statements.removeNamed();
       default -> {}
     }
     metrics.recordSuccess(portal.getStartNanos());
