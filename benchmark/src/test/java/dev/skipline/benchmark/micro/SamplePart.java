@@ -97,10 +97,7 @@ final class SamplePart implements AutoCloseable {
               -1L >>> -segment.getChunkCount());
       var _ =
           segment.readGuarded(() -> {
-            for (long chunks =
-                    Pruner.findPossibleMatches(filter, segment::getMembershipFilter, 0, planned);
-                chunks != 0;
-                chunks &= chunks - 1) {
+            for (long chunks = planned; chunks != 0; chunks &= chunks - 1) {
               scanChunk(segment, Long.numberOfTrailingZeros(chunks), predicates, outputs, batches);
             }
             return batches;
@@ -149,7 +146,18 @@ final class SamplePart implements AutoCloseable {
       List<Filter.InDomain> predicates,
       List<Column> outputs,
       List<Batch> batches) {
-    long pages = ColumnOperations.selectAllRows(segment.getRowCount(chunk), bitmap);
+    int rowCount = segment.getRowCount(chunk);
+    long pages = ColumnChunk.getAllPages(rowCount);
+    for (Filter.InDomain predicate : predicates) {
+      pages =
+          segment
+              .getMembershipFilter(chunk, predicate.column().column())
+              .findPossibleMatches(predicate.domain(), 0, pages);
+    }
+    if (pages == 0) {
+      return;
+    }
+    ColumnOperations.selectAllRows(rowCount, bitmap);
     long scannedPages = 0;
     for (Filter.InDomain predicate : predicates) {
       ColumnChunk reader =

@@ -4,6 +4,7 @@ import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.segment.Segment;
 import dev.skipline.storage.synopsis.Pruner;
 import java.util.ArrayList;
@@ -27,9 +28,13 @@ final class ChunkFilter {
     root = compileNode(filter);
   }
 
-  /** Whether the membership filters leave a match in {@code chunk} possible. */
-  static boolean mayMatchChunk(Filter filter, Segment segment, int chunk) {
-    return Pruner.findPossibleMatches(filter, segment::getMembershipFilter, chunk, 1) != 0;
+  /** Returns the pages of {@code chunk} that the membership filters do not rule out. */
+  static long probeMembershipFilters(Filter filter, Segment segment, int chunk) {
+    return Pruner.findPossibleMatches(
+        filter,
+        id -> segment.getMembershipFilter(chunk, id),
+        0,
+        ColumnChunk.getAllPages(segment.getRowCount(chunk)));
   }
 
   /** Returns the {@code pages} that the page synopses do not rule out. */

@@ -122,8 +122,12 @@ final class ScanJob {
         Segment segment, ResultGroup.Assignment first, long deadlineNanos) {
       ResultGroup.Assignment next = first;
       do {
-        if (!pruning || ChunkFilter.mayMatchChunk(next.scan().filter(), segment, next.chunk())) {
-          scanChunk(segment, next);
+        long pages =
+            pruning
+                ? ChunkFilter.probeMembershipFilters(next.scan().filter(), segment, next.chunk())
+                : ColumnChunk.getAllPages(segment.getRowCount(next.chunk()));
+        if (pages != 0) {
+          scanChunk(segment, next, pages);
         }
         next = chunks.takeChunk(first.group());
       } while (next != null
@@ -133,7 +137,7 @@ final class ScanJob {
       return Optional.ofNullable(next);
     }
 
-    private void scanChunk(Segment segment, ResultGroup.Assignment work) {
+    private void scanChunk(Segment segment, ResultGroup.Assignment work, long pages) {
       if (collector == null) {
         collector = work.group().getBuilder().createCollector(reader);
       }
@@ -141,7 +145,6 @@ final class ScanJob {
           filters.computeIfAbsent(work.scan().filter(), key -> new ChunkFilter(key, reader));
       ChunkFilter bound = collector.findBoundFilter();
       reader.beginChunk(segment, work.chunk());
-      long pages = ColumnChunk.getAllPages(reader.getRowCount());
       selection.selectPages(
           filter.prunePages(bound == null ? pages : bound.prunePages(pages)), reader.getRowCount());
       if (bound != null) {

@@ -128,4 +128,17 @@ final class ArrayKernels {
     }
     return i;
   }
+
+  /** Converts whole vectors of sort keys to doubles, and returns the number converted. */
+  static int convertSortKeys(long[] keys, int count, double[] output) {
+    int i = 0;
+    for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      LongVector vector = LongVector.fromArray(LONGS, keys, i);
+      vector
+          .lanewise(VectorOperators.XOR, Long.MAX_VALUE, vector.lt(0))
+          .reinterpretAsDoubles()
+          .intoArray(output, i);
+    }
+    return i;
+  }
 }

@@ -35,7 +35,7 @@ public final class ChunkEncoder {
       texts.flushDictionary();
       output.beginChunk(ChunkDecoder.NULL_TAG);
       output.endChunk(0);
-      return new ChunkStatistics(Synopsis.ofNulls(rows.rowCount()), values, 0);
+      return new ChunkStatistics(Synopsis.ofNulls(rows.rowCount()), rows, values, 0);
     }
     return values instanceof TextVector text
         ? texts.writeChunk(text, rows)

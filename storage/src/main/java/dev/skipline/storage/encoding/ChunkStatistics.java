@@ -6,7 +6,8 @@ import dev.skipline.storage.synopsis.Synopsis;
 /**
  * What encoding found out about a column chunk.
  *
- * @param values the values that are not NULL, valid until the next chunk is encoded
+ * @param values the values of {@code rows}; both are valid until the next chunk is encoded
  * @param distinctCount an upper bound of the number of distinct values
  */
-public record ChunkStatistics(Synopsis synopsis, Vector values, int distinctCount) {}
+public record ChunkStatistics(
+    Synopsis synopsis, ValueRows rows, Vector values, int distinctCount) {}

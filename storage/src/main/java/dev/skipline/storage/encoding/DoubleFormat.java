@@ -69,7 +69,9 @@ record DoubleFormat(boolean isFloat, int scale) {
   /** Does {@link #decodeKey} in loops simple enough for auto-vectorization. */
   void decodeKeys(long[] keys, int count, double[] output) {
     if (scale == BITS) {
-      for (int i = 0; i < count; i++) {
+      for (int i = isFloat ? 0 : ArrayKernels.convertSortKeys(keys, count, output);
+          i < count;
+          i++) {
         output[i] = decodeKey(keys[i]);
       }
       return;

@@ -20,8 +20,11 @@ abstract sealed class LongSequence
   static final int RUN_LENGTH_TAG = 66;
   static final int PATCHED_TAG = 67;
 
-  /** The number of values that a bulk read decodes in the time of one {@link #get}. */
-  private static final int RANDOM_ACCESS_COST = 40;
+  /**
+   * The number of values that a bulk read decodes in the time of one {@link #get} that misses the
+   * cache.
+   */
+  private static final int RANDOM_ACCESS_COST = 128;
 
   /** The least number of indexes that repays the fixed cost of a bulk read. */
   private static final int MIN_BULK_COUNT = 6;

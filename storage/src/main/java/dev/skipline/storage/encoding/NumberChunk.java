@@ -122,7 +122,7 @@ final class NumberChunk extends CodedChunk {
     long[] keys = dictionaryKeys;
     if (keys == null) {
       lookupCount += count;
-      if (!LongSequence.prefersBulkRead(lookupCount / 2, entryCount)) {
+      if (!LongSequence.prefersBulkRead(lookupCount / 4, entryCount)) {
         for (int i = 0; i < count; i++) {
           values[i] = values[i] == entryCount ? 0 : getKey(values[i]);
         }

@@ -79,7 +79,8 @@ final class NumberEncoder {
       output.descriptor.writeByte(format.toByte());
     }
     output.endChunk(0);
-    return new ChunkStatistics(synopsis, values, hasDistinctValues ? dictionary.size() : count);
+    return new ChunkStatistics(
+        synopsis, rows, values, hasDistinctValues ? dictionary.size() : count);
   }
 
   private static void subtractBase(long[] keys, int count, long base, long[] differences) {

@@ -54,7 +54,7 @@ final class TextEncoder {
       // A heap has no page bounds, which a sort key needs.
       if (pattern != null || rows.rowCount() <= ColumnChunk.PAGE_ROWS || !isNearlySorted(text)) {
         freeIdArrays.push(ids);
-        return new ChunkStatistics(writeDirect(text, rows, pattern), text, text.size());
+        return new ChunkStatistics(writeDirect(text, rows, pattern), rows, text, text.size());
       }
       dictionary.addStrings(text, ids, null);
     }
@@ -71,7 +71,7 @@ final class TextEncoder {
         Synopsis.keepsValueSet(usedIds.length, rows.rowCount())
             ? Synopsis.ofTextSet(values, rows.getNullCount())
             : Synopsis.ofTextRange(values, rows.getNullCount());
-    return new ChunkStatistics(synopsis, text, usedIds.length);
+    return new ChunkStatistics(synopsis, rows, text, usedIds.length);
   }
 
   void finishColumn() {
@@ -111,8 +111,8 @@ final class TextEncoder {
 
   private boolean sharesDictionary(int usedCount, int rowCount) {
     int newCount = dictionary.size() - pendingEntryCount;
-    return 2 * newCount <= usedCount
-        && dictionary.size() <= Math.min(4 * usedCount, rowCount)
+    return 4 * newCount <= 3 * usedCount
+        && dictionary.size() <= Math.min(6 * usedCount, rowCount)
         && dictionary.getByteCount() <= MAX_SHARED_DICTIONARY_BYTES
         && pendingChunks.size() < MAX_PENDING_CHUNKS;
   }

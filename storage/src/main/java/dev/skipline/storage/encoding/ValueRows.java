@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows ascending; null if every row has a value
  */
-record ValueRows(int rowCount, int valueCount, int @Nullable [] rows) {
+public record ValueRows(int rowCount, int valueCount, int @Nullable [] rows) {
   int getNullCount() {
     return rowCount - valueCount;
   }
 
   /** Returns the number of values in the rows before {@code row}. */
-  int countValuesBefore(int row) {
+  public int countValuesBefore(int row) {
     int found = rows == null ? row : Arrays.binarySearch(rows, 0, valueCount, row);
     return found < 0 ? ~found : found;
   }

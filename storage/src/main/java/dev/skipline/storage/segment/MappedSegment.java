@@ -25,7 +25,7 @@ import java.util.function.Supplier;
  */
 final class MappedSegment implements Segment {
   static final int MAGIC = 0x47534B53;
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private final ChecksummedFile file;
   private final int[] chunkRowCounts;
@@ -91,10 +91,12 @@ final class MappedSegment implements Segment {
   }
 
   @Override
-  public Synopses getMembershipFilter(int columnId) {
+  public Synopses getMembershipFilter(int chunk, int columnId) {
     int column = findColumn(columnId);
     int offset = column < 0 ? 0 : file.getInt(filterOffsetsStart + column * Integer.BYTES);
-    return offset == 0 ? Synopses.UNKNOWN : new MembershipFilter(file, offset);
+    return offset == 0
+        ? Synopses.UNKNOWN
+        : new MembershipFilter(file, offset, chunk, chunkRowCounts[chunk]);
   }
 
   @Override

@@ -4,6 +4,8 @@ import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.filter.TextDomain;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.synopsis.Synopses;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -11,38 +13,33 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A column's filter for the whole segment (number 0) and for each chunk (number {@code chunk + 1}).
- * A chunk is read only if both accept a key, so their false positive rates multiply.
+ * A column's two levels of Bloom filters, as synopses of the pages of {@code chunk}. Filter 0
+ * covers the segment. Filter {@code chunk + 1} interleaves one filter per page: each slot has a bit
+ * for every page, so the AND of a key's slots is the mask of the pages that may hold it.
  *
- * <p>The data is the file offset of each filter and of their end (u32 each), then the filters. A
- * chunk whose filter is empty is not covered by the segment's filter either, and may match
- * anything.
+ * <p>The data is the file offset and the word or slot count of each filter (u32 each), then the
+ * filters. A chunk without slots is not covered by filter 0 either, and may match anything.
  */
-record MembershipFilter(ChecksummedFile file, int offset) implements Synopses {
-  /** With more keys, false positives leave most chunks to be read anyway. */
-  private static final int MAX_KEYS = 256;
+record MembershipFilter(ChecksummedFile file, int offset, int chunk, int rowCount)
+    implements Synopses {
+  /** With more keys, probing takes as long as scanning the chunk. */
+  private static final int MAX_KEYS = 1024;
+
+  static int getSlotWidth(int rowCount) {
+    return BitPacker.getWidth(ColumnChunk.getAllPages(rowCount));
+  }
 
   @Override
   public long findPossibleMatches(Domain domain, int first, long candidates) {
     LongArrayList keys = domain.includesNull() ? null : listKeys(domain);
-    if (keys == null) {
+    if (keys == null || getLength(chunk + 1) == 0) {
       return candidates;
     }
-    long rejected = 0;
-    for (long rest = candidates; rest != 0; rest &= rest - 1) {
-      if (countWords(readBounds(first + Long.numberOfTrailingZeros(rest) + 1)) > 0) {
-        rejected |= Long.lowestOneBit(rest);
-      }
+    long pages = 0;
+    for (int i = 0; i < keys.size(); i++) {
+      pages |= mayBeInSegment(keys.getLong(i)) ? findPages(keys.getLong(i)) : 0;
     }
-    for (int i = 0; i < keys.size() && rejected != 0; i++) {
-      long key = keys.getLong(i);
-      for (long rest = mayContain(0, key) ? rejected : 0; rest != 0; rest &= rest - 1) {
-        if (mayContain(first + Long.numberOfTrailingZeros(rest) + 1, key)) {
-          rejected ^= Long.lowestOneBit(rest);
-        }
-      }
-    }
-    return candidates & ~rejected;
+    return candidates & (pages >>> first);
   }
 
   @Override
@@ -60,22 +57,31 @@ record MembershipFilter(ChecksummedFile file, int offset) implements Synopses {
     return null;
   }
 
-  private boolean mayContain(int filter, long key) {
-    long bounds = readBounds(filter);
-    long hash = MembershipHash.hashKey(key, filter);
+  private boolean mayBeInSegment(long key) {
+    long hash = MembershipHash.hashKey(key, 0);
     long word =
-        file.getLong(
-            (int) bounds + MembershipHash.getWordIndex(hash, countWords(bounds)) * Long.BYTES);
+        file.getLong(getStart(0) + MembershipHash.getWordIndex(hash, getLength(0)) * Long.BYTES);
     return (MembershipHash.getBits(hash) & ~word) == 0;
   }
 
-  /** Returns the start offset of {@code filter} in the low half and its end in the high half. */
-  private long readBounds(int filter) {
-    return file.getLong(offset + filter * Integer.BYTES);
+  private long findPages(long key) {
+    long hash = MembershipHash.hashKey(key, chunk + 1);
+    int start = getStart(chunk + 1);
+    int slotCount = getLength(chunk + 1);
+    long pages = ColumnChunk.getAllPages(rowCount);
+    for (int probe = 0; probe < MembershipHash.PAGE_PROBE_COUNT; probe++) {
+      int bit = MembershipHash.getSlot(hash, probe, slotCount) * getSlotWidth(rowCount);
+      pages &= file.getLong(start + (bit >>> 3)) >>> (bit & 7);
+    }
+    return pages;
   }
 
-  private static int countWords(long bounds) {
-    return ((int) (bounds >>> Integer.SIZE) - (int) bounds) / Long.BYTES;
+  private int getStart(int filter) {
+    return file.getInt(offset + filter * Long.BYTES);
+  }
+
+  private int getLength(int filter) {
+    return file.getInt(offset + filter * Long.BYTES + Integer.BYTES);
   }
 
   /** Returns the key of every value of {@code domain}, or null if there are too many. */

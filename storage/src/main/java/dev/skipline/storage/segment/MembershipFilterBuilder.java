@@ -6,21 +6,24 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.encoding.ChunkStatistics;
+import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.encoding.Sampling;
+import dev.skipline.storage.encoding.ValueRows;
+import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.ByteSink;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Collects the keys of a column's chunks and writes a {@link MembershipFilter} if they look like
  * identifiers. journal/membership-filters.md has the measurements behind the constants.
  */
 final class MembershipFilterBuilder {
-  private static final int SEGMENT_BITS_PER_KEY = 10;
-  private static final int CHUNK_BITS_PER_KEY = 6;
+  private static final int SEGMENT_BITS_PER_KEY = 8;
+  private static final int PAGE_BITS_PER_KEY = 12;
 
   /** A chunk in which values repeat more often than this is left uncovered. */
   private static final int MAX_CHUNK_REPETITION = 16;
@@ -30,14 +33,19 @@ final class MembershipFilterBuilder {
 
   private static final int SAMPLE_SIZE = 512;
 
-  private final long[] hashes = new long[1024];
+  /**
+   * The keys of one chunk.
+   *
+   * @param pageOffsets the index of each page's first key, and of the end of the last page's
+   * @param slotCount 0 if the chunk is uncovered
+   */
+  private record ChunkKeys(int[] pageOffsets, int distinctCount, int slotCount, int slotWidth) {}
+
+  private final long[] hashes = new long[ColumnChunk.PAGE_ROWS];
   private long[] words = {};
   private long[] keys = {};
   private int keyCount;
-  private final IntArrayList keyOffsets = IntArrayList.of(0);
-
-  /** The distinct count of each chunk, or -1 if it is uncovered. */
-  private final IntArrayList distinctCounts = new IntArrayList();
+  private final List<ChunkKeys> chunks = new ArrayList<>();
 
   private long valueCount;
   private boolean isText;
@@ -49,22 +57,36 @@ final class MembershipFilterBuilder {
   }
 
   void addChunk(ChunkStatistics statistics) {
-    Vector values = statistics.values();
-    valueCount += values.size();
-    isText = values instanceof TextVector;
-    boolean isCovered = statistics.distinctCount() * MAX_CHUNK_REPETITION >= values.size();
-    distinctCounts.add(isCovered ? statistics.distinctCount() : -1);
-    if (isCovered) {
-      addKeys(values);
+    ValueRows rows = statistics.rows();
+    valueCount += rows.valueCount();
+    isText = statistics.values() instanceof TextVector;
+    if (statistics.distinctCount() * MAX_CHUNK_REPETITION < rows.valueCount()) {
+      chunks.add(new ChunkKeys(IntArrays.EMPTY_ARRAY, 0, 0, 0));
+      return;
     }
-    keyOffsets.add(keyCount);
+    int[] pageOffsets = new int[ColumnChunk.countPages(rows.rowCount()) + 1];
+    pageOffsets[0] = keyCount;
+    int maxPageKeyCount = 0;
+    for (int page = 1; page < pageOffsets.length; page++) {
+      pageOffsets[page] =
+          keyCount
+              + rows.countValuesBefore(Math.min(rows.rowCount(), page * ColumnChunk.PAGE_ROWS));
+      maxPageKeyCount = Math.max(maxPageKeyCount, pageOffsets[page] - pageOffsets[page - 1]);
+    }
+    addKeys(statistics.values());
+    chunks.add(
+        new ChunkKeys(
+            pageOffsets,
+            statistics.distinctCount(),
+            maxPageKeyCount * PAGE_BITS_PER_KEY + 1,
+            MembershipFilter.getSlotWidth(rows.rowCount())));
   }
 
   /**
    * Writes the filter, if the column needs one, and resets this builder. Returns its offset or 0.
    */
   int finishColumn(ByteSink sink) {
-    long distinctCount = distinctCounts.intStream().mapToLong(count -> Math.max(0, count)).sum();
+    long distinctCount = chunks.stream().mapToLong(ChunkKeys::distinctCount).sum();
     int offset = 0;
     if (distinctCount > 1
         && distinctCount * MAX_COLUMN_REPETITION >= valueCount
@@ -73,8 +95,7 @@ final class MembershipFilterBuilder {
       writeFilters(distinctCount, sink);
     }
     keyCount = 0;
-    keyOffsets.size(1);
-    distinctCounts.clear();
+    chunks.clear();
     valueCount = 0;
     return offset;
   }
@@ -111,61 +132,68 @@ final class MembershipFilterBuilder {
     double lowerQuartile = sample[sample.length / 4];
     double quartileRange = sample[3 * sample.length / 4] - lowerQuartile;
     double range = sample[sample.length - 1] - sample[0];
-    boolean isSparse = range >= 2.0 * distinctCounts.intStream().max().orElse(0);
+    boolean isSparse =
+        range >= 2.0 * chunks.stream().mapToInt(ChunkKeys::distinctCount).max().orElse(0);
     boolean isUniform = 4 * quartileRange >= range;
     boolean hasOneMagnitude = quartileRange <= Math.abs(lowerQuartile);
     return isSparse && (isUniform || hasOneMagnitude);
   }
 
   private void writeFilters(long distinctCount, ByteSink sink) {
-    int[] wordCounts = new int[distinctCounts.size() + 1];
-    wordCounts[0] = countWords(distinctCount, SEGMENT_BITS_PER_KEY);
-    for (int chunk = 0; chunk < distinctCounts.size(); chunk++) {
-      wordCounts[chunk + 1] = countWords(distinctCounts.getInt(chunk), CHUNK_BITS_PER_KEY);
-    }
-    int offset = sink.getPosition() + (wordCounts.length + 1) * Integer.BYTES;
+    int wordCount = (int) (distinctCount * SEGMENT_BITS_PER_KEY / Long.SIZE) + 1;
+    int offset = sink.getPosition() + (chunks.size() + 1) * Long.BYTES;
     sink.writeInt(offset);
-    for (int wordCount : wordCounts) {
-      offset += wordCount * Long.BYTES;
+    sink.writeInt(wordCount);
+    offset += wordCount * Long.BYTES;
+    for (ChunkKeys chunk : chunks) {
       sink.writeInt(offset);
+      sink.writeInt(chunk.slotCount());
+      offset += (int) BitPacker.countBytes(chunk.slotCount(), chunk.slotWidth());
     }
-    writeFilter(0, wordCounts[0], 0, keyCount, sink);
-    for (int filter = 1; filter < wordCounts.length; filter++) {
-      writeFilter(
-          filter,
-          wordCounts[filter],
-          keyOffsets.getInt(filter - 1),
-          keyOffsets.getInt(filter),
-          sink);
+    writeSegmentFilter(wordCount, sink);
+    for (int chunk = 0; chunk < chunks.size(); chunk++) {
+      writePageFilter(chunks.get(chunk), chunk + 1, sink);
     }
   }
 
-  private static int countWords(long distinctCount, int bitsPerKey) {
-    return distinctCount < 0 ? 0 : (int) (distinctCount * bitsPerKey / Long.SIZE) + 1;
+  private void writeSegmentFilter(int wordCount, ByteSink sink) {
+    long[] filter = clearWords(wordCount);
+    for (int from = 0; from < keyCount; from += hashes.length) {
+      int count = hashKeys(from, Math.min(keyCount, from + hashes.length), 0);
+      for (int i = 0; i < count; i++) {
+        filter[MembershipHash.getWordIndex(hashes[i], wordCount)] |=
+            MembershipHash.getBits(hashes[i]);
+      }
+    }
+    BitPacker.packValues(filter, 0, wordCount, 0, Long.SIZE, sink);
   }
 
-  private void writeFilter(int filter, int wordCount, int fromKey, int toKey, ByteSink sink) {
-    words = LongArrays.grow(words, wordCount, 0);
-    Arrays.fill(words, 0, wordCount, 0);
-    for (int from = fromKey; from < toKey; from += hashes.length) {
-      int count = Math.min(hashes.length, toKey - from);
-      System.arraycopy(keys, from, hashes, 0, count);
-      insertKeys(hashes, count, filter, words, wordCount);
+  private void writePageFilter(ChunkKeys chunk, int filter, ByteSink sink) {
+    int slotCount = chunk.slotCount();
+    long[] slots = clearWords(slotCount);
+    for (int page = 0; page + 1 < chunk.pageOffsets().length; page++) {
+      int count = hashKeys(chunk.pageOffsets()[page], chunk.pageOffsets()[page + 1], filter);
+      for (int probe = 0; probe < MembershipHash.PAGE_PROBE_COUNT; probe++) {
+        for (int i = 0; i < count; i++) {
+          slots[MembershipHash.getSlot(hashes[i], probe, slotCount)] |= 1L << page;
+        }
+      }
     }
-    int start = sink.allocate((long) wordCount * Long.BYTES);
-    ByteBuffer.wrap(sink.getArray(), start, wordCount * Long.BYTES)
-        .order(ByteOrder.LITTLE_ENDIAN)
-        .asLongBuffer()
-        .put(words, 0, wordCount);
+    BitPacker.packValues(slots, 0, slotCount, 0, chunk.slotWidth(), sink);
   }
 
-  /** Hashing has a loop of its own so that the JIT compiler vectorizes it. */
-  private static void insertKeys(long[] batch, int count, int filter, long[] words, int wordCount) {
-    for (int i = 0; i < count; i++) {
-      batch[i] = MembershipHash.hashKey(batch[i], filter);
+  private long[] clearWords(int count) {
+    words = LongArrays.grow(words, count, 0);
+    Arrays.fill(words, 0, count, 0);
+    return words;
+  }
+
+  /** Fills {@code hashes}, in a loop that the JIT compiler vectorizes, and returns their count. */
+  private int hashKeys(int from, int to, int filter) {
+    System.arraycopy(keys, from, hashes, 0, to - from);
+    for (int i = 0; i < to - from; i++) {
+      hashes[i] = MembershipHash.hashKey(hashes[i], filter);
     }
-    for (int i = 0; i < count; i++) {
-      words[MembershipHash.getWordIndex(batch[i], wordCount)] |= MembershipHash.getBits(batch[i]);
-    }
+    return to - from;
   }
 }

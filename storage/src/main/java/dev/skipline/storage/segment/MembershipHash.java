@@ -3,11 +3,13 @@ package dev.skipline.storage.segment;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
-/**
- * The hashing of membership filters, which is part of the file format. Each filter is a Bloom
- * filter in which a key sets four bits of one 64-bit word.
- */
+/** The hashing of {@link MembershipFilter}, which is part of the file format. */
 final class MembershipHash {
+  static final int PAGE_PROBE_COUNT = 6;
+
+  /** The probes of one key stay within 512 slots, at most two disk blocks. */
+  private static final int WINDOW_BITS = 9;
+
   private static final Hasher64 TEXT_HASHER = Hashing.komihash5_0();
 
   private MembershipHash() {}
@@ -30,7 +32,19 @@ final class MembershipHash {
     return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
   }
 
+  /** Returns the bits that a key sets in its word of the segment filter. */
   static long getBits(long hash) {
     return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12)) | (1L << (hash >>> 18));
+  }
+
+  /**
+   * Returns the slot of a page filter, which has under 2^18 of them, for probe number {@code
+   * probe}.
+   */
+  static int getSlot(long hash, int probe, int slotCount) {
+    int firstSlot = (int) (((hash >>> 46) * slotCount) >>> 18);
+    int window = Math.min(1 << WINDOW_BITS, Integer.highestOneBit(slotCount));
+    int slot = firstSlot - ((int) ((hash << WINDOW_BITS) >>> (probe * WINDOW_BITS)) & (window - 1));
+    return slot + (slotCount & (slot >> 31));
   }
 }

@@ -29,10 +29,11 @@ public interface Segment extends AutoCloseable {
   ColumnChunk openColumn(int chunk, int columnId, DataType type);
 
   /**
-   * Returns synopses, with chunks as units, that rule out domains of a few points through the
-   * column's membership filter; {@link Synopses#UNKNOWN} if the column has no filter.
+   * Returns synopses, with the pages of {@code chunk} as units, that rule out domains of a few
+   * points through the column's membership filter; {@link Synopses#UNKNOWN} if the column has no
+   * filter.
    */
-  Synopses getMembershipFilter(int columnId);
+  Synopses getMembershipFilter(int chunk, int columnId);
 
   /** Verifies and maps the whole file now, so that no later read pays for its first access. */
   void preload();

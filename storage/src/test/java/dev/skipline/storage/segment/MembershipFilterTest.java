@@ -8,6 +8,7 @@ import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.synopsis.Synopses;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,9 +23,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MembershipFilterTest {
-  private static final int CHUNK_COUNT = 8;
+  private static final int CHUNK_COUNT = 4;
   private static final int CHUNK_ROWS = 8192;
-  private static final long ALL_CHUNKS = (1L << CHUNK_COUNT) - 1;
+  private static final long ALL_PAGES = ColumnChunk.getAllPages(CHUNK_ROWS);
 
   @TempDir Path directory;
   private final SplittableRandom random = new SplittableRandom(1);
@@ -48,8 +49,8 @@ class MembershipFilterTest {
             _ -> 1000 * random.nextLong(100),
             row -> 7L * row);
     for (IntFunction<Object> column : columns) {
-      try (Segment segment = writeColumn(DataType.BIGINT, column)) {
-        assertThat(segment.getMembershipFilter(1)).isEqualTo(Synopses.UNKNOWN);
+      try (Segment segment = writeColumn(DataType.BIGINT, CHUNK_ROWS, column)) {
+        assertThat(segment.getMembershipFilter(0, 1)).isEqualTo(Synopses.UNKNOWN);
       }
     }
   }
@@ -64,45 +65,58 @@ class MembershipFilterTest {
               case 1 -> null;
               default -> random.nextLong();
             };
-    try (Segment segment = writeColumn(DataType.BIGINT, column)) {
-      Synopses filter = segment.getMembershipFilter(1);
-      assertThat(filter.findPossibleMatches(LongDomain.ofKeys(42), 0, 0b11)).isOne();
-      assertThat(filter.findPossibleMatches(LongDomain.ofKeys(42).withNull(true), 0, ALL_CHUNKS))
-          .isEqualTo(ALL_CHUNKS);
-      assertThat(filter.findPossibleMatches(LongDomain.NOT_NULL, 0, ALL_CHUNKS))
-          .isEqualTo(ALL_CHUNKS);
+    try (Segment segment = writeColumn(DataType.BIGINT, CHUNK_ROWS, column)) {
+      assertThat(findPages(segment, 0, LongDomain.ofKeys(42))).isEqualTo(ALL_PAGES);
+      assertThat(findPages(segment, 1, LongDomain.ofKeys(42))).isZero();
+      assertThat(findPages(segment, 1, LongDomain.ofKeys(42).withNull(true))).isEqualTo(ALL_PAGES);
+      assertThat(findPages(segment, 2, LongDomain.NOT_NULL)).isEqualTo(ALL_PAGES);
     }
   }
 
   private void checkFilter(DataType type, Supplier<Object> identifiers) throws IOException {
-    List<Object> values =
-        Stream.generate(identifiers).limit((long) CHUNK_COUNT * CHUNK_ROWS).toList();
-    try (Segment segment = writeColumn(type, values::get)) {
-      Synopses filter = segment.getMembershipFilter(1);
-      long falsePositiveCount = 0;
-      for (int row = 0; row < values.size(); row++) {
-        Object absent = identifiers.get();
-        assertThat(
-                filter.findPossibleMatches(
-                    Domain.ofValues(type, List.of(absent, values.get(row))), row / CHUNK_ROWS, 1))
-            .isOne();
-        falsePositiveCount +=
-            Long.bitCount(
-                filter.findPossibleMatches(Domain.ofValues(type, List.of(absent)), 0, ALL_CHUNKS));
+    for (int rowCount : new int[] {700, 5000, 60_000, ColumnChunk.MAX_ROWS}) {
+      List<Object> values =
+          Stream.generate(() -> random.nextInt(3) == 0 ? null : identifiers.get())
+              .limit((long) CHUNK_COUNT * rowCount)
+              .toList();
+      try (Segment segment = writeColumn(type, rowCount, values::get)) {
+        long falsePositiveCount = 0;
+        for (int row = 0; row < values.size(); row++) {
+          if (values.get(row) != null) {
+            long pages =
+                findPages(
+                    segment,
+                    row / rowCount,
+                    Domain.ofValues(type, List.of(identifiers.get(), values.get(row))));
+            assertThat(pages >>> (row % rowCount / ColumnChunk.PAGE_ROWS)).isOdd();
+          }
+          falsePositiveCount +=
+              Long.bitCount(
+                  findPages(
+                      segment, row / rowCount, Domain.ofValues(type, List.of(identifiers.get()))));
+        }
+        assertThat((double) falsePositiveCount / values.size() / ColumnChunk.countPages(rowCount))
+            .isLessThan(0.001);
       }
-      assertThat((double) falsePositiveCount / values.size() / CHUNK_COUNT).isLessThan(0.002);
     }
   }
 
-  private Segment writeColumn(DataType type, IntFunction<Object> values) throws IOException {
+  private static long findPages(Segment segment, int chunk, Domain domain) {
+    return segment
+        .getMembershipFilter(chunk, 1)
+        .findPossibleMatches(domain, 0, ColumnChunk.getAllPages(segment.getRowCount(chunk)));
+  }
+
+  private Segment writeColumn(DataType type, int rowCount, IntFunction<Object> values)
+      throws IOException {
     List<Batch> chunks = new ArrayList<>();
-    for (int from = 0; from < CHUNK_COUNT * CHUNK_ROWS; from += CHUNK_ROWS) {
+    for (int from = 0; from < CHUNK_COUNT * rowCount; from += rowCount) {
       chunks.add(
           new Batch(
-              CHUNK_ROWS,
+              rowCount,
               List.of(
                   VectorBuilder.buildVector(
-                      type, IntStream.range(from, from + CHUNK_ROWS).mapToObj(values).toList()))));
+                      type, IntStream.range(from, from + rowCount).mapToObj(values).toList()))));
     }
     Path path = directory.resolve("segment");
     SegmentWriter.writeSegment(path, List.of(new Column(1, "id", type)), chunks);

@@ -198,7 +198,9 @@ class SegmentCorruptionTest {
               BitSet rows = new BitSet();
               rows.set(0, rowCount);
               results.add(
-                  segment.getMembershipFilter(column.id()).findPossibleMatches(domain, chunk, 1));
+                  segment
+                      .getMembershipFilter(chunk, column.id())
+                      .findPossibleMatches(domain, 0, 1));
               results.add(reader.readVector(new int[] {rowCount / 2}, 1));
               results.add(
                   reader.retainMatches(
