@@ -15,7 +15,7 @@ final class ScanShapes {
   record Shape(String name, Expression predicate, ScanOutput output) {}
 
   private static final ExpressionFactory FACTORY = new ExpressionFactory(ZoneOffset.UTC, 0);
-  private static final AggregateCall COUNT =
+  static final AggregateCall COUNT =
       FACTORY.createAggregate("count", List.of(), false, Expression.TRUE);
 
   private ScanShapes() {}
@@ -66,6 +66,14 @@ final class ScanShapes {
             all,
             createGroups("customer_segment", countDistinct("callee_number"))),
         new Shape("distinct_handset", all, createGroups("region", countDistinct("handset_model"))),
+        new Shape(
+            "top_ties",
+            all,
+            new ScanOutput.Rows(
+                parseOperands("sector call_id"),
+                List.of(new SortKey(0, true, false), new SortKey(1, true, false)),
+                50)),
+        new Shape("group_host", all, createGroups("service_host", duration, COUNT)),
         new Shape("group_subscriber", all, createGroups("subscriber_id", duration, COUNT)),
         new Shape("group_callee", all, createGroups("callee_number", duration, COUNT)),
         new Shape("group_tower_handset", all, createGroups("tower_id handset_model", COUNT)));

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Prints the process CPU time per row of each of the {@link ScanShapes}: six scans, as on six
@@ -43,7 +44,8 @@ public final class ScanStudy {
   private static final int SEGMENT_COUNT = 12;
   private static final int SEGMENT_CHUNKS = 8;
   private static final int ROW_COUNT = SEGMENT_COUNT * SEGMENT_CHUNKS * ColumnChunk.MAX_ROWS;
-  private static final int WARMUP_ROUNDS = 10;
+  private static final long WARMUP_NANOS =
+      1_000_000_000L * Integer.getInteger("warmup.seconds", 40);
   private static final int MEASURED_ROUNDS = 5;
   private static final OperatingSystemMXBean SYSTEM =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -67,9 +69,13 @@ public final class ScanStudy {
     List<ScanShapes.Shape> shapes =
         ScanShapes.listShapes().stream().filter(shape -> isSelected.test(shape.name())).toList();
     double[][][] times = new double[shapes.size()][MEASURED_ROUNDS][];
-    for (int round = -WARMUP_ROUNDS; round < MEASURED_ROUNDS; round++) {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < WARMUP_NANOS) {
+      shapes.forEach(study::runShape);
+    }
+    for (int round = 0; round < MEASURED_ROUNDS; round++) {
       for (int shape = 0; shape < shapes.size(); shape++) {
-        times[shape][Math.max(0, round)] = study.measureShape(shapes.get(shape));
+        times[shape][round] = study.measureShape(shapes.get(shape));
       }
     }
     System.out.println("shape (CPU ns/row)     median    best   worst  merge share of median");
@@ -104,18 +110,33 @@ public final class ScanStudy {
   }
 
   /** Returns the total and the merge time per row, over enough runs for the 10 ms CPU clock. */
-  private double[] measureShape(ScanShapes.Shape shape) {
-    long startNanos = SYSTEM.getProcessCpuTime();
-    long deadlineNanos = System.nanoTime() + 150_000_000;
+  private double[] measureShape(ScanShapes.Shape shape) throws IOException {
+    long startNanos = readCpuNanos();
+    long deadlineNanos = System.nanoTime() + 250_000_000;
     double mergeNanos = 0;
     double rowCount = 0;
     while (System.nanoTime() - deadlineNanos < 0) {
       mergeNanos += runShape(shape);
       rowCount += ROW_COUNT;
     }
-    return new double[] {
-      (SYSTEM.getProcessCpuTime() - startNanos) / rowCount, mergeNanos / rowCount
-    };
+    return new double[] {(readCpuNanos() - startNanos) / rowCount, mergeNanos / rowCount};
+  }
+
+  /** Returns the CPU time of all threads, garbage collectors included, except the JIT compilers. */
+  private static long readCpuNanos() throws IOException {
+    long nanos = 0;
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      for (Path thread : threads.toList()) {
+        try {
+          if (!Files.readString(thread.resolve("comm")).contains("Compiler")) {
+            nanos += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
+          }
+        } catch (IOException _) {
+          // An idle compiler thread has exited.
+        }
+      }
+    }
+    return nanos;
   }
 
   /** Returns the CPU time of the merge. */

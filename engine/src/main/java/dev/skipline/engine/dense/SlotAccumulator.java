@@ -37,8 +37,13 @@ class SlotAccumulator {
       nullCounts = fillSlots(nullCounts, slotCount, 0);
       hasNulls = true;
     }
+    int nullCount = Vectors.countNulls(values);
     if (slots == null) {
-      nullCounts[0] += Vectors.countNulls(values);
+      nullCounts[0] += nullCount;
+    } else if (4 * nullCount > values.size()) {
+      replacedValues = fillSlots(replacedValues, values.size(), 0);
+      DenseKernels.addLongs(
+          slots, replaceNulls(replacedValues, values, 1), values.size(), 0, nullCounts);
     } else {
       DenseKernels.countFlags(slots, nulls, values.size(), nullCounts);
     }

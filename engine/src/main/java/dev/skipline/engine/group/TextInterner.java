@@ -8,6 +8,9 @@ import java.util.Arrays;
 
 /** Interns strings in one byte array, indexed by a linear-probing table. */
 final class TextInterner implements ValueInterner {
+  private static final int BLOCK_ROWS = 128;
+  private static final int MAX_CACHED_VALUES = 1 << 14;
+
   private final MemoryReservation memory;
 
   /** The high 32 bits of the hash, then the ID plus one; 0 when empty. */
@@ -56,13 +59,36 @@ final class TextInterner implements ValueInterner {
       }
       return;
     }
-    // Hashing in its own loop leaves the probes short enough for their cache misses to overlap.
     hashes = memory.growArray(hashes, rowCount);
     for (int row = 0; row < rowCount; row++) {
       hashes[row] = ValueHashes.hashText(text, row) & (-1L << 32);
     }
-    for (int row = 0; row < rowCount; row++) {
-      ids[row] = text.isNull(row) ? mapNull(insert) : mapText(text, row, insert);
+    for (int from = 0; from < rowCount; from += BLOCK_ROWS) {
+      int to = Math.min(rowCount, from + BLOCK_ROWS);
+      if (valueCount > MAX_CACHED_VALUES) {
+        prefetchEntries(from, to, ids);
+      }
+      for (int row = from; row < to; row++) {
+        ids[row] = text.isNull(row) ? mapNull(insert) : mapText(text, row, insert);
+      }
+    }
+  }
+
+  /**
+   * Loads the slot, the offsets and the bytes that each row will most likely need, one step at a
+   * time for all rows, so that their cache misses overlap. The values left in {@code scratch} are
+   * unused.
+   */
+  private void prefetchEntries(int from, int to, int[] scratch) {
+    for (int row = from; row < to; row++) {
+      int id = (int) slots[(int) (hashes[row] >>> 32) & (slots.length - 1)] - 1;
+      scratch[row] = id & ~(id >> 31);
+    }
+    for (int row = from; row < to; row++) {
+      scratch[row] = Math.min((starts[scratch[row]] + ends[scratch[row]]) >>> 1, bytes.length - 1);
+    }
+    for (int row = from; row < to; row++) {
+      scratch[row] = bytes[scratch[row]];
     }
   }
 

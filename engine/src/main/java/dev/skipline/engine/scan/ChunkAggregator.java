@@ -1,13 +1,16 @@
 package dev.skipline.engine.scan;
 
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.FilterTranslator;
+import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.AggregateInput;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.StateType;
 import dev.skipline.engine.dense.DenseAggregator;
+import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Feeds the selected rows of chunks to an aggregator, in one pass for each distinct FILTER. */
 final class ChunkAggregator {
+  private static final Domain NOT_NULL = LongDomain.ofRange(Long.MIN_VALUE, Long.MAX_VALUE);
+
   private record Input(
       int index, List<ChunkExpression> values, @Nullable FirstOccurrences occurrences) {}
 
@@ -82,11 +87,43 @@ final class ChunkAggregator {
             input.occurrences.prepareChunk(coded);
           }
         }
-        scannedInputs.add(input);
+        if (soleGroup >= 0 || !aggregateWithoutNulls(selection, rowCount, input)) {
+          scannedInputs.add(input);
+        }
       }
     }
-    if ((soleGroup >= 0 && scannedInputs.isEmpty())
-        || aggregateByCode(selection, rowCount, scannedInputs)) {
+    if (soleGroup < 0 || !scannedInputs.isEmpty()) {
+      scanInputs(selection, rowCount, scannedInputs);
+    }
+  }
+
+  /** Gives a column with many NULLs a pass over its other rows, and returns whether it did. */
+  private boolean aggregateWithoutNulls(RowSelection selection, int rowCount, Input input) {
+    ColumnReader column =
+        input.values.size() == 1 ? input.values.getFirst().findPlainColumn() : null;
+    StateType type = aggregator.getStateType(input.index);
+    if (column == null
+        || type.boxed()
+        || type.kind() == StateType.Kind.COUNT
+        || !Vectors.hasSortKeys(type.valueType())
+        || rowCount < Math.max(reader.getRowCount() / 4, 64L * groups.getCombinationCount())
+        || column.accessPages(0).getNullCount() < reader.getRowCount() / 3) {
+      return false;
+    }
+    RowSelection values = selection.getScratch();
+    values.copyFrom(selection);
+    values.retainPages(
+        column
+            .accessPages(values.getPages())
+            .retainMatches(NOT_NULL, values.getPages(), values.getBitmap()));
+    if (!values.isEmpty()) {
+      scanInputs(values, values.countRows(), List.of(input));
+    }
+    return true;
+  }
+
+  private void scanInputs(RowSelection selection, int rowCount, List<Input> scannedInputs) {
+    if (aggregateByCode(selection, rowCount, scannedInputs)) {
       return;
     }
     selection.forEachBlock(block -> {

@@ -5,6 +5,7 @@ import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.segment.Segment;
@@ -101,14 +102,16 @@ final class ColumnReader {
     }
     if (column.type().getRepresentation() == Representation.LONG) {
       buffers.longs = LongArrays.grow(buffers.longs, block.getCapacity(), 0);
-      return new LongVector(
-          source.readLongs(block.getPages(), bitmap, buffers.longs, nulls), buffers.longs, nulls);
+      int count = source.readLongs(block.getPages(), bitmap, buffers.longs, nulls);
+      return new LongVector(count, buffers.longs, dropUnusedFlags(nulls, count));
     }
     buffers.doubles = DoubleArrays.grow(buffers.doubles, block.getCapacity(), 0);
-    return new DoubleVector(
-        source.readDoubles(block.getPages(), bitmap, buffers.doubles, nulls),
-        buffers.doubles,
-        nulls);
+    int count = source.readDoubles(block.getPages(), bitmap, buffers.doubles, nulls);
+    return new DoubleVector(count, buffers.doubles, dropUnusedFlags(nulls, count));
+  }
+
+  private static boolean @Nullable [] dropUnusedFlags(boolean @Nullable [] nulls, int count) {
+    return nulls == null || DenseKernels.countFlags(nulls, count) == 0 ? null : nulls;
   }
 
   private static final class Buffers {

@@ -4,6 +4,7 @@ import static dev.skipline.storage.encoding.ColumnChunk.PAGE_ROWS;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.storage.encoding.BitmapKernels;
 import org.jspecify.annotations.Nullable;
 
 /** Selected rows of a chunk, usually few enough for their decoded columns to stay in the cache. */
@@ -66,9 +67,7 @@ final class RowBlock {
     for (long rest = pages; rest != 0; rest &= rest - 1) {
       int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
       for (int word = firstWord; word < firstWord + PAGE_WORDS; word++) {
-        for (long bits = words[word]; bits != 0; bits &= bits - 1) {
-          listed[index++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        }
+        index = BitmapKernels.appendSetBits(words[word], word * Long.SIZE, listed, index);
       }
     }
     return listed;

@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class TimeCoder {
   private static final long[] WIDTH_SECONDS = {86_400, 3600, 900, 300, 60, 5, 1};
 
-  /** Below this span a product of doubles gives the exact bucket number. */
-  private static final long MAX_SPAN_MICROS = 1L << 48;
-
   /** How far around a chunk a width is verified, so that one verification serves many chunks. */
   private static final long VERIFIED_MARGIN_MICROS = 400 * Timestamps.MICROS_PER_DAY;
 
@@ -54,12 +51,15 @@ final class TimeCoder {
       verifiedMax = max + VERIFIED_MARGIN_MICROS;
       verifiedWidth = findWidth();
     }
-    if (verifiedWidth == 0 || max - min > MAX_SPAN_MICROS) {
+    if (verifiedWidth == 0) {
       return null;
     }
     long start = min - Math.floorMod(min, verifiedWidth);
     long count = (max - start) / verifiedWidth + 1;
-    return count <= maxCodeCount ? new Buckets(column, start, verifiedWidth, (int) count) : null;
+    long oddFactor = verifiedWidth >> Long.numberOfTrailingZeros(verifiedWidth);
+    return count <= Math.min(maxCodeCount, (1 << 30) / oddFactor)
+        ? new Buckets(column, start, verifiedWidth, (int) count)
+        : null;
   }
 
   private long findWidth() {
@@ -100,9 +100,12 @@ final class TimeCoder {
         return;
       }
       long[] times = ((LongVector) column.readTransient(block)).values();
-      double reciprocal = 1.0 / width;
-      for (int i = 0; i < block.getCount(); i++) {
-        codes[i] = (int) ((times[i] - start + 0.5) * reciprocal);
+      // Division by multiplication, which is exact because the shifted times are below 2^30.
+      int zeroBits = Long.numberOfTrailingZeros(width);
+      int scaleBits = 30 + Long.SIZE - Long.numberOfLeadingZeros(width >> zeroBits);
+      long reciprocal = Math.ceilDiv(1L << scaleBits, width >> zeroBits);
+      for (int i = 0, rowCount = block.getCount(); i < rowCount; i++) {
+        codes[i] = (int) ((((times[i] - start) >>> zeroBits) * reciprocal) >>> scaleBits);
       }
     }
 

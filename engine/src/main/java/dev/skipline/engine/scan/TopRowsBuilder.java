@@ -1,7 +1,6 @@
 package dev.skipline.engine.scan;
 
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
@@ -28,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * for the N rows alone.
  */
 final class TopRowsBuilder implements ResultBuilder {
+  private static final int MAX_BOUND_KEYS = 2;
+
   private record VisitedChunk(FileId segmentId, int chunk, long readPages) {}
 
   private final ScanOutput.Rows output;
@@ -130,16 +131,29 @@ final class TopRowsBuilder implements ResultBuilder {
 
     @Override
     public @Nullable ChunkFilter findBoundFilter() {
-      Batch lastRow = findLastRow();
-      if (reader.isPruningEnabled()
-          && keys.getFirst() instanceof Expression.ColumnReference column
-          && lastRow != null) {
-        Domain domain =
-            SortBounds.createDomain(
-                output.order().getFirst(), lastRow.getColumn(0), keys.size() > 1);
-        return new ChunkFilter(new Filter.InDomain(column, domain), reader);
+      Batch lastRow = reader.isPruningEnabled() ? findLastRow() : null;
+      return lastRow == null ? null : new ChunkFilter(createBound(lastRow, 0), reader);
+    }
+
+    /**
+     * Returns a superset of the rows that precede {@code lastRow} by the keys from {@code index}.
+     */
+    private Filter createBound(Batch lastRow, int index) {
+      if (index == MAX_BOUND_KEYS
+          || !(keys.get(index) instanceof Expression.ColumnReference column)) {
+        return Filter.ALL;
       }
-      return null;
+      SortKey key = output.order().get(index);
+      Filter before =
+          new Filter.InDomain(
+              column, SortBounds.createDomain(key, lastRow.getColumn(index), false));
+      if (index == keys.size() - 1) {
+        return before;
+      }
+      Filter notAfter =
+          new Filter.InDomain(column, SortBounds.createDomain(key, lastRow.getColumn(index), true));
+      return Filter.allOf(
+          List.of(notAfter, Filter.anyOf(List.of(before, createBound(lastRow, index + 1)))));
     }
 
     @Override
