@@ -69,6 +69,7 @@ final class DistributedLoad implements TableLoad {
   public long appendInput(
       InputStream input, List<Column> columns, Map<String, String> options, QueryContext context) {
     beginOperation();
+    job.checkWritable();
     InputOptions inputOptions = InputOptions.parse(options);
     Map<String, String> contentOptions = new TreeMap<>(options);
     contentOptions.keySet().removeAll(TRANSPORT_OPTIONS);
@@ -105,13 +106,30 @@ final class DistributedLoad implements TableLoad {
     shuffle.awaitSorts(context);
     Commit.NewLoad load = new Commit.NewLoad(loadId, DigestingStream.combineDigests(inputDigests));
     try (CatalogLease lease = catalog.readState()) {
-      LoadRecord original = lease.getState().getLoads(job.getSchema().id()).get(loadId);
+      Map<String, LoadRecord> loads = lease.getState().getLoads(job.getSchema().id());
+      LoadRecord original = loads.get(loadId);
       if (original != null && !original.removed() && original.digest().equals(load.digest())) {
+        checkReplaced(loads);
         return original.loadVersion();
       }
     }
     List<Part> parts = shuffle.buildParts((_, _) -> List.of(job.getWriteId()), true, context);
     return new LoadCommitter(catalog, job, load, parts, replacedLoadId).commit(context);
+  }
+
+  /** A repeated load must not report success for a replacement that its first run did not make. */
+  private void checkReplaced(Map<String, LoadRecord> loads) {
+    if (replacedLoadId == null || replacedLoadId.equals(loadId)) {
+      return;
+    }
+    LoadRecord replaced = loads.get(replacedLoadId);
+    if (replaced == null || !replaced.removed()) {
+      throw SqlException.of(
+          SqlState.UNIQUE_VIOLATION,
+          "load \"%s\" was already committed without replacing load \"%s\"",
+          loadId,
+          replacedLoadId);
+    }
   }
 
   /** An operation that throws leaves the load unusable, so a partial input can never commit. */

@@ -119,7 +119,7 @@ public final class RewritePlan {
    * Whether more work belongs in another commit, which bounds temporary disk space and lost work.
    */
   boolean isFull(int nodeCount) {
-    return sourceBytes >= nodeCount * (128L << 20) || sourceSegmentCount >= 2000;
+    return sourceBytes >= nodeCount * (128L << 20) || sourceSegmentCount >= nodeCount * 64;
   }
 
   /** Builds the new parts. The caller must hold a lease on {@code state}. */

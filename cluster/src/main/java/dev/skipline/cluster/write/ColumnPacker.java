@@ -10,7 +10,8 @@ import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import dev.skipline.storage.encoding.DistinctLimit;
+import dev.skipline.storage.encoding.TextDictionary;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,15 +19,15 @@ import org.jspecify.annotations.Nullable;
  * Encodes vectors as {@link PackedColumn}s. One instance reuses its arrays and serves one thread.
  */
 final class ColumnPacker {
-  private static final int MAX_DICTIONARY_SPAN = 4 << 20;
+  private static final int MAX_ENTRY_COUNT = 1 << Character.SIZE;
+  private static final int SHORT_TEXT_BYTES = 2 * Long.BYTES;
 
   private final VectorBuffer scratch = new VectorBuffer();
   private final BitOutput batchOutput = new BitOutput();
-  private final IntArrayList entryRows = new IntArrayList();
+  private final TextDictionary dictionary = new TextDictionary();
   private int[] valueRows = {};
 
-  /** For each byte offset, 1 plus the index of the entry that starts there, or 0. */
-  private int[] entriesByStart = {};
+  private char[] entryIds = {};
 
   PackedRows packBatch(Batch batch) {
     int[] rows = Vectors.createSequence(0, batch.rowCount());
@@ -113,73 +114,70 @@ final class ColumnPacker {
     return new PackedColumn(count, min, width, shift, entryCount, (int) textLength);
   }
 
-  /** Keeps a source's dictionary, which shows as rows that share byte ranges, without hashing. */
   private PackedColumn packText(
       TextVector vector, int[] rows, int count, long[] numbers, BitOutput output) {
-    int[] starts = vector.starts();
-    int[] ends = vector.ends();
-    long totalLength = 0;
-    int span = 0;
-    for (int row = 0; row < vector.size(); row++) {
-      totalLength += ends[row] - starts[row];
-      span = Math.max(span, ends[row]);
-    }
-    if (totalLength <= 2L * span || (span > MAX_DICTIONARY_SPAN && totalLength <= 8L * span)) {
-      long textLength = 0;
-      for (int i = 0; i < count; i++) {
-        numbers[i] = vector.getLength(rows[i]);
-        textLength += numbers[i];
-      }
+    entryIds = entryIds.length < vector.size() ? new char[vector.size()] : entryIds;
+    dictionary.clear();
+    // IDs are assigned in source order, so that the random reads of the sort touch 2 bytes per row.
+    if (count == 0
+        || !dictionary.addStrings(
+            vector, entryIds, new DistinctLimit(Math.min(count, 2 * MAX_ENTRY_COUNT)))) {
+      TextVector values =
+          (TextVector)
+              scratch.selectRows(
+                  new TextVector(
+                      vector.size(), vector.bytes(), vector.starts(), vector.ends(), null),
+                  rows,
+                  0,
+                  count);
+      long textLength = computeLengths(values, numbers);
       PackedColumn header = packNumbers(numbers, count, 0, textLength, output);
-      copyText(vector, rows, count, textLength, output);
+      copyText(values, textLength, output);
       return header;
     }
-    long textLength = assignEntries(vector, rows, count, span, numbers);
-    PackedColumn header = packNumbers(numbers, count, entryRows.size(), textLength, output);
+    gatherIds(entryIds, rows, count, numbers);
+    PackedColumn header =
+        packNumbers(numbers, count, dictionary.size(), dictionary.getByteCount(), output);
+    TextVector entries = dictionary.getEntries(Vectors.createSequence(0, dictionary.size()));
     long entryEnd = 0;
-    for (int entry = 0; entry < entryRows.size(); entry++) {
-      int row = entryRows.getInt(entry);
-      entryEnd += vector.getLength(row);
+    for (int entry = 0; entry < entries.size(); entry++) {
+      entryEnd += entries.getLength(entry);
       output.writeBits(entryEnd, Integer.SIZE);
-      entriesByStart[vector.getLength(row) == 0 ? span : starts[row]] = 0;
     }
-    copyText(vector, entryRows.elements(), entryRows.size(), textLength, output);
+    copyText(entries, entryEnd, output);
     return header;
   }
 
-  /** Stores each row's entry index in {@code codes}, and returns the entries' total length. */
-  private long assignEntries(TextVector vector, int[] rows, int count, int span, long[] codes) {
-    entriesByStart = IntArrays.grow(entriesByStart, span + 1, 0);
-    entryRows.clear();
-    int[] entries = entriesByStart;
-    int[] entryLengths = scratch.getEnds(count + 1);
-    entryLengths[0] = -1;
-    int[] starts = vector.starts();
-    int[] ends = vector.ends();
-    long textLength = 0;
+  private static void gatherIds(char[] ids, int[] rows, int count, long[] numbers) {
     for (int i = 0; i < count; i++) {
-      int row = rows[i];
-      int length = ends[row] - starts[row];
-      // The empty string starts where another value does.
-      int key = length == 0 ? span : starts[row];
-      if (entryLengths[entries[key]] != length) {
-        entryRows.add(row);
-        entries[key] = entryRows.size();
-        entryLengths[entryRows.size()] = length;
-        textLength += length;
-      }
-      codes[i] = entries[key] - 1L;
+      numbers[i] = ids[rows[i]];
     }
-    return textLength;
   }
 
-  private static void copyText(
-      TextVector vector, int[] rows, int count, long textLength, BitOutput output) {
+  private static long computeLengths(TextVector values, long[] lengths) {
+    long totalLength = 0;
+    for (int i = 0; i < values.size(); i++) {
+      lengths[i] = values.getLength(i);
+      totalLength += lengths[i];
+    }
+    return totalLength;
+  }
+
+  private static void copyText(TextVector values, long textLength, BitOutput output) {
     int offset = output.allocateBytes(textLength);
     byte[] target = output.getBytes();
-    for (int i = 0; i < count; i++) {
-      int length = vector.getLength(rows[i]);
-      System.arraycopy(vector.bytes(), vector.starts()[rows[i]], target, offset, length);
+    byte[] source = values.bytes();
+    for (int i = 0; i < values.size(); i++) {
+      int start = values.starts()[i];
+      int length = values.ends()[i] - start;
+      if (length <= SHORT_TEXT_BYTES && start <= source.length - SHORT_TEXT_BYTES) {
+        // The next value overwrites the excess, or it stays in the padding.
+        PackedBits.writeLong(target, offset, PackedBits.readLong(source, start));
+        PackedBits.writeLong(
+            target, offset + Long.BYTES, PackedBits.readLong(source, start + Long.BYTES));
+      } else {
+        System.arraycopy(source, start, target, offset, length);
+      }
       offset += length;
     }
   }

@@ -208,11 +208,11 @@ public final class LoadWorker implements AutoCloseable {
       FetchRequest fetch =
           new FetchRequest(
               request.writeId(), runIds.subList(index, runIds.size()), request.selection());
-      CompletableFuture<FetchResult> result =
+      FetchResult result =
           node.equals(address)
-              ? fetchers.submitTask(0, () -> copySlices(fetch))
-              : client.call(node, WriteProtocol.FETCH, fetch, WriteProtocol.WORK_TIMEOUT);
-      for (PackedRows slice : result.join().slices()) {
+              ? fetchers.submitTask(0, () -> copySlices(fetch)).join()
+              : WriteProtocol.readRuns(client, node, WriteProtocol.FETCH, fetch);
+      for (PackedRows slice : result.slices()) {
         slicesByRun.put(runIds.get(index++), slice);
       }
     }

@@ -34,7 +34,6 @@ import java.util.stream.Stream;
 
 /** The second phase of a {@link Shuffle}: has the segments built, and writes the manifests. */
 final class PartBuilder {
-  private static final int MAX_RUNNING_BUILDS = 2048;
 
   private final WriteJob job;
   private final TableSchema schema;
@@ -51,7 +50,7 @@ final class PartBuilder {
   List<Part> buildParts(
       Map<Integer, RunSet> runsByProjection, boolean separatesHours, QueryContext context) {
     int nodeCount = job.getWritableNodes().size();
-    TaskGroup builds = new TaskGroup(Math.min(MAX_RUNNING_BUILDS, 32 * nodeCount));
+    TaskGroup builds = new TaskGroup(job.getMaxTaskCount());
     runsByProjection.forEach((projectionId, runs) -> {
       List<BuildPlanner.Group> groups =
           BuildPlanner.planGroups(
@@ -86,12 +85,11 @@ final class PartBuilder {
         tasks.startTask(
             () -> {
               try {
-                job.getClient()
-                    .callBlocking(
-                        node,
-                        WriteProtocol.VERIFY,
-                        new WriteProtocol.VerifyRequest(job.getWriteId(), runIds),
-                        WriteProtocol.WORK_TIMEOUT);
+                WriteProtocol.readRuns(
+                    job.getClient(),
+                    node,
+                    WriteProtocol.VERIFY,
+                    new WriteProtocol.VerifyRequest(job.getWriteId(), runIds));
               } catch (SqlException failure) {
                 throw SqlException.of(
                     SqlState.CLUSTER_UNAVAILABLE,

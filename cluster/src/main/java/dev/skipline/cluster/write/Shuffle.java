@@ -17,11 +17,15 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -30,7 +34,8 @@ import java.util.stream.Stream;
  * runs, one replica of each new segment fetches its range from every run. One thread drives it.
  */
 public final class Shuffle {
-  private static final int MAX_RUNNING_SORTS = 2048;
+
+  private static final long BALANCED_SOURCE_BYTES = 32 << 20;
 
   /** Gives {@link Part#loadNumbers} of the new parts. */
   public interface LoadNumbers {
@@ -41,12 +46,13 @@ public final class Shuffle {
   private final TableSchema schema;
   private final TaskGroup sorts;
   private final Map<Integer, RunSet> runsByProjection = new TreeMap<>();
+  private final Map<Integer, Long> sourceBytesByNode = new HashMap<>();
   private final AtomicLong rowCount = new AtomicLong();
 
   public Shuffle(WriteJob job, TableSchema schema) {
     this.job = job;
     this.schema = schema;
-    sorts = new TaskGroup(Math.min(MAX_RUNNING_SORTS, 32 * job.getWritableNodes().size()));
+    sorts = new TaskGroup(job.getMaxTaskCount());
   }
 
   /** Returns a sink whose pieces become rows of the base layout and of every projection. */
@@ -125,17 +131,37 @@ public final class Shuffle {
       SegmentRows rows =
           new SegmentRows(
               part.projectionId(), segment, part.rowCount() / part.segments().size(), days, filter);
-      List<StorageNodeInfo> replicas =
-          segment.replicas().stream().map(state::getNode).filter(StorageNodeInfo::isLive).toList();
-      sorts.startTask(() -> sortSegment(rows, projectionId, new ArrayList<>(replicas)), context);
+      List<StorageNodeInfo> replicas = rankReplicas(segment, state);
+      sorts.startTask(() -> sortSegment(rows, projectionId, replicas), context);
     }
+  }
+
+  /**
+   * Prefers a node that already has small runs, since builders must contact every node with runs.
+   */
+  private List<StorageNodeInfo> rankReplicas(StoredFile segment, CatalogState state) {
+    List<StorageNodeInfo> replicas =
+        segment.replicas().stream()
+            .map(state::getNode)
+            .filter(StorageNodeInfo::isLive)
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(replicas);
+    replicas.sort(
+        Comparator.<StorageNodeInfo>comparingLong(
+                node -> sourceBytesByNode.getOrDefault(node.id(), 0L) / BALANCED_SOURCE_BYTES)
+            .thenComparing(node -> !sourceBytesByNode.containsKey(node.id())));
+    if (!replicas.isEmpty()) {
+      sourceBytesByNode.merge(replicas.getFirst().id(), segment.byteCount(), Long::sum);
+    }
+    return replicas;
   }
 
   private void sortSegment(SegmentRows rows, int projectionId, List<StorageNodeInfo> replicas) {
     String reason = "";
-    for (StorageNodeInfo node = job.acquireNode(replicas);
-        node != null;
-        node = job.acquireNode(replicas)) {
+    for (StorageNodeInfo node : replicas) {
+      if (job.acquireNode(List.of(node)) == null) {
+        continue;
+      }
       try {
         sortPiece(node, job.allocatePieceId(), List.of(projectionId), rows);
         return;
@@ -144,7 +170,7 @@ public final class Shuffle {
           throw failure;
         }
         new FileClient(job.getClient()).reportSuspectedFile(node.address(), rows.file().id());
-        replicas.remove(node);
+
         reason = ": " + failure.getMessage();
       }
     }

@@ -85,6 +85,16 @@ public final class WriteJob implements AutoCloseable {
     return write.schema();
   }
 
+  /** Throws unless enough nodes are writable for one file. A write that adds none needs none. */
+  public void checkWritable() {
+    write.placement().checkWritable(Set.of());
+  }
+
+  /** Returns how many tasks a coordinator keeps running or waiting for a node. */
+  int getMaxTaskCount() {
+    return Math.clamp(32L * writableNodes.size(), 1, 2048);
+  }
+
   RpcClient getClient() {
     return client;
   }

@@ -4,7 +4,9 @@ import dev.skipline.cluster.catalog.state.StorageNodeInfo;
 import dev.skipline.cluster.input.Piece;
 import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.cluster.rpc.RpcMethod;
+import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.StoredFile;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WriteProtocol {
   static final RpcMethod<Session, Capacity> RENEW =
-      new RpcMethod<>("write.renew", Session.class, Capacity.class);
+      new RpcMethod<>("write.renew", Session.class, Capacity.class).asBulk();
   static final RpcMethod<Upload, Empty> UPLOAD =
       new RpcMethod<>("write.upload", Upload.class, Empty.class).asBulk();
   static final RpcMethod<SortRequest, SortResult> SORT =
@@ -39,14 +41,31 @@ public final class WriteProtocol {
   static final RpcMethod<FetchRequest, FetchResult> FETCH =
       new RpcMethod<>("write.fetch", FetchRequest.class, FetchResult.class).asBulk();
   static final RpcMethod<VerifyRequest, Empty> VERIFY =
-      new RpcMethod<>("write.verify", VerifyRequest.class, Empty.class);
+      new RpcMethod<>("write.verify", VerifyRequest.class, Empty.class).asBulk();
   static final RpcMethod<Session, Empty> CLOSE =
-      new RpcMethod<>("write.close", Session.class, Empty.class);
+      new RpcMethod<>("write.close", Session.class, Empty.class).asBulk();
 
   /** Work may wait in a queue. The RPC layer detects a paused or dead peer much sooner. */
   static final Duration WORK_TIMEOUT = Duration.ofMinutes(30);
 
+  private static final int MAX_READ_ATTEMPTS = 3;
+
   private WriteProtocol() {}
+
+  /**
+   * Calls a method that only reads runs. They have no other copy, so a lost connection is retried.
+   */
+  static <Q, R> R readRuns(RpcClient client, NodeAddress node, RpcMethod<Q, R> method, Q request) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return client.callBlocking(node, method, request, WORK_TIMEOUT);
+      } catch (SqlException failure) {
+        if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE || attempt == MAX_READ_ATTEMPTS) {
+          throw failure;
+        }
+      }
+    }
+  }
 
   /** Names a write's state on a node. */
   public record Session(long writeId) {}

@@ -3,7 +3,7 @@ package dev.skipline.storage.encoding;
 import dev.skipline.storage.synopsis.Synopsis;
 
 /** Decides when to abandon building a dictionary because too many values are distinct. */
-final class DistinctLimit {
+public final class DistinctLimit {
   /** The number of rows between calls of {@link #isExceeded}. */
   static final int CHECK_INTERVAL = 512;
 
@@ -14,7 +14,7 @@ final class DistinctLimit {
   private int checkpointDistinctCount;
 
   /** Creates the limit for a chunk with {@code valueCount} non-NULL values. */
-  DistinctLimit(int valueCount) {
+  public DistinctLimit(int valueCount) {
     maxDistinctCount = Math.max(Synopsis.MAX_SET_SIZE, valueCount / 2);
   }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns IDs to distinct strings in order of first appearance, over one or more chunks. */
-final class TextDictionary {
+public final class TextDictionary {
   private static final Hasher64 HASHER =
       Hashing.komihash5_0(ThreadLocalRandom.current().nextLong());
   private static final int INITIAL_SLOT_COUNT = 256;
@@ -31,15 +31,15 @@ final class TextDictionary {
   private final char[] cachedIds = new char[1 << RANGE_CACHE_BITS];
   private int size;
 
-  int size() {
+  public int size() {
     return size;
   }
 
-  int getByteCount() {
+  public int getByteCount() {
     return bytes.size();
   }
 
-  void clear() {
+  public void clear() {
     if (size > 0) {
       size = 0;
       bytes.truncate(0);
@@ -51,7 +51,7 @@ final class TextDictionary {
    * Adds the strings of {@code text} and writes the low 16 bits of their IDs to {@code ids}.
    * Returns false if the number of new entries exceeded {@code limit}.
    */
-  boolean addStrings(TextVector text, char[] ids, @Nullable DistinctLimit limit) {
+  public boolean addStrings(TextVector text, char[] ids, @Nullable DistinctLimit limit) {
     int count = text.size();
     Arrays.fill(cachedRanges, -1);
     int initialSize = size;
@@ -66,7 +66,7 @@ final class TextDictionary {
   }
 
   /** Returns the entries with the IDs {@code ids}, which are valid until the next change. */
-  TextVector getEntries(int[] ids) {
+  public TextVector getEntries(int[] ids) {
     int[] starts = new int[ids.length];
     int[] ends = new int[ids.length];
     for (int i = 0; i < ids.length; i++) {
