@@ -122,15 +122,15 @@ public final class CatalogClient implements AutoCloseable {
   }
 
   /**
-   * Opens a write, or throws if too few storage nodes are writable. This client keeps it open until
-   * {@link #commitWrite} succeeds or {@link #abortWrite} is called.
+   * Opens a write. This client keeps it open until {@link #commitWrite} succeeds or {@link
+   * #abortWrite} is called.
    */
   public OpenWrite beginWrite(long tableId) {
     long writeId = submitCommand(new CatalogCommand.BeginWrite(tableId));
     openWriteIds.add(writeId);
     try (CatalogLease lease = readState()) {
       PlacementInput placement = PlacementInput.of(lease.getState());
-      placement.checkWritable(Set.of());
+
       return new OpenWrite(writeId, lease.getState().getTable(tableId).schema(), placement);
     } catch (SqlException failure) {
       abortWrite(writeId);

@@ -168,10 +168,15 @@ public final class StorageMembership implements AutoCloseable {
     }
   }
 
+  /** Stops in time for the next heartbeat, whose response repeats an unfinished tombstone. */
   private void deleteFiles(List<Tombstone> tombstones) throws IOException {
+    long deadlineNanos = System.nanoTime() + HEARTBEAT_INTERVAL.toNanos() / 2;
     for (Tombstone tombstone : tombstones) {
       if (tombstone.position() > deletedPosition) {
         for (FileId file : tombstone.files()) {
+          if (System.nanoTime() - deadlineNanos > 0) {
+            return;
+          }
           store.deleteFile(file);
         }
         deletedPosition = tombstone.position();

@@ -112,6 +112,17 @@ final class CommitEditor {
             "load \"%s\" was removed; use another load ID to load the same content again",
             load.loadId());
       }
+      String replacedId = commit.removedLoadId();
+      if (replacedId != null && !replacedId.equals(load.loadId())) {
+        LoadRecord replaced = editor.previous.getLoads(commit.tableId()).get(replacedId);
+        if (replaced == null || !replaced.removed()) {
+          throw SqlException.of(
+              SqlState.UNIQUE_VIOLATION,
+              "load \"%s\" was already committed without replacing load \"%s\"",
+              load.loadId(),
+              replacedId);
+        }
+      }
       return original;
     }
     if (original.removed() || load.loadId().equals(commit.removedLoadId())) {

@@ -56,6 +56,7 @@ class CatalogStateTest {
     assertThat(catalog.submitCommand(retry)).isEqualTo(1);
     assertThat(listParts(BASE)).hasSize(2);
     assertThat(catalog.getState().isWriteClosed(retry.writeId())).isTrue();
+    assertRejected(prepareLoad("a", "content", BASE).withRemovedLoad("b"), "without replacing");
     assertRejected(prepareLoad("a", "other content", BASE), "different content");
   }
 
