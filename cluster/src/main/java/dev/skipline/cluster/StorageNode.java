@@ -1,6 +1,7 @@
 package dev.skipline.cluster;
 
 import dev.skipline.cluster.maintenance.StorageMembership;
+import dev.skipline.cluster.read.ReadProtocol;
 import dev.skipline.cluster.read.ReadService;
 import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.cluster.rpc.RpcServer;
@@ -35,6 +36,7 @@ public final class StorageNode implements AutoCloseable {
             client,
             store,
             scrubber,
+            ReadProtocol.HELD_RESULT_TIMEOUT,
             scan -> membership.recordScan(scan.segment(), scan.chunks().length));
   }
 

@@ -10,6 +10,7 @@ import dev.skipline.cluster.catalog.state.CatalogCommand;
 import dev.skipline.cluster.catalog.state.StorageNodeInfo;
 import dev.skipline.cluster.maintenance.StorageMembership;
 import dev.skipline.cluster.placement.Placement;
+import dev.skipline.cluster.read.ReadProtocol;
 import dev.skipline.cluster.read.ReadService;
 import dev.skipline.cluster.rpc.ClusterSecret;
 import dev.skipline.cluster.rpc.Empty;
@@ -68,7 +69,9 @@ final class SimulatedStorage implements AutoCloseable {
         StorageMembership.GET_INVENTORY,
         nodeId ->
             new StorageMembership.Inventory(nodeId, List.copyOf(getFiles(nodeId)), List.of()));
-    closers.add(new ReadService(server, rpc, manifests, scrubber, _ -> {})::close);
+    closers.add(
+        new ReadService(server, rpc, manifests, scrubber, ReadProtocol.HELD_RESULT_TIMEOUT, _ -> {})
+            ::close);
     server.registerBlocking(
         FileService.COPY,
         request -> {

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeldResults {
   private static final long MAX_INLINE_BYTES = 1 << 20;
-  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   private static final class Entry {
     final MemoryBudget memory;
@@ -38,16 +37,17 @@ final class HeldResults {
   }
 
   private final Supplier<MemoryBudget> budgets;
-  private final Cache<UUID, Entry> entries =
-      Caffeine.newBuilder()
-          .expireAfterAccess(IDLE_TIMEOUT)
-          .scheduler(Scheduler.systemScheduler())
-          .executor(Runnable::run)
-          .<UUID, Entry>removalListener((_, entry, _) -> requireNonNull(entry).memory.close())
-          .build();
+  private final Cache<UUID, Entry> entries;
 
-  HeldResults(Supplier<MemoryBudget> budgets) {
+  HeldResults(Supplier<MemoryBudget> budgets, Duration idleTimeout) {
     this.budgets = budgets;
+    entries =
+        Caffeine.newBuilder()
+            .expireAfterAccess(idleTimeout)
+            .scheduler(Scheduler.systemScheduler())
+            .executor(Runnable::run)
+            .<UUID, Entry>removalListener((_, entry, _) -> requireNonNull(entry).memory.close())
+            .build();
   }
 
   /** Returns a reply body with {@code result} itself if it is small, otherwise with a reference. */
@@ -75,7 +75,8 @@ final class HeldResults {
         : new ReadProtocol.Scanned(entry.result);
   }
 
-  boolean containsResult(UUID resultId) {
+  /** Restarts the idle timeout of a result. Returns false if it is not held. */
+  boolean renewResult(UUID resultId) {
     return entries.getIfPresent(resultId) != null;
   }
 

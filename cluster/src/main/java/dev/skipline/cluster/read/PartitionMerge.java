@@ -82,7 +82,7 @@ record PartitionMerge(
             request.partitionCount());
     return new Fetch(
         source.resultId(),
-        results.containsResult(source.resultId())
+        results.renewResult(source.resultId())
             ? CompletableFuture.completedFuture(results.getPartition(fetch))
             : client.call(source.address(), ReadProtocol.FETCH_PARTITION, fetch, FETCH_TIMEOUT));
   }

@@ -10,6 +10,7 @@ import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.storage.part.FileId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,10 +26,15 @@ public final class ReadProtocol {
       new RpcMethod<>("read.fetch", UUID.class, Reply.class).asBulk();
   public static final RpcMethod<UUID, Empty> DISCARD_RESULT =
       new RpcMethod<>("read.discard", UUID.class, Empty.class);
+  public static final RpcMethod<UUID, Empty> RENEW_RESULT =
+      new RpcMethod<>("read.renew", UUID.class, Empty.class);
   public static final RpcMethod<MergeRequest, Reply> MERGE =
       new RpcMethod<>("read.merge", MergeRequest.class, Reply.class);
   static final RpcMethod<PartitionRequest, Partition> FETCH_PARTITION =
       new RpcMethod<>("read.partition", PartitionRequest.class, Partition.class).asBulk();
+
+  /** The time after which a node drops a held result that was neither fetched nor renewed. */
+  public static final Duration HELD_RESULT_TIMEOUT = Duration.ofSeconds(30);
 
   private ReadProtocol() {}
 

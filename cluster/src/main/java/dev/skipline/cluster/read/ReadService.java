@@ -26,6 +26,7 @@ import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.segment.Segment;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -60,14 +61,16 @@ public final class ReadService implements AutoCloseable {
           .<FileId, Segment>removalListener((_, segment, _) -> requireNonNull(segment).close())
           .build();
 
-  private final HeldResults heldResults = new HeldResults(this::createQueryBudget);
+  private final HeldResults heldResults;
 
   public ReadService(
       RpcServer server,
       RpcClient client,
       FileStore store,
       Scrubber scrubber,
+      Duration heldResultTimeout,
       Consumer<SegmentScan> scanListener) {
+    heldResults = new HeldResults(this::createQueryBudget, heldResultTimeout);
     this.scanListener = scanListener;
     this.store = store;
     this.scrubber = scrubber;
@@ -79,6 +82,12 @@ public final class ReadService implements AutoCloseable {
     server.registerBlocking(ReadProtocol.FETCH_PARTITION, heldResults::getPartition);
     server.registerBlocking(
         ReadProtocol.FETCH_RESULT, resultId -> createReply(heldResults.takeResult(resultId)));
+    server.register(
+        ReadProtocol.RENEW_RESULT,
+        resultId -> {
+          heldResults.renewResult(resultId);
+          return CompletableFuture.completedFuture(Empty.INSTANCE);
+        });
     server.register(
         ReadProtocol.DISCARD_RESULT,
         resultId -> {
@@ -176,6 +185,11 @@ public final class ReadService implements AutoCloseable {
   }
 
   private Body reportUnreadable(FileId file, SqlException error) {
+    // An open segment fails for good once its file's attributes change, even if the content is
+    // intact.
+    if (error.getState() == SqlState.DATA_CORRUPTED && !store.listDamagedFiles().contains(file)) {
+      segments.invalidate(file);
+    }
     scrubber.suspectFile(file);
     return new ReadProtocol.Unreadable(file, error.getMessage());
   }

@@ -86,6 +86,10 @@ final class Dispatcher<T> implements AutoCloseable {
       this.value = value;
       file = protocol.getFile(value, UnaryOperator.identity());
     }
+
+    boolean needsRequest() {
+      return !done && activeNodeIds.isEmpty();
+    }
   }
 
   private final class Attempt {
@@ -112,12 +116,13 @@ final class Dispatcher<T> implements AutoCloseable {
   private final Router router;
   private final Protocol<T> protocol;
   private final QueryContext context;
-  private final int maxRequestCount;
+
   private final Set<Attempt> running = new LinkedHashSet<>();
   private final Deque<Attempt> unsent = new ArrayDeque<>();
   private final Deque<Attempt> unfetched = new ArrayDeque<>();
   private final BlockingQueue<Attempt> replied = new LinkedBlockingQueue<>();
   private final Set<Integer> avoidedNodeIds = new HashSet<>();
+  private int maxRequestCount;
   private long remainingTaskCount;
   private long fetchBytes;
   private long slowestAcceptedNanos;
@@ -279,7 +284,7 @@ final class Dispatcher<T> implements AutoCloseable {
         attempt.held = held;
         unfetched.add(attempt);
       }
-      case ReadProtocol.Expired _ -> retryAttempt(attempt, _ -> false, null);
+      case ReadProtocol.Expired _ -> requeueAttempt(attempt);
       case ReadProtocol.Unreadable unreadable ->
           retryAttempt(
               attempt,
@@ -327,11 +332,21 @@ final class Dispatcher<T> implements AutoCloseable {
         task.failedNodeIds.add(attempt.node.id);
         task.failure = failure;
       }
-      if (!task.done && task.activeNodeIds.isEmpty()) {
+      if (task.needsRequest()) {
         orphaned.add(task);
       }
     }
     resendTasks(orphaned, Counter.RETRIES);
+  }
+
+  /**
+   * A result expires if the client reads slowly. With as many requests running, the next would too.
+   */
+  private void requeueAttempt(Attempt attempt) {
+    endAttempt(attempt);
+    maxRequestCount = Math.clamp(running.size() / 2, 1, maxRequestCount);
+    context.getStatistics().addCount(Counter.RETRIES, 1);
+    unsent.addAll(assignTasks(attempt.tasks.stream().filter(Task::needsRequest).toList()));
   }
 
   private void resendTasks(List<Task> tasks, Counter counter) {

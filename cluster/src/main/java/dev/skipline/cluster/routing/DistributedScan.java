@@ -20,15 +20,19 @@ import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +47,17 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   /** Partial aggregates expected to exceed this size in all are merged on storage nodes. */
   private static final long MAX_LOCAL_MERGE_BYTES = 24 << 20;
 
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
+
   private record RemoteResult(NodeAddress address, long byteCount, List<ScanTask> tasks) {}
 
-  private final Map<UUID, RemoteResult> remoteResults = new HashMap<>();
+  private final Map<UUID, RemoteResult> remoteResults = new ConcurrentHashMap<>();
+
+  /**
+   * Keeps the remote results from expiring while slower nodes scan or the merge awaits a permit.
+   */
+  private @Nullable Future<?> renewal;
+
   private final long rowCount;
   private boolean remoteMergeAllowed;
   private final Router router;
@@ -146,6 +158,15 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
       }
       if (accepted.body() instanceof ReadProtocol.Held held) {
         addStatistics(held.statistics());
+        if (renewal == null) {
+          renewal =
+              ForkJoinPool.commonPool()
+                  .scheduleWithFixedDelay(
+                      this::renewRemoteResults,
+                      RENEWAL_INTERVAL.toMillis(),
+                      RENEWAL_INTERVAL.toMillis(),
+                      TimeUnit.MILLISECONDS);
+        }
         remoteResults.put(
             held.resultId(),
             new RemoteResult(accepted.address(), held.byteCount(), accepted.tasks()));
@@ -175,6 +196,19 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     router.recordWideGrouping(query.groups());
     acquirePermit();
     return DistributedMerge.mergeResults(router, this, query, localPartials, context);
+  }
+
+  private void renewRemoteResults() {
+    remoteResults.forEach((resultId, result) -> {
+      var _ =
+          router
+              .getClient()
+              .call(
+                  result.address(),
+                  ReadProtocol.RENEW_RESULT,
+                  resultId,
+                  ReadProtocol.HELD_RESULT_TIMEOUT);
+    });
   }
 
   long getHeldBytes() {
@@ -263,6 +297,9 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   public void close() {
     releasePermit();
     dispatcher.close();
+    if (renewal != null) {
+      renewal.cancel(false);
+    }
     remoteResults.forEach((resultId, result) -> router.discardResult(result.address(), resultId));
     remoteResults.clear();
   }

@@ -65,6 +65,7 @@ final class ClientConnection extends FrameHandler {
         new Bootstrap()
             .group(eventLoop)
             .channel(NioSocketChannel.class)
+            .resolver(HostResolvers.INSTANCE)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(
                 new ChannelInitializer<>() {

@@ -8,8 +8,9 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,24 +19,30 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The record on disk of who ran what: a JSON object per line in {@code queries.jsonl}, rotated to
- * {@code queries.1.jsonl} and so on. Statements keep running while the log cannot be written.
+ * The record on disk of who ran what: a JSON object per line in {@code queries.jsonl}, which is
+ * rotated into a {@link QueryLogArchive} daily or when it is full. Statements keep running while
+ * the log cannot be written.
  */
 final class QueryLog implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryLog.class);
-  private static final int FILE_COUNT = 16;
+  private static final long MAX_FILE_BYTES = 256 << 20;
+  private static final Duration ROTATION_INTERVAL = Duration.ofDays(1);
   private static final int BUFFER_BYTES = 64 << 10;
 
-  private final Path directory;
+  private final QueryLogArchive archive;
+  private final Path path;
   private final long maxFileBytes;
   private @Nullable OutputStream output;
+  private Instant rotationTime;
   private long fileBytes;
   private boolean hasUnsyncedLines;
   private @Nullable IOException unreportedFailure;
 
-  QueryLog(Path directory, long maxBytes) {
-    this.directory = directory;
-    this.maxFileBytes = maxBytes / FILE_COUNT;
+  QueryLog(QueryLogArchive archive) {
+    this.archive = archive;
+    path = archive.directory().resolve("queries.jsonl");
+    rotationTime = Files.exists(path) ? Instant.EPOCH : Instant.now();
+    maxFileBytes = Math.min(MAX_FILE_BYTES, archive.maxBytes() / 16);
   }
 
   void appendRecord(QueryRecord record) {
@@ -57,8 +64,7 @@ final class QueryLog implements AutoCloseable {
   private synchronized void appendLine(byte[] line) {
     try {
       if (output != null && fileBytes + line.length >= maxFileBytes) {
-        closeFile();
-        rotateFiles();
+        rotateFile(Instant.now());
       }
       if (output == null) {
         output = openFile();
@@ -74,12 +80,12 @@ final class QueryLog implements AutoCloseable {
 
   private OutputStream openFile() throws IOException {
     Files.createDirectories(
-        directory,
+        archive.directory(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     // Unlike a channel, this stream survives the interruption of a thread that writes to it.
     OutputStream file =
-        new BufferedOutputStream(new FileOutputStream(getPath(0).toFile(), true), BUFFER_BYTES);
-    fileBytes = Files.size(getPath(0));
+        new BufferedOutputStream(new FileOutputStream(path.toFile(), true), BUFFER_BYTES);
+    fileBytes = Files.size(path);
     if (fileBytes > 0) {
       // A crash may have left the last line incomplete.
       file.write('\n');
@@ -96,11 +102,25 @@ final class QueryLog implements AutoCloseable {
     }
   }
 
-  private void rotateFiles() throws IOException {
-    for (int age = FILE_COUNT - 2; age >= 0; age--) {
-      if (Files.exists(getPath(age))) {
-        Files.move(getPath(age), getPath(age + 1), StandardCopyOption.REPLACE_EXISTING);
+  private void rotateFile(Instant now) throws IOException {
+    closeFile();
+    if (path.toFile().length() > 0) {
+      archive.addFile(path, now);
+    }
+    rotationTime = now;
+  }
+
+  /** Rotates a file of an earlier day or process, and then compresses and expires rotated files. */
+  void archiveFiles(Instant now) {
+    try {
+      synchronized (this) {
+        if (now.isAfter(rotationTime.plus(ROTATION_INTERVAL))) {
+          rotateFile(now);
+        }
       }
+      archive.compactFiles(now);
+    } catch (IOException failure) {
+      LOGGER.warn("cannot archive the query log {}: {}", path, failure.toString());
     }
   }
 
@@ -111,7 +131,7 @@ final class QueryLog implements AutoCloseable {
         forceFile();
       }
     } catch (IOException failure) {
-      LOGGER.warn("cannot write the query log in {}: {}", directory, failure.toString());
+      LOGGER.warn("cannot write the query log {}: {}", path, failure.toString());
     }
   }
 
@@ -131,13 +151,9 @@ final class QueryLog implements AutoCloseable {
   }
 
   private void forceFile() throws IOException {
-    try (FileOutputStream file = new FileOutputStream(getPath(0).toFile(), true)) {
+    try (FileOutputStream file = new FileOutputStream(path.toFile(), true)) {
       file.getFD().sync();
     }
-  }
-
-  private Path getPath(int age) {
-    return directory.resolve(age == 0 ? "queries.jsonl" : "queries." + age + ".jsonl");
   }
 
   @Override

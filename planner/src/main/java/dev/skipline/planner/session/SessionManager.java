@@ -13,7 +13,7 @@ import dev.skipline.planner.pgcatalog.InformationSchemaTables;
 import dev.skipline.planner.pgcatalog.PgCatalogTables;
 import dev.skipline.planner.sql.RelationName;
 import dev.skipline.planner.sql.SqlLimits;
-import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,27 +40,25 @@ public final class SessionManager implements AutoCloseable {
 
   private final MemoryBudget memory = new MemoryBudget("broker", MEMORY_BYTES, null);
   private final Map<Integer, SqlSession> sessions = new ConcurrentHashMap<>();
-  private final Future<?> logSync;
 
-  /** One thread may wait for the disk while the other enforces timeouts. */
+  /** Two threads may sync and compress the query log while the third enforces timeouts. */
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(
-          2, Thread.ofPlatform().name("session-timer-", 0).daemon().factory());
+          3, Thread.ofPlatform().name("session-timer-", 0).daemon().factory());
 
   public SessionManager(
-      Database database,
-      List<VirtualTable> systemTables,
-      Path queryLogDirectory,
-      long queryLogBytes) {
+      Database database, List<VirtualTable> systemTables, QueryLogArchive queryLogArchive) {
     this.database = database;
-    log = new QueryLog(queryLogDirectory, queryLogBytes);
+    log = new QueryLog(queryLogArchive);
     List<ComputedTable> tables = new ArrayList<>(PgCatalogTables.listTables());
     tables.addAll(InformationSchemaTables.listTables());
     tables.addAll(List.of(history.defineTable(), defineUserTable(), defineSettingTable()));
     systemTables.forEach(table -> tables.add(ComputedTable.of(table)));
     computedTables = Maps.uniqueIndex(tables, ComputedTable::getFullName);
     timer.setRemoveOnCancelPolicy(true);
-    logSync = timer.scheduleWithFixedDelay(log::syncLines, 1, 1, TimeUnit.SECONDS);
+    var _ = timer.scheduleWithFixedDelay(log::syncLines, 1, 1, TimeUnit.SECONDS);
+    var _ =
+        timer.scheduleWithFixedDelay(() -> log.archiveFiles(Instant.now()), 0, 1, TimeUnit.MINUTES);
   }
 
   /**
@@ -131,7 +129,7 @@ public final class SessionManager implements AutoCloseable {
 
   @Override
   public void close() {
-    logSync.cancel(false);
+
     timer.shutdownNow();
     log.close();
   }

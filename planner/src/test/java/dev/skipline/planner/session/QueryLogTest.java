@@ -1,14 +1,18 @@
 package dev.skipline.planner.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import dev.skipline.planner.database.QueryStatistics;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,26 +34,58 @@ class QueryLogTest {
         new QueryStatistics());
   }
 
-  @Test
-  void keepsNewestRecordsWithinSizeLimit() throws IOException {
-    int maxBytes = 32_000;
-    for (int restart = 0; restart < 10; restart++) {
-      try (QueryLog log = new QueryLog(directory, maxBytes)) {
-        for (int index = 0; index < 100; index++) {
-          log.appendRecord(createRecord("SELECT " + restart + ", " + index));
+  private QueryLog openLog(long maxBytes) {
+    return new QueryLog(new QueryLogArchive(directory, Duration.ofDays(90), maxBytes));
+  }
+
+  private String readCompressedFiles() throws IOException {
+    StringBuilder content = new StringBuilder();
+    for (Path file : MoreFiles.listFiles(directory)) {
+      if (file.toString().endsWith(".gz")) {
+        try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {
+          content.append(new String(input.readAllBytes(), UTF_8));
         }
       }
     }
-    try (Stream<Path> files = Files.list(directory)) {
-      assertThat(files.mapToLong(file -> file.toFile().length()).sum())
-          .isBetween(maxBytes / 2L, (long) maxBytes);
+    return content.toString();
+  }
+
+  @Test
+  void keepsNewestRecordsWithinSizeLimit() throws IOException {
+    long maxBytes = 16_000;
+    for (int restart = 0; restart < 5; restart++) {
+      try (QueryLog log = openLog(maxBytes)) {
+        for (int index = 0; index < 100; index++) {
+          log.appendRecord(createRecord("SELECT " + restart + ", " + index));
+        }
+        log.archiveFiles(Instant.now().plus(Duration.ofDays(2)));
+      }
     }
-    assertThat(directory.resolve("queries.jsonl")).content().contains("SELECT 9, 99");
+    assertThat(
+            MoreFiles.listFiles(directory).stream().mapToLong(file -> file.toFile().length()).sum())
+        .isBetween(maxBytes / 2, maxBytes);
+    assertThat(readCompressedFiles())
+        .contains("SELECT 4, 0", "SELECT 4, 99")
+        .doesNotContain("SELECT 0, 0");
+  }
+
+  @Test
+  void keepsRecordsUntilRetentionEnds() throws IOException {
+    Instant start = Instant.now();
+    try (QueryLog log = openLog(1 << 20)) {
+      log.appendRecord(createRecord("SELECT 'older'"));
+      log.archiveFiles(start.plus(Duration.ofDays(2)));
+      log.appendRecord(createRecord("SELECT 'newer'"));
+      log.archiveFiles(start.plus(Duration.ofDays(91)));
+      assertThat(readCompressedFiles()).contains("older", "newer");
+      log.archiveFiles(start.plus(Duration.ofDays(93)));
+      assertThat(readCompressedFiles()).contains("newer").doesNotContain("older");
+    }
   }
 
   @Test
   void writesOneLinePerRecordOnSync() throws IOException {
-    try (QueryLog log = new QueryLog(directory, 1 << 20)) {
+    try (QueryLog log = openLog(1 << 20)) {
       log.appendRecord(createRecord("SELECT '\n\"'"));
       log.syncLines();
       assertThat(Files.readAllLines(directory.resolve("queries.jsonl")))

@@ -12,6 +12,7 @@ import dev.skipline.core.vector.Batch;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,9 @@ abstract class SessionFixture {
 
   @BeforeEach
   void openSession() {
-    manager = new SessionManager(database, List.of(), logDirectory, 1 << 20);
+    manager =
+        new SessionManager(
+            database, List.of(), new QueryLogArchive(logDirectory, Duration.ofDays(1), 1 << 20));
     session = manager.openSession(InMemoryDatabase.ADMIN, Map.of());
     runSql("CREATE TABLE calls (id int, tower int, seconds int, charge numeric(6, 2))");
     runSql("CREATE TABLE towers (tower int, region text)");

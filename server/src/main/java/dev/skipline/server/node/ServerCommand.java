@@ -5,6 +5,7 @@ import dev.skipline.cluster.StorageNode;
 import dev.skipline.cluster.broker.Broker;
 import dev.skipline.cluster.catalog.CatalogNode;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.planner.session.QueryLogArchive;
 import dev.skipline.planner.session.SessionManager;
 import dev.skipline.server.http.ConsoleEndpoint;
 import dev.skipline.server.http.HttpService;
@@ -83,8 +84,10 @@ public final class ServerCommand implements Callable<Integer> {
         new SessionManager(
             broker,
             broker.getSystemTables(),
-            config.dataDirectory().resolve("query-log"),
-            (long) options.queryLogMebibytes << 20);
+            new QueryLogArchive(
+                config.dataDirectory().resolve("query-log"),
+                Duration.ofDays(options.queryLogDays),
+                (long) options.queryLogMebibytes << 20));
     services.push(sessions);
     Authenticator authenticator = new Authenticator(broker);
     BrokerServices brokerServices =

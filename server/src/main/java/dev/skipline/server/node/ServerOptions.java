@@ -124,10 +124,16 @@ final class ServerOptions {
   int maxConnections = 5000;
 
   @Option(
+      names = "--query-log-days",
+      paramLabel = "N",
+      description = "How long a broker keeps its query log. Default: ${DEFAULT-VALUE}.")
+  int queryLogDays = 90;
+
+  @Option(
       names = "--query-log-mib",
       paramLabel = "N",
       description = "A broker's disk space for its query log. Default: ${DEFAULT-VALUE}.")
-  int queryLogMebibytes = 1024;
+  int queryLogMebibytes = 102_400;
 
   @Option(
       names = "--login-timeout",
@@ -154,6 +160,7 @@ final class ServerOptions {
     checkArgument(
         stallTimeoutSeconds > 0, "--stall-timeout must be positive, not %s", stallTimeoutSeconds);
     checkArgument(maxConnections > 0, "--max-connections must be positive, not %s", maxConnections);
+    checkArgument(queryLogDays > 0, "--query-log-days must be positive, not %s", queryLogDays);
     checkArgument(
         queryLogMebibytes > 0, "--query-log-mib must be positive, not %s", queryLogMebibytes);
     checkArgument(

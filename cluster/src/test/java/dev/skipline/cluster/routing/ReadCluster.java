@@ -1,0 +1,205 @@
+package dev.skipline.cluster.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.skipline.cluster.catalog.state.NodeHealth;
+import dev.skipline.cluster.catalog.state.StorageNodeInfo;
+import dev.skipline.cluster.read.ReadService;
+import dev.skipline.cluster.rpc.ClusterSecret;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcClient;
+import dev.skipline.cluster.rpc.RpcServer;
+import dev.skipline.cluster.store.FileStore;
+import dev.skipline.cluster.store.LocalFile;
+import dev.skipline.cluster.store.Scrubber;
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.AggregateFunction;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.ScanStream;
+import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.storage.manifest.Manifest;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.part.Table;
+import dev.skipline.storage.segment.SegmentSummary;
+import dev.skipline.storage.segment.SegmentWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The read services of several storage nodes, and a broker's router, in this JVM. Each part of its
+ * table holds the values 0 to {@code rowsPerPart - 1} in column {@link #VALUE}, on three nodes.
+ */
+final class ReadCluster implements AutoCloseable {
+  static final int NODE_COUNT = 6;
+  static final Column VALUE = new Column(1, "value", DataType.BIGINT);
+  private static final int ROWS_PER_CHUNK = 65_536;
+  private static final ClusterSecret SECRET = new ClusterSecret("0123456789abcdef0123456789abcdef");
+
+  final List<FileStore> stores = new ArrayList<>();
+  final List<Part> parts = new ArrayList<>();
+  final RemotePartStorage storage;
+  private final Multiset<Integer> scansByNodeId = ConcurrentHashMultiset.create();
+  private final RpcClient client = new RpcClient(SECRET);
+  private final List<RpcServer> servers = new ArrayList<>();
+  private final List<Runnable> closers = new ArrayList<>();
+
+  ReadCluster(Path directory, int partCount, int rowsPerPart, Duration heldResultTimeout)
+      throws IOException {
+    List<StorageNodeInfo> nodes = new ArrayList<>();
+    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+      int scanningNodeId = nodeId;
+      FileStore store = new FileStore(directory.resolve("storage-" + nodeId));
+      RpcServer server = new RpcServer(SECRET);
+      Scrubber scrubber = new Scrubber(store);
+      ReadService reads =
+          new ReadService(
+              server,
+              client,
+              store,
+              scrubber,
+              heldResultTimeout,
+              _ -> scansByNodeId.add(scanningNodeId));
+      stores.add(store);
+      servers.add(server);
+      closers.addAll(List.of(server::close, reads::close, scrubber::close));
+      NodeAddress address = new NodeAddress("localhost", server.listen("localhost", 0));
+      nodes.add(new StorageNodeInfo(nodeId, address, "zone", NodeHealth.UP, false));
+    }
+    Router router = new Router(client);
+    router.updateNodes(nodes);
+    storage = new RemotePartStorage(router, 1 << 20);
+
+    List<Batch> chunks = new ArrayList<>();
+    for (int start = 0; start < rowsPerPart; start += ROWS_PER_CHUNK) {
+      long[] values =
+          LongStream.range(start, Math.min(rowsPerPart, start + ROWS_PER_CHUNK)).toArray();
+      chunks.add(new Batch(values.length, List.of(LongVector.of(values))));
+    }
+    Path segment = directory.resolve("segment");
+    SegmentSummary summary = SegmentWriter.writeSegment(segment, List.of(VALUE), chunks);
+    for (int index = 0; index < partCount; index++) {
+      parts.add(
+          new Part(
+              Projection.BASE_ID,
+              Part.NO_DAY,
+              0,
+              0,
+              rowsPerPart,
+              chunks.size(),
+              List.of((long) index),
+              storeFile(new FileId(index, 0), Manifest.build(List.of(summary))),
+              List.of(storeFile(new FileId(index, 1), Files.readAllBytes(segment)))));
+    }
+  }
+
+  private StoredFile storeFile(FileId id, byte[] content) throws IOException {
+    LocalFile file = LocalFile.of(id, content);
+    List<Integer> replicas =
+        IntStream.range(0, 3)
+            .mapToObj(offset -> Math.floorMod(id.writeId() + offset, NODE_COUNT))
+            .toList();
+    for (int nodeId : replicas) {
+      FileStore store = stores.get(nodeId);
+      store.publishFile(
+          Files.write(store.getTemporaryDirectory().resolve("upload"), content), file);
+    }
+    return new StoredFile(id, file.byteCount(), file.checksum(), replicas);
+  }
+
+  static QueryContext createContext() {
+    return new QueryContext(true, true, new MemoryBudget("query", 1L << 30, null));
+  }
+
+  /** Returns {@code SELECT value, count(*) GROUP BY value}. */
+  static ScanOutput.Groups countByValue() {
+    return new ScanOutput.Groups(
+        List.of(VALUE.toReference()),
+        List.of(
+            new AggregateCall(
+                AggregateFunction.COUNT, List.of(), false, Expression.TRUE, DataType.BIGINT)));
+  }
+
+  /** Returns the segment scans that all nodes have started. */
+  int getScanCount() {
+    return scansByNodeId.size();
+  }
+
+  /** Returns the nodes that have scanned, the busiest first. */
+  List<Integer> listNodeIdsByScanCount() {
+    return scansByNodeId.elementSet().stream()
+        .sorted(Comparator.<Integer>comparingInt(scansByNodeId::count).reversed())
+        .toList();
+  }
+
+  Table getTable() {
+    return new Table(
+        new TableSchema(1, "numbers", 1, List.of(VALUE), null, List.of(), List.of(), 0),
+        Map.of(Projection.BASE_ID, PartSet.EMPTY.replaceParts(List.of(), parts)));
+  }
+
+  /** Scans with a result group per part, and with row counts so high that every node gets work. */
+  ScanStream scanAllParts(ScanOutput output, QueryContext context) {
+    return storage.startScan(
+        parts.stream()
+            .map(part ->
+                new ScanTask(
+                    part,
+                    0,
+                    IntStream.range(0, part.chunkCount()).toArray(),
+                    Filter.ALL,
+                    1 << 25,
+                    parts.indexOf(part)))
+            .toList(),
+        output,
+        context);
+  }
+
+  /** Asserts that {@code batches} are the final result of {@link #countByValue}. */
+  void assertCountsByValue(List<Batch> batches) {
+    long rowsPerPart = parts.getFirst().rowCount();
+    assertThat(streamColumn(batches, 0).sorted().toArray())
+        .isEqualTo(LongStream.range(0, rowsPerPart).toArray());
+    assertThat(streamColumn(batches, 1).filter(count -> count != parts.size()).count()).isZero();
+  }
+
+  static LongStream streamColumn(List<Batch> batches, int column) {
+    return batches.stream()
+        .flatMapToLong(batch ->
+            Arrays.stream(((LongVector) batch.getColumn(column)).values(), 0, batch.rowCount()));
+  }
+
+  /** Closes the node's sockets, as the kernel does for a killed process. */
+  void disconnectNode(int nodeId) {
+    servers.get(nodeId).close();
+  }
+
+  @Override
+  public void close() {
+    closers.forEach(Runnable::run);
+    client.close();
+  }
+}

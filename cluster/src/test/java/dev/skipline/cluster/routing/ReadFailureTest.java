@@ -1,0 +1,226 @@
+package dev.skipline.cluster.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skipline.cluster.read.ReadProtocol;
+import dev.skipline.cluster.store.FileStore;
+import dev.skipline.cluster.store.LocalFile;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.SortKey;
+import dev.skipline.planner.access.GroupQuery;
+import dev.skipline.planner.access.PartStorage;
+import dev.skipline.planner.access.PartSynopses;
+import dev.skipline.planner.access.ResultCache;
+import dev.skipline.planner.access.ScanStream;
+import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.access.TableReader;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.TableQuery;
+import dev.skipline.storage.part.Part;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs queries against real read services while nodes, cache owners and clients fail or stall. */
+class ReadFailureTest {
+  /** Enough groups per part for a distributed merge. */
+  private static final int LARGE_PART_ROWS = 1_000_000;
+
+  @TempDir Path directory;
+
+  private static ScanStream holdPartialsOnNodes(ReadCluster cluster) {
+    ScanStream scan = cluster.scanAllParts(ReadCluster.countByValue(), ReadCluster.createContext());
+    scan.allowRemoteMerge();
+    assertThat(scan.readPartial()).isNull();
+    assertThat(scan.hasRemotePartials()).isTrue();
+    return scan;
+  }
+
+  private static List<Batch> mergePartials(ScanStream scan) {
+    return scan.mergeRemotely(
+        new GroupQuery(ReadCluster.countByValue(), List.of(), ScanOutput.NO_LIMIT), List.of());
+  }
+
+  private static List<Batch> runQuery(
+      ReadCluster cluster,
+      PartStorage storage,
+      ResultCache cache,
+      long groupLimit,
+      QueryContext context) {
+    TableQuery query =
+        new TableQuery(
+            cluster.getTable(),
+            Expression.TRUE,
+            ReadCluster.countByValue(),
+            List.of(new SortKey(0, false, false)),
+            groupLimit);
+    List<Batch> batches = new ArrayList<>();
+    try (BatchCursor cursor = new TableReader(query, storage, cache, context).executeQuery()) {
+      for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
+        batches.add(batch);
+      }
+    }
+    return batches;
+  }
+
+  @Test
+  void repeatsScansOfNodesLostBeforeAndDuringMerge() throws Exception {
+    try (ReadCluster cluster =
+            new ReadCluster(directory, 12, LARGE_PART_ROWS, ReadProtocol.HELD_RESULT_TIMEOUT);
+        ScanStream scan = holdPartialsOnNodes(cluster)) {
+
+      List<Integer> busiestNodeIds = cluster.listNodeIdsByScanCount();
+      int initialScanCount = cluster.getScanCount();
+      cluster.disconnectNode(busiestNodeIds.get(0));
+      Thread secondFailure =
+          Thread.ofPlatform().start(() -> cluster.disconnectNode(busiestNodeIds.get(1)));
+      cluster.assertCountsByValue(mergePartials(scan));
+      secondFailure.join();
+      assertThat(cluster.getScanCount()).isGreaterThan(initialScanCount);
+    }
+  }
+
+  @Test
+  void keepsHeldPartialsWhileQueryRuns() throws Exception {
+    Duration timeout = Duration.ofSeconds(3);
+    try (ReadCluster cluster = new ReadCluster(directory, 12, LARGE_PART_ROWS, timeout);
+        ScanStream scan = holdPartialsOnNodes(cluster)) {
+      Thread.sleep(timeout.plusSeconds(1));
+      cluster.assertCountsByValue(mergePartials(scan));
+    }
+  }
+
+  @Test
+  void exportsEachRowOnceToSlowClient() throws Exception {
+    int rowsPerPart = 1_200_000;
+    Duration timeout = Duration.ofMillis(500);
+    QueryContext context = ReadCluster.createContext();
+    try (ReadCluster cluster = new ReadCluster(directory, 12, rowsPerPart, timeout);
+        ScanStream scan =
+            cluster.scanAllParts(
+                new ScanOutput.Rows(
+                    List.of(ReadCluster.VALUE.toReference()), List.of(), ScanOutput.NO_LIMIT),
+                context)) {
+      int[] counts = new int[rowsPerPart];
+      int batchCount = 0;
+      for (var partial = scan.readPartial(); partial != null; partial = scan.readPartial()) {
+        ReadCluster.streamColumn(List.of(partial.batch()), 0)
+            .forEach(value -> counts[(int) value]++);
+        if (batchCount++ == 0) {
+          Thread.sleep(timeout.multipliedBy(4));
+          cluster.disconnectNode(cluster.listNodeIdsByScanCount().getFirst());
+        }
+      }
+      assertThat(Arrays.stream(counts).distinct().toArray()).containsExactly(12);
+      assertThat(context.getStatistics().getCount(QueryStatistics.Counter.RETRIES)).isPositive();
+    }
+  }
+
+  @Test
+  void reopensSegmentsWhoseModificationTimeChanged() throws IOException {
+    try (ReadCluster cluster =
+        new ReadCluster(directory, 6, 1000, ReadProtocol.HELD_RESULT_TIMEOUT)) {
+      for (int round = 0; round < 10; round++) {
+        cluster.assertCountsByValue(
+            runQuery(
+                cluster,
+                cluster.storage,
+                new ResultCache(1 << 24),
+                1000,
+                ReadCluster.createContext()));
+        for (FileStore store : cluster.stores) {
+          for (LocalFile file : store.listFiles()) {
+            Files.setLastModifiedTime(
+                store.getPath(file), FileTime.from(Instant.ofEpochSecond(round)));
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void answersWaitersWhenCacheOwnerIsCancelled() throws Exception {
+    try (ReadCluster cluster =
+            new ReadCluster(directory, 12, 1000, ReadProtocol.HELD_RESULT_TIMEOUT);
+        ExecutorService threads = Executors.newCachedThreadPool()) {
+      ResultCache cache = new ResultCache(1 << 24);
+      QueryContext ownerContext = ReadCluster.createContext();
+      StallingStorage stalling = new StallingStorage(cluster.storage, new CountDownLatch(1));
+      Future<List<Batch>> owner =
+          threads.submit(() -> runQuery(cluster, stalling, cache, 1000, ownerContext));
+      stalling.stalled().await();
+      // The first waits for the owner's final result, and the others for its partial results.
+      List<Future<List<Batch>>> waiters =
+          LongStream.of(1000, 1001, 1002)
+              .mapToObj(limit ->
+                  threads.submit(() ->
+                      runQuery(
+                          cluster, cluster.storage, cache, limit, ReadCluster.createContext())))
+              .toList();
+      Thread.sleep(500);
+      boolean allWaited = waiters.stream().noneMatch(Future::isDone);
+      ownerContext.cancel(new SqlException(SqlState.QUERY_CANCELED, "owner cancelled"));
+      assertThat(allWaited).isTrue();
+      assertThatThrownBy(owner::get).hasMessageContaining("owner cancelled");
+      for (Future<List<Batch>> waiter : waiters) {
+        cluster.assertCountsByValue(waiter.get());
+      }
+      cluster.assertCountsByValue(
+          runQuery(cluster, cluster.storage, cache, 1003, ReadCluster.createContext()));
+    }
+  }
+
+  /** Its scans return one partial and then block until their query is cancelled. */
+  private record StallingStorage(PartStorage delegate, CountDownLatch stalled)
+      implements PartStorage {
+    @Override
+    public List<PartSynopses> loadSynopses(
+        List<Part> parts, Set<Integer> columnIds, QueryContext context) {
+      return delegate.loadSynopses(parts, columnIds, context);
+    }
+
+    @Override
+    public ScanStream startScan(List<ScanTask> tasks, ScanOutput output, QueryContext context) {
+      ScanStream scan = delegate.startScan(tasks, output, context);
+      return new ScanStream() {
+        private int readCount;
+
+        @Override
+        public Partial readPartial() {
+          if (readCount++ == 0) {
+            return scan.readPartial();
+          }
+          stalled.countDown();
+          return context.awaitResult(new CompletableFuture<>());
+        }
+
+        @Override
+        public void close() {
+          scan.close();
+        }
+      };
+    }
+  }
+}
