@@ -28,10 +28,11 @@ class CatalogRecoveryTest {
   void loadRowsBeforeAndAfterBackup() throws Exception {
     cluster = TestCluster.start(4, 1);
     backup = directory.resolve("catalog.backup").toString();
-    cluster.executeSql("CREATE TABLE numbers (n integer)");
-    cluster.copyCsv("numbers", "1\n2\n");
+    // Each load has its own day, so that compaction replaces no file.
+    cluster.executeSql("CREATE TABLE numbers (n integer, d date) WITH (time_column = 'd')");
+    cluster.copyCsv("numbers", "1,2026-01-01\n2,2026-01-01\n");
     assertThat(runAdmin("backup", backup).output()).contains("load version 1");
-    cluster.copyCsv("numbers", "40\n");
+    cluster.copyCsv("numbers", "40,2026-01-02\n");
   }
 
   @AfterEach
@@ -48,7 +49,7 @@ class CatalogRecoveryTest {
     wipeCatalog();
     assertThat(runAdmin("restore", backup).output()).contains("load version 2");
     assertThat(cluster.queryRows(QUERY)).containsExactly("2|3|43");
-    cluster.copyCsv("numbers", "500\n");
+    cluster.copyCsv("numbers", "500,2026-01-03\n");
 
     wipeCatalog();
     waitForOutput("load version 3", "restore");
@@ -58,7 +59,10 @@ class CatalogRecoveryTest {
 
     runAdmin("drain", "1").assertSuccess();
     assertThat(runAdmin("drain", "2").errors()).contains("would leave 2 nodes for 3 replicas");
-    assertThat(runAdmin("status").output()).contains("leader", "broker", "draining");
+    assertThat(runAdmin("status").output())
+        .contains("leader", "broker")
+        .containsPattern("storage +2 .* up")
+        .doesNotContainPattern("storage +1 .* up");
   }
 
   @Test
@@ -74,7 +78,7 @@ class CatalogRecoveryTest {
 
     assertThat(runAdmin("restore", backup).errors()).contains("cannot restore without data loss");
     runAdmin("restore", "--accept-data-loss", backup).assertSuccess();
-    cluster.copyCsv("numbers", "500\n");
+    cluster.copyCsv("numbers", "500,2026-01-03\n");
     assertThat(cluster.queryRows(QUERY)).containsExactly("1000000000001|3|503");
     waitForOutput("Unverified nodes: 0", "status");
     runAdmin("backup", backup).assertSuccess();

@@ -65,12 +65,12 @@ public final class CompactionPolicy {
     return dayParts.stream()
         .filter(part ->
             part.projectionId() != Projection.BASE_ID
-                || RewritePlan.countBytes(part) < FINAL_BASE_PART_BYTES)
-        .sorted(Comparator.comparingLong(RewritePlan::countBytes))
+                || part.getSegmentBytes() < FINAL_BASE_PART_BYTES)
+        .sorted(Comparator.comparingLong(Part::getSegmentBytes))
         .toList();
   }
 
   private static long getTierBytes(Part part) {
-    return Math.max(MIN_TIER_BYTES, RewritePlan.countBytes(part));
+    return Math.max(MIN_TIER_BYTES, part.getSegmentBytes());
   }
 }

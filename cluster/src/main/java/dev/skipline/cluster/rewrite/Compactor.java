@@ -179,7 +179,7 @@ final class Compactor {
             plan.getRemovedParts().size(),
             table.schema().name(),
             merged.size(),
-            merged.stream().mapToLong(RewritePlan::countBytes).sum(),
+            merged.stream().mapToLong(Part::getSegmentBytes).sum(),
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
       }
     }

@@ -10,7 +10,6 @@ import dev.skipline.cluster.write.WriteJob;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.storage.part.Part;
-import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -101,7 +100,7 @@ public final class RewritePlan {
         "%s is repeated",
         target);
     for (Part source : sources) {
-      sourceBytes += countBytes(source);
+      sourceBytes += source.getSegmentBytes();
       sourceSegmentCount += source.segments().size();
     }
   }
@@ -133,10 +132,6 @@ public final class RewritePlan {
             requireNonNull(newParts.get(new Target(projectionId, day))).loadNumbers,
         false,
         context);
-  }
-
-  static long countBytes(Part part) {
-    return part.segments().stream().mapToLong(StoredFile::byteCount).sum();
   }
 
   private static List<Part> listParts(Table table, int projectionId, int day) {

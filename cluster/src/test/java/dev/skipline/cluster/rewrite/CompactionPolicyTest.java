@@ -32,7 +32,7 @@ class CompactionPolicyTest {
       parts.add(createPart(INDEX_ID, loadBytes));
       List<Part> merged = CompactionPolicy.selectMerge(parts, Duration.ZERO);
       if (!merged.isEmpty()) {
-        long byteCount = merged.stream().mapToLong(RewritePlan::countBytes).sum();
+        long byteCount = merged.stream().mapToLong(Part::getSegmentBytes).sum();
         parts.removeAll(merged);
         parts.add(createPart(INDEX_ID, byteCount));
         rewrittenBytes += byteCount;

@@ -11,8 +11,10 @@ import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import dev.skipline.storage.synopsis.Pruner;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +28,17 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
     Integer timeColumnId = table.schema().timeColumnId();
     LongDomain times =
         timeColumnId == null ? null : (LongDomain) Filters.findDomain(filter, timeColumnId);
+    // Every part inside the window of a conjunction has the same residual.
+    boolean isConjunction =
+        Filters.splitConjuncts(filter).stream()
+            .allMatch(conjunct ->
+                conjunct instanceof Filter.InDomain || conjunct instanceof Filter.Residual);
+    Filter interiorResidual = null;
     for (Part part : listParts(projectionId, times)) {
-      Filter residual = applyTimeBounds(filter, part);
+      boolean isInterior = isConjunction && (times == null || isWithin(part, times));
+      Filter residual =
+          isInterior && interiorResidual != null ? interiorResidual : applyTimeBounds(filter, part);
+      interiorResidual = isInterior ? residual : interiorResidual;
       if (!residual.equals(Filter.NONE)) {
         reads.add(new PartRead(part, residual));
       }
@@ -38,7 +49,7 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
   /** Returns the parts of a projection that overlap {@code times}; all of them if it is null. */
   List<Part> listParts(int projectionId, @Nullable LongDomain times) {
     List<Part> parts = new ArrayList<>();
-    for (List<Part> day : table.getParts(projectionId).getPartsByDay().values()) {
+    for (List<Part> day : listDays(table.getParts(projectionId).getPartsByDay(), times)) {
       for (Part part : day) {
         if (times == null || mayMatch(part, times)) {
           parts.add(part);
@@ -46,6 +57,19 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
       }
     }
     return parts;
+  }
+
+  /** Omits the days before the last one that has a row at or before the start of {@code times}. */
+  private static Collection<List<Part>> listDays(
+      NavigableMap<Integer, List<Part>> days, @Nullable LongDomain times) {
+    if (times != null && !times.includesNull() && times.bounds().length > 0) {
+      for (List<Part> day : days.descendingMap().values()) {
+        if (day.getFirst().minTime() <= times.bounds()[0]) {
+          return days.tailMap(day.getFirst().day()).values();
+        }
+      }
+    }
+    return days.values();
   }
 
   /** Returns {@code filter} without the time predicates that the bounds of {@code part} decide. */

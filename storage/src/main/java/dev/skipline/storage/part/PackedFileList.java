@@ -19,10 +19,12 @@ final class PackedFileList extends AbstractList<StoredFile> implements RandomAcc
   private final long[] words;
 
   private final List<List<Integer>> replicaSets;
+  private final long byteCount;
 
   private PackedFileList(List<StoredFile> files) {
     words = new long[WORDS_PER_FILE * files.size()];
     replicaSets = new ArrayList<>(files.size());
+    byteCount = files.stream().mapToLong(StoredFile::byteCount).sum();
     int word = 0;
     for (StoredFile file : files) {
       words[word++] = file.id().writeId();
@@ -35,6 +37,10 @@ final class PackedFileList extends AbstractList<StoredFile> implements RandomAcc
 
   static List<StoredFile> copyOf(List<StoredFile> files) {
     return files instanceof PackedFileList ? files : new PackedFileList(files);
+  }
+
+  long getByteCount() {
+    return byteCount;
   }
 
   @Override

@@ -33,4 +33,8 @@ public record Part(
   public FileId getId() {
     return manifest.id();
   }
+
+  public long getSegmentBytes() {
+    return ((PackedFileList) segments).getByteCount();
+  }
 }

@@ -13,6 +13,7 @@ import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.Corruption;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ public final class SynopsisTable implements Synopses {
   static final int EXTREMES = 2;
   static final int FIRST_SET = 3;
 
+  private static final int MIN_SEARCH_UNITS = 16;
+
   private final Representation representation;
   private final PackedArray states;
   private final PackedArray minKeys;
@@ -39,12 +42,17 @@ public final class SynopsisTable implements Synopses {
   private final PackedArray stringOffsets;
   private final byte[] bytes;
   private final int stringsStart;
+  private final int unitCount;
+
+  /** Whether both bounds ascend from unit to unit; null until needed. Racing threads agree. */
+  private @Nullable Boolean ascending;
 
   /**
    * Reads and validates a table. The cursor's array is retained and ends with eight spare bytes.
    */
   public SynopsisTable(ByteCursor cursor, int unitCount, Representation representation) {
     this.representation = representation;
+    this.unitCount = unitCount;
     bytes = cursor.getArray();
     states = PackedArray.readArray(cursor, unitCount);
     minKeys = PackedArray.readArray(cursor, unitCount);
@@ -70,7 +78,7 @@ public final class SynopsisTable implements Synopses {
   @Override
   public long findPossibleMatches(Domain domain, int first, long candidates) {
     long possible = 0;
-    for (long rest = candidates; rest != 0; rest &= rest - 1) {
+    for (long rest = narrowCandidates(domain, first, candidates); rest != 0; rest &= rest - 1) {
       int unit = first + Long.numberOfTrailingZeros(rest);
       if (mayHaveValueIn(domain, unit) || (domain.includesNull() && nullCounts.get(unit) > 0)) {
         possible |= Long.lowestOneBit(rest);
@@ -122,6 +130,44 @@ public final class SynopsisTable implements Synopses {
       }
       default -> new LongVector(2, new long[] {minKey, maxKey}, nulls);
     };
+  }
+
+  /** Drops candidates by binary search if the column is sorted, as a part's cluster key is. */
+  private long narrowCandidates(Domain domain, int first, long candidates) {
+    if (unitCount <= Long.SIZE
+        || Long.bitCount(candidates) < MIN_SEARCH_UNITS
+        || !(domain instanceof LongDomain numbers)
+        || numbers.includesNull()
+        || numbers.bounds().length == 0
+        || !isAscending()) {
+      return candidates;
+    }
+    long minKey = numbers.bounds()[0];
+    long maxKey = numbers.bounds()[numbers.bounds().length - 1];
+    int last = first + Long.SIZE - 1 - Long.numberOfLeadingZeros(candidates);
+    if (maxKeys.get(last) < minKey || minKeys.get(first) > maxKey) {
+      return 0;
+    }
+    int from = last;
+    int to = first;
+    for (int step = Long.SIZE / 2; step > 0; step /= 2) {
+      from -= from - step >= first && maxKeys.get(from - step) >= minKey ? step : 0;
+      to += to + step <= last && minKeys.get(to + step) <= maxKey ? step : 0;
+    }
+    return candidates & (-1L << (from - first)) & (-1L >>> (Long.SIZE - 1 - (to - first)));
+  }
+
+  private boolean isAscending() {
+    Boolean known = ascending;
+    if (known == null) {
+      known =
+          IntStream.range(1, unitCount)
+              .allMatch(unit ->
+                  minKeys.get(unit - 1) <= minKeys.get(unit)
+                      && maxKeys.get(unit - 1) <= maxKeys.get(unit));
+      ascending = known;
+    }
+    return known;
   }
 
   private boolean mayHaveValueIn(Domain domain, int unit) {

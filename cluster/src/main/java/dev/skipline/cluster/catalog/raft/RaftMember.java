@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class RaftMember implements AutoCloseable {
   private static final long REPLY_TIMEOUT_SECONDS = 120;
 
+  /** A parsed configuration, which every read returns. */
+  private record Voters(RaftConfiguration configuration, List<List<NodeAddress>> sets) {}
+
   private final NodeAddress self;
   private final RpcClient rpc;
   private final CatalogStateMachine stateMachine = new CatalogStateMachine();
@@ -44,6 +47,7 @@ public final class RaftMember implements AutoCloseable {
   private final RaftTransport transport;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private volatile @Nullable Voters voters;
 
   /** Opens the log. The member takes no part in the group until {@link #recoverFloor} returns. */
   RaftMember(NodeConfig config, Path directory, RpcClient rpc) throws IOException {
@@ -153,10 +157,19 @@ public final class RaftMember implements AutoCloseable {
 
   List<List<NodeAddress>> getVoterSets() {
     RaftConfiguration configuration = division.getRaftConf();
-    return Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
-        .filter(peers -> !peers.isEmpty())
-        .map(peers -> peers.stream().map(peer -> RaftSettings.toAddress(peer.getId())).toList())
-        .toList();
+    Voters cached = voters;
+    if (cached == null || !cached.configuration().equals(configuration)) {
+      cached =
+          new Voters(
+              configuration,
+              Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
+                  .filter(peers -> !peers.isEmpty())
+                  .map(peers ->
+                      peers.stream().map(peer -> RaftSettings.toAddress(peer.getId())).toList())
+                  .toList());
+      voters = cached;
+    }
+    return cached.sets();
   }
 
   private TermIndex getLastEntry() {
