@@ -28,6 +28,19 @@ public sealed interface ScanOutput {
   record MergedGroups(List<Expression> keys, List<StoredState> states) implements ScanOutput {}
 
   /**
+   * Serialized {@code BucketBounds} of a LONG {@code weight} by {@code key}.
+   *
+   * @param nullsFirst whether a NULL weight counts as infinite instead of 0
+   */
+  record GroupBounds(
+      Expression.ColumnReference key, Expression weight, boolean nullsFirst, int bucketCount)
+      implements ScanOutput {}
+
+  /** The {@code groups} whose {@code key} is in one of the hash {@code buckets}, a bitmap. */
+  record CandidateGroups(Groups groups, Expression.ColumnReference key, long[] buckets)
+      implements ScanOutput {}
+
+  /**
    * The stored states of {@code aggregate}, whose own arguments and filter are not evaluated.
    *
    * @param columns the stored state columns, or the result of {@code AggregateStates.deriveStates}

@@ -56,6 +56,9 @@ final class ChunkQueue {
               : new TopRowsBuilder(rows, memory);
       case ScanOutput.Groups grouping ->
           new GroupResultBuilder(() -> new Aggregator(grouping, memory), memory);
+      case ScanOutput.GroupBounds bounds -> new BucketBoundsBuilder(bounds, memory);
+      case ScanOutput.CandidateGroups candidates ->
+          new CandidateGroupsBuilder(candidates, createBuilder(candidates.groups(), memory));
       case ScanOutput.MergedGroups grouping ->
           new GroupResultBuilder(() -> new Aggregator(grouping, memory), memory);
     };

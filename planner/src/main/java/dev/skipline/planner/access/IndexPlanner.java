@@ -158,7 +158,7 @@ record IndexPlanner(PartPruner pruner) {
           expressions.add(aggregate.filter());
         }
       }
-      case ScanOutput.MergedGroups _ -> {
+      default -> {
         return false;
       }
     }

@@ -120,7 +120,7 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
     return ScanTask.sumRows(pruneParts(reads, false, new QueryStatistics()));
   }
 
-  private List<ScanTask> pruneParts(
+  List<ScanTask> pruneParts(
       List<PartRead> reads, boolean groupPerPart, QueryStatistics statistics) {
     long startNanos = System.nanoTime();
     Set<Integer> columnIds = new HashSet<>();

@@ -4,6 +4,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.QueryContext;
@@ -63,15 +64,20 @@ public final class TableReader {
     }
     ScanOutput.Groups groups = (ScanOutput.Groups) query.output();
     RollupPlan plan = timePlanning(this::planRollups);
+    GroupQuery groupQuery = new GroupQuery(groups, query.groupOrder(), query.groupLimit());
+    List<PartRead> reads = selectReads(plan.remainingFilter());
+    List<Batch> topGroups =
+        plan.steps().isEmpty() ? new TopGroupsReader(pruner, reads, groupQuery).readGroups() : null;
+    if (topGroups != null) {
+      return BatchCursor.of(topGroups);
+    }
     try (GroupCollector collector = new GroupCollector(pruner, cache, groups)) {
       for (RollupPlan.Step step : plan.steps()) {
         context.getStatistics().addProjection(step.rollup().name());
         collector.addReads(step.reads(), step.output());
       }
-      collector.addReads(selectReads(plan.remainingFilter()), groups);
-      return BatchCursor.of(
-          collector.buildFinalBatches(
-              new GroupQuery(groups, query.groupOrder(), query.groupLimit())));
+      collector.addReads(reads, groups);
+      return BatchCursor.of(collector.buildFinalBatches(groupQuery));
     }
   }
 

@@ -1,0 +1,58 @@
+package dev.skipline.engine.scan;
+
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.partition.BucketBounds;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.storage.part.FileId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Computes {@link ScanOutput.GroupBounds}, with one array of bounds for each lane. */
+final class BucketBoundsBuilder implements ResultBuilder {
+  private final ScanOutput.GroupBounds output;
+  private final MemoryBudget memory;
+  private @Nullable BucketBounds total;
+
+  BucketBoundsBuilder(ScanOutput.GroupBounds output, MemoryBudget memory) {
+    this.output = output;
+    this.memory = memory;
+  }
+
+  @Override
+  public Collector createCollector(ChunkReader reader) {
+    memory.reserveBytes((long) Float.BYTES * output.bucketCount());
+    BucketBounds bounds = new BucketBounds(output.bucketCount());
+    ColumnReader key = reader.getColumn(output.key());
+    ChunkExpression weight = new ChunkExpression(output.weight(), reader);
+    float nullWeight = output.nullsFirst() ? Float.POSITIVE_INFINITY : 0;
+    return new Collector() {
+      @Override
+      public void collectRows(FileId segmentId, RowSelection selection) {
+        weight.prepareChunk(selection.countRows());
+        selection.forEachBlock(block ->
+            bounds.addRows(
+                key.readTransient(block), (LongVector) weight.readTransient(block), nullWeight));
+      }
+
+      @Override
+      public void flushRows() {
+        addBounds(bounds);
+      }
+    };
+  }
+
+  private synchronized void addBounds(BucketBounds bounds) {
+    if (total == null) {
+      total = bounds;
+    } else {
+      total.addBounds(bounds);
+    }
+  }
+
+  @Override
+  public synchronized List<Batch> buildResult(ChunkReader reader, SegmentSource segments) {
+    return total == null ? List.of() : List.of(total.serialize());
+  }
+}
