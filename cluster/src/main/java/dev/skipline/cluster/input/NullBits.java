@@ -1,13 +1,20 @@
 package dev.skipline.cluster.input;
 
+import dev.skipline.storage.io.BitPacker;
+import dev.skipline.storage.io.LittleEndian;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 
 /** Converts between NULL flags and a {@link PackedBits} bitmap in which 1 means not NULL. */
 public final class NullBits {
-  private static final VectorSpecies<Byte> SPECIES = ByteVector.SPECIES_128;
-  private static final int LANE_MASK = 0xffff;
+  /** The widest species whose masks fit a long. */
+  static final VectorSpecies<Byte> SPECIES =
+      ByteVector.SPECIES_PREFERRED.length() > Long.SIZE
+          ? ByteVector.SPECIES_512
+          : ByteVector.SPECIES_PREFERRED;
+
+  private static final long LANE_MASK = BitPacker.getMask(SPECIES.length());
 
   private NullBits() {}
 
@@ -16,9 +23,9 @@ public final class NullBits {
     int valueCount = 0;
     int row = 0;
     for (; row + SPECIES.length() <= count; row += SPECIES.length()) {
-      int bits = PackedBits.readInt(bitmap, offset + (row >>> 3)) & LANE_MASK;
+      long bits = LittleEndian.getLong(bitmap, offset + (row >>> 3)) & LANE_MASK;
       VectorMask.fromLong(SPECIES, bits ^ LANE_MASK).intoArray(nulls, from + row);
-      valueCount += Integer.bitCount(bits);
+      valueCount += Long.bitCount(bits);
     }
     for (; row < count; row++) {
       int bit = (bitmap[offset + (row >>> 3)] >> (row & 7)) & 1;
@@ -30,15 +37,22 @@ public final class NullBits {
 
   /** Writes the bitmap of {@code nulls[0..count)} at {@code offset}. */
   public static void packFlags(boolean[] nulls, int count, byte[] bitmap, int offset) {
+    for (int row = 0; row < count; row += Long.SIZE) {
+      LittleEndian.putLong(
+          bitmap, offset + (row >>> 3), readWord(nulls, row, Math.min(Long.SIZE, count - row)));
+    }
+  }
+
+  /** Returns the bitmap of up to 64 rows. */
+  static long readWord(boolean[] nulls, int from, int count) {
+    long nullBits = 0;
     int row = 0;
     for (; row + SPECIES.length() <= count; row += SPECIES.length()) {
-      PackedBits.writeLong(
-          bitmap, offset + (row >>> 3), ~VectorMask.fromArray(SPECIES, nulls, row).toLong());
+      nullBits |= VectorMask.fromArray(SPECIES, nulls, from + row).toLong() << row;
     }
-    long tail = 0;
-    for (int i = row; i < count; i++) {
-      tail |= nulls[i] ? 0 : 1L << (i - row);
+    for (; row < count; row++) {
+      nullBits |= nulls[from + row] ? 1L << row : 0;
     }
-    PackedBits.writeLong(bitmap, offset + (row >>> 3), tail);
+    return ~nullBits & BitPacker.getMask(count);
   }
 }

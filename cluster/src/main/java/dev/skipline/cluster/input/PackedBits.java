@@ -1,5 +1,7 @@
 package dev.skipline.cluster.input;
 
+import dev.skipline.storage.io.BitPacker;
+import dev.skipline.storage.io.LittleEndian;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -12,31 +14,18 @@ import java.util.Arrays;
 public final class PackedBits {
   public static final int PADDING_BYTES = 16;
 
-  /** The greatest width below 64 that one unaligned read covers at any bit offset. */
-  public static final int MAX_UNALIGNED_WIDTH = 56;
-
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private PackedBits() {}
 
-  public static long readLong(byte[] bytes, int offset) {
-    return (long) LONGS.get(bytes, offset);
-  }
-
   public static int readInt(byte[] bytes, int offset) {
     return (int) INTS.get(bytes, offset);
   }
 
-  public static void writeLong(byte[] bytes, int offset, long value) {
-    LONGS.set(bytes, offset, value);
-  }
-
   /** Returns the bytes that {@code count} values of {@code width} bits occupy. */
   public static int computeLength(int count, int width) {
-    return Math.toIntExact(((long) count * width + 7) >>> 3);
+    return Math.toIntExact(BitPacker.countBytes(count, width));
   }
 
   /** Stores {@code count} values from {@code offset}, each plus {@code base}, in {@code target}. */
@@ -50,7 +39,7 @@ public final class PackedBits {
     int index = 0;
     if (width <= Byte.SIZE) {
       for (int position = offset; index + 8 <= count; index += 8, position += width) {
-        long word = readLong(bytes, position);
+        long word = LittleEndian.getLong(bytes, position);
         for (int i = 0; i < 8; i++) {
           target[from + index + i] = base + (word & mask);
           word >>>= width;
@@ -59,7 +48,7 @@ public final class PackedBits {
     }
     for (long bit = (long) index * width; index < count; index++, bit += width) {
       target[from + index] =
-          base + ((readLong(bytes, offset + (int) (bit >>> 3)) >>> (bit & 7)) & mask);
+          base + ((LittleEndian.getLong(bytes, offset + (int) (bit >>> 3)) >>> (bit & 7)) & mask);
     }
   }
 
@@ -69,15 +58,18 @@ public final class PackedBits {
    */
   public static void scatterValues(
       long[] values, boolean[] nulls, int from, int valueCount, int rowCount) {
-    int source = from + valueCount - 1;
-    int row = from + rowCount - 1;
-    for (; source >= from && row > source; row--) {
-      int isPresent = nulls[row] ? 0 : 1;
-      values[row] = values[source] & -isPresent;
-      source -= isPresent;
-    }
-    if (source < from) {
-      Arrays.fill(values, from, row + 1, 0);
+    int source = from + valueCount;
+    Arrays.fill(values, source, from + rowCount, 0);
+    for (int end = from + rowCount; source > from; end -= Long.SIZE) {
+      int start = Math.max(from, end - Long.SIZE);
+      // Reversed, so that the last row is the cheapest bit to find and clear.
+      for (long bits = Long.reverse(NullBits.readWord(nulls, start, end - start));
+          bits != 0;
+          bits &= bits - 1) {
+        long value = values[--source];
+        values[source] = 0;
+        values[start + Long.SIZE - 1 - Long.numberOfTrailingZeros(bits)] = value;
+      }
     }
   }
 }

@@ -17,6 +17,7 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.storage.io.LittleEndian;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.ZoneId;
@@ -130,7 +131,7 @@ final class ParquetConverter {
       }
       if (length > 0) {
         numbers[row] =
-            Long.reverseBytes(PackedBits.readLong(values.bytes(), getStart(row)))
+            Long.reverseBytes(LittleEndian.getLong(values.bytes(), getStart(row)))
                 >> (Long.SIZE - Byte.SIZE * length);
       }
     }

@@ -9,6 +9,7 @@ import dev.hardwood.internal.encoding.ValueDecoder;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.PhysicalType;
 import dev.skipline.core.type.Timestamps;
+import dev.skipline.storage.io.LittleEndian;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -144,7 +145,7 @@ final class ParquetValueDecoder {
       long header = readRunHeader();
       int runLength = computeRunLength(header, end - index);
       if ((header & 1) == 0) {
-        long value = PackedBits.readLong(bytes, consumeBytes(PackedBits.computeLength(1, width)));
+        long value = LittleEndian.getLong(bytes, consumeBytes(PackedBits.computeLength(1, width)));
         Arrays.fill(words, index, index + runLength, value & ((1L << width) - 1));
       } else {
         int start = consumeBytes(PackedBits.computeLength(runLength, width));
@@ -201,7 +202,7 @@ final class ParquetValueDecoder {
       }
       case INT96 -> {
         for (int i = 0; i < count; i++) {
-          long nanosOfDay = PackedBits.readLong(page, start + INT96_BYTES * i);
+          long nanosOfDay = LittleEndian.getLong(page, start + INT96_BYTES * i);
           long day =
               PackedBits.readInt(page, start + INT96_BYTES * i + Long.BYTES) - JULIAN_DAY_OF_EPOCH;
           words[from + i] =
@@ -239,7 +240,7 @@ final class ParquetValueDecoder {
     long flags = 0;
     for (int offset = start; offset < end; offset += Long.BYTES) {
       // Subtracting 1 sets the high bit of a zero byte; the shift drops the bytes past the end.
-      long word = PackedBits.readLong(bytes, offset);
+      long word = LittleEndian.getLong(bytes, offset);
       flags |=
           (word | (word - 0x0101010101010101L))
               << (Byte.SIZE * Math.max(0, offset + Long.BYTES - end));

@@ -6,14 +6,15 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.util.Arrays;
 import java.util.HexFormat;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Splits a block of CSV or of PostgreSQL's text format into fields. Quotes and escapes are removed
  * in place, so each field is a byte range of the block. Fields accumulate across records.
  */
 final class RecordTokenizer {
-  private static final long LOW_BITS = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x8080808080808080L;
+  private static final VectorSpecies<Byte> SPECIES = NullBits.SPECIES;
   private static final int MAX_RECORD_FIELDS = 1 << 16;
 
   private final TextDialect dialect;
@@ -25,6 +26,12 @@ final class RecordTokenizer {
 
   private byte[] bytes = {};
   private int position;
+
+  /**
+   * A bit per byte of the block, set for a delimiter, line break or special byte, and at the end.
+   */
+  private long[] structuralBits = {};
+
   private int fieldCount;
   private int[] starts = new int[1024];
   private int[] ends = new int[1024];
@@ -43,6 +50,29 @@ final class RecordTokenizer {
     bytes = block;
     position = 0;
     fieldCount = 0;
+    structuralBits = findStructuralBits(block);
+  }
+
+  private long[] findStructuralBits(byte[] block) {
+    long[] bits = new long[block.length / Long.SIZE + 1];
+    int index = 0;
+    for (; index <= block.length - SPECIES.length(); index += SPECIES.length()) {
+      ByteVector vector = ByteVector.fromArray(SPECIES, block, index);
+      long matches =
+          vector
+              .eq(delimiter)
+              .or(vector.eq(special))
+              .or(vector.eq((byte) '\n'))
+              .or(vector.eq((byte) '\r'))
+              .toLong();
+      bits[index >>> 6] |= matches << index;
+    }
+    for (; index <= block.length; index++) {
+      if (index == block.length || block[index] == special || isSeparator(block[index])) {
+        bits[index >>> 6] |= 1L << index;
+      }
+    }
+    return bits;
   }
 
   boolean hasRecord() {
@@ -83,7 +113,8 @@ final class RecordTokenizer {
   }
 
   boolean isBlank(int field) {
-    return skipSpaces(starts[field]) >= ends[field];
+    int start = starts[field];
+    return start == ends[field] || (bytes[start] == ' ' && skipSpaces(start) >= ends[field]);
   }
 
   String getText(int field) {
@@ -130,30 +161,12 @@ final class RecordTokenizer {
 
   /** Returns the index of the next delimiter, line break or special byte, or the block's length. */
   private int findStructuralByte(int start) {
-    byte[] block = bytes;
-    int index = start;
-    while (index <= block.length - Long.BYTES) {
-      long word = PackedBits.readLong(block, index);
-      long matches =
-          flagByte(word, delimiter)
-              | flagByte(word, special)
-              | flagByte(word, '\n')
-              | flagByte(word, '\r');
-      if (matches != 0) {
-        return index + (Long.numberOfTrailingZeros(matches) >>> 3);
-      }
-      index += Long.BYTES;
+    int word = start >>> 6;
+    long bits = structuralBits[word] & (-1L << start);
+    while (bits == 0) {
+      bits = structuralBits[++word];
     }
-    while (index < block.length && block[index] != special && !isSeparator(block[index])) {
-      index++;
-    }
-    return index;
-  }
-
-  /** Sets the high bit of the first byte of {@code word} equal to {@code value}, and none below. */
-  private static long flagByte(long word, int value) {
-    long difference = word ^ (LOW_BITS * value);
-    return (difference - LOW_BITS) & ~difference & HIGH_BITS;
+    return word * Long.SIZE + Long.numberOfTrailingZeros(bits);
   }
 
   private boolean isSeparator(byte value) {
@@ -271,13 +284,17 @@ final class RecordTokenizer {
 
   private void addField(int start, int end, boolean isEscaped) {
     if (fieldCount == starts.length) {
-      starts = Arrays.copyOf(starts, 2 * fieldCount);
-      ends = Arrays.copyOf(ends, 2 * fieldCount);
-      escaped = Arrays.copyOf(escaped, 2 * fieldCount);
+      growArrays();
     }
     starts[fieldCount] = start;
     ends[fieldCount] = end;
     escaped[fieldCount++] = isEscaped;
+  }
+
+  private void growArrays() {
+    starts = Arrays.copyOf(starts, 2 * fieldCount);
+    ends = Arrays.copyOf(ends, 2 * fieldCount);
+    escaped = Arrays.copyOf(escaped, 2 * fieldCount);
   }
 
   private static SqlException createError(String reason) {

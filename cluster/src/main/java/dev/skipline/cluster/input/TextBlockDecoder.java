@@ -7,11 +7,9 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -19,6 +17,9 @@ import java.util.List;
  * Decodes blocks of CSV or of PostgreSQL's text format: first the fields, then column by column.
  */
 final class TextBlockDecoder implements BlockDecoder {
+  /** The fields that are split and then parsed together, while they are in the L1 cache. */
+  private static final int FIELDS_PER_TILE = 2048;
+
   private final String fileName;
   private final TextDialect dialect;
   private final FieldLayout layout;
@@ -29,6 +30,8 @@ final class TextBlockDecoder implements BlockDecoder {
 
   /** Columns in which PostgreSQL's syntax has failed once, and whose values are now normalized. */
   private final BitSet normalizedColumns = new BitSet();
+
+  private int expectedRowCount;
 
   TextBlockDecoder(String fileName, TextDialect dialect, FieldLayout layout, ZoneId zone) {
     this.fileName = fileName;
@@ -42,15 +45,23 @@ final class TextBlockDecoder implements BlockDecoder {
   @Override
   public Batch decodeBlock(byte[] block, long firstRow) {
     tokenizer.startBlock(block);
-    rowNumbers.clear();
-    for (long row = firstRow; tokenizer.hasRecord(); row++) {
-      readRecord(row);
+    List<VectorBuilder> builders =
+        layout.columns().stream()
+            .map(column -> new VectorBuilder(column.type(), expectedRowCount))
+            .toList();
+    for (long row = firstRow; tokenizer.hasRecord(); ) {
+      tokenizer.truncateFields(0);
+      rowNumbers.clear();
+      while (tokenizer.hasRecord() && tokenizer.getFieldCount() < FIELDS_PER_TILE) {
+        readRecord(row++);
+      }
+      for (int index = 0; index < builders.size(); index++) {
+        parseColumn(block, index, builders.get(index));
+      }
     }
-    List<Vector> vectors = new ArrayList<>();
-    for (int index = 0; index < layout.columns().size(); index++) {
-      vectors.add(parseColumn(block, index));
-    }
-    return new Batch(rowNumbers.size(), vectors);
+    int rowCount = builders.getFirst().size();
+    expectedRowCount = rowCount + rowCount / 16;
+    return new Batch(rowCount, builders.stream().map(VectorBuilder::build).toList());
   }
 
   private void readRecord(long row) {
@@ -97,13 +108,13 @@ final class TextBlockDecoder implements BlockDecoder {
     return true;
   }
 
-  private Vector parseColumn(byte[] block, int index) {
+  private void parseColumn(byte[] block, int index, VectorBuilder builder) {
     Column column = layout.columns().get(index);
     DataType type = column.type();
     boolean isNullable = !isListed(column, dialect.forceNotNullColumns());
     boolean forcesNull = isListed(column, dialect.forceNullColumns());
     boolean isLenient = dialect.isLenient() && type.kind() != TypeKind.TEXT;
-    VectorBuilder builder = new VectorBuilder(type, rowNumbers.size());
+
     int field = layout.fieldIndexes().get(index);
     try {
       for (int row = 0; row < rowNumbers.size(); row++, field += layout.fieldCount()) {
@@ -131,11 +142,10 @@ final class TextBlockDecoder implements BlockDecoder {
                   "not valid UTF-8; name the file's encoding, such as --encoding windows-1252")
               : failure);
     }
-    return builder.build();
   }
 
   private static boolean isListed(Column column, List<String> names) {
-    return names.contains(column.name()) || names.contains("*");
+    return !names.isEmpty() && (names.contains(column.name()) || names.contains("*"));
   }
 
   private void parseLeniently(

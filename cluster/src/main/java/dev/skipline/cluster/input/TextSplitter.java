@@ -9,10 +9,7 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** Cuts CSV and PostgreSQL's text format at record boundaries. */
 final class TextSplitter implements BlockReader.RecordScanner {
-  private static final VectorSpecies<Byte> SPECIES =
-      ByteVector.SPECIES_PREFERRED.length() > Long.SIZE
-          ? ByteVector.SPECIES_512
-          : ByteVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Byte> SPECIES = NullBits.SPECIES;
 
   private final TextDialect dialect;
 

@@ -103,7 +103,9 @@ public final class VectorBuffer {
 
   /** Returns the rows {@code rows[from..from + count)} of {@code source}, backed by this buffer. */
   public Vector selectRows(Vector source, int[] rows, int from, int count) {
-    boolean[] selectedNulls = selectNulls(source.nulls(), rows, from, count);
+    boolean[] sourceNulls = source.nulls();
+    boolean[] selectedNulls =
+        sourceNulls == null ? null : selectNulls(sourceNulls, rows, from, count);
     return switch (source) {
       case LongVector vector -> {
         long[] values = vector.values();
@@ -135,11 +137,7 @@ public final class VectorBuffer {
     };
   }
 
-  private boolean @Nullable [] selectNulls(
-      boolean @Nullable [] source, int[] rows, int from, int count) {
-    if (source == null) {
-      return null;
-    }
+  public boolean[] selectNulls(boolean[] source, int[] rows, int from, int count) {
     boolean[] selected = getNulls(count);
     for (int i = 0; i < count; i++) {
       selected[i] = source[rows[from + i]];

@@ -2,13 +2,15 @@ package dev.skipline.cluster.write;
 
 import dev.skipline.cluster.input.PackedBits;
 import dev.skipline.cluster.input.VectorBuffer;
+import dev.skipline.storage.io.BitPacker;
+import dev.skipline.storage.io.LittleEndian;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
 /** A growing array of {@link PackedBits}. */
 final class BitOutput {
-  private static final int COPY_BITS = PackedBits.MAX_UNALIGNED_WIDTH;
+  private static final int COPY_BITS = Long.SIZE - Byte.SIZE;
 
   private final VectorBuffer storage = new VectorBuffer();
   private byte[] bytes = storage.getBytes(1 << 12);
@@ -45,32 +47,15 @@ final class BitOutput {
     reserveBits(width);
     int offset = (int) (bitCount >>> 3);
     int usedBits = (int) (bitCount & 7);
-    PackedBits.writeLong(
+    LittleEndian.putLong(
         bytes, offset, (bytes[offset] & ((1L << usedBits) - 1)) | (value << usedBits));
     bitCount += width;
   }
 
-  /** Appends {@code (values[i] - base) >>> shift} for each value, from a byte boundary. */
-  void packValues(long[] values, int count, long base, int shift, int width) {
-    int offset = allocateBytes(PackedBits.computeLength(count, width));
-    if (width == 0) {
-      return;
-    }
-    byte[] target = bytes;
-    long word = 0;
-    int usedBits = 0;
-    for (int i = 0; i < count; i++) {
-      long code = (values[i] - base) >>> shift;
-      word |= code << usedBits;
-      usedBits += width;
-      if (usedBits >= Long.SIZE) {
-        PackedBits.writeLong(target, offset, word);
-        offset += Long.BYTES;
-        usedBits -= Long.SIZE;
-        word = (code >>> 1) >>> (width - usedBits - 1);
-      }
-    }
-    PackedBits.writeLong(target, offset, word);
+  /** Appends the differences of {@code values} from {@code base}, from a byte boundary. */
+  void packValues(long[] values, int count, long base, int width) {
+    int offset = allocateBytes(BitPacker.countBytes(count, width));
+    BitPacker.packValues(values, 0, count, base, width, bytes, offset);
   }
 
   /** Appends {@code count} bits of {@code source}, which must be padded, from bit {@code start}. */
@@ -88,7 +73,7 @@ final class BitOutput {
       MemorySegment.copy(source, ValueLayout.JAVA_BYTE, sourceOffset, target, targetOffset, length);
     } else {
       for (int i = 0; i < length; i += COPY_BITS / Byte.SIZE) {
-        PackedBits.writeLong(
+        LittleEndian.putLong(
             target, targetOffset + i, source.get(RunColumn.LONG, sourceOffset + i) >>> shift);
       }
     }

@@ -10,8 +10,11 @@ import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.BitmapKernels;
 import dev.skipline.storage.encoding.DistinctLimit;
 import dev.skipline.storage.encoding.TextDictionary;
+import dev.skipline.storage.io.BitPacker;
+import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import org.jspecify.annotations.Nullable;
 
@@ -81,13 +84,10 @@ final class ColumnPacker {
   private int packValidity(boolean[] nulls, int[] rows, BitOutput output) {
     valueRows = IntArrays.grow(valueRows, rows.length, 0);
     int[] presentRows = valueRows;
-    boolean[] selectedNulls = scratch.getNulls(rows.length);
-    int count = 0;
-    for (int i = 0; i < rows.length; i++) {
-      boolean isNull = nulls[rows[i]];
-      selectedNulls[i] = isNull;
-      presentRows[count] = rows[i];
-      count += isNull ? 0 : 1;
+    boolean[] selectedNulls = scratch.selectNulls(nulls, rows, 0, rows.length);
+    int count = BitmapKernels.listValueRows(selectedNulls, rows.length, presentRows);
+    for (int i = 0; i < count; i++) {
+      presentRows[i] = rows[presentRows[i]];
     }
     if (count > 0 && count < rows.length) {
       int offset = output.allocateBytes(PackedBits.computeLength(rows.length, 1));
@@ -108,9 +108,13 @@ final class ColumnPacker {
       changingBits |= numbers[i] ^ first;
     }
     int shift = Long.numberOfTrailingZeros(changingBits) % Long.SIZE;
-    int width = Long.SIZE - Long.numberOfLeadingZeros((max - min) >>> shift);
-    width = width > PackedBits.MAX_UNALIGNED_WIDTH ? Long.SIZE : width;
-    output.packValues(numbers, count, min, shift, width);
+    int width = BitPacker.getWidth((max - min) >>> shift);
+    if (shift > 0) {
+      for (int i = 0; i < count; i++) {
+        numbers[i] >>= shift;
+      }
+    }
+    output.packValues(numbers, count, min >> shift, width);
     return new PackedColumn(count, min, width, shift, entryCount, (int) textLength);
   }
 
@@ -172,9 +176,9 @@ final class ColumnPacker {
       int length = values.ends()[i] - start;
       if (length <= SHORT_TEXT_BYTES && start <= source.length - SHORT_TEXT_BYTES) {
         // The next value overwrites the excess, or it stays in the padding.
-        PackedBits.writeLong(target, offset, PackedBits.readLong(source, start));
-        PackedBits.writeLong(
-            target, offset + Long.BYTES, PackedBits.readLong(source, start + Long.BYTES));
+        LittleEndian.putLong(target, offset, LittleEndian.getLong(source, start));
+        LittleEndian.putLong(
+            target, offset + Long.BYTES, LittleEndian.getLong(source, start + Long.BYTES));
       } else {
         System.arraycopy(source, start, target, offset, length);
       }

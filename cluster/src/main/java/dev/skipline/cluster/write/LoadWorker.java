@@ -45,6 +45,9 @@ public final class LoadWorker implements AutoCloseable {
   private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() * 2 / 5;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
   private static final int FETCH_RESULT_BYTES = 1 << 20;
+  private static final int MAX_RETAINED_BUFFER_BYTES = 8 << 20;
+  private static final ThreadLocal<BitOutput> FETCH_BUFFERS =
+      ThreadLocal.withInitial(BitOutput::new);
 
   private final NodeAddress address;
   private final FileStore store;
@@ -149,7 +152,7 @@ public final class LoadWorker implements AutoCloseable {
 
   private FetchResult copySlices(FetchRequest request) {
     WorkerSession session = getSession(request.writeId());
-    BitOutput output = new BitOutput();
+    BitOutput output = FETCH_BUFFERS.get();
     List<PackedRows> slices = new ArrayList<>();
     for (long byteCount = 0;
         slices.size() < request.runIds().size() && byteCount < FETCH_RESULT_BYTES; ) {
@@ -158,6 +161,9 @@ public final class LoadWorker implements AutoCloseable {
               .getRun(request.runIds().get(slices.size()))
               .copyRows(request.selection(), output));
       byteCount += slices.getLast().bytes().length;
+    }
+    if (output.getBytes().length > MAX_RETAINED_BUFFER_BYTES) {
+      FETCH_BUFFERS.remove();
     }
     return new FetchResult(slices);
   }

@@ -1,6 +1,7 @@
 package dev.skipline.cluster.write;
 
 import dev.skipline.cluster.input.PackedBits;
+import dev.skipline.storage.io.LittleEndian;
 
 /**
  * The header of a column in a run or shuffle message. The format costs a few cycles per value, and
@@ -33,16 +34,16 @@ record PackedColumn(
 
   static PackedColumn read(byte[] bytes, int offset) {
     return decode(
-        PackedBits.readLong(bytes, offset),
-        PackedBits.readLong(bytes, offset + Long.BYTES),
-        PackedBits.readLong(bytes, offset + 2 * Long.BYTES));
+        LittleEndian.getLong(bytes, offset),
+        LittleEndian.getLong(bytes, offset + Long.BYTES),
+        LittleEndian.getLong(bytes, offset + 2 * Long.BYTES));
   }
 
   void write(byte[] bytes, int offset) {
-    PackedBits.writeLong(bytes, offset, base);
-    PackedBits.writeLong(
+    LittleEndian.putLong(bytes, offset, base);
+    LittleEndian.putLong(
         bytes, offset + Long.BYTES, valueCount | ((long) width << 32) | ((long) shift << 40));
-    PackedBits.writeLong(bytes, offset + 2 * Long.BYTES, entryCount | ((long) textLength << 32));
+    LittleEndian.putLong(bytes, offset + 2 * Long.BYTES, entryCount | ((long) textLength << 32));
   }
 
   boolean hasValidity(int rowCount) {

@@ -1,6 +1,7 @@
 package dev.skipline.cluster.write;
 
 import dev.skipline.cluster.input.PackedBits;
+import dev.skipline.storage.io.LittleEndian;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
@@ -55,7 +56,7 @@ final class RunColumn {
           output.writeBits(valueCount, Integer.SIZE);
         }
         valueCount +=
-            Long.bitCount(PackedBits.readLong(bytes, PackedColumn.HEADER_BYTES + row / Byte.SIZE));
+            Long.bitCount(LittleEndian.getLong(bytes, PackedColumn.HEADER_BYTES + row / Byte.SIZE));
       }
     }
     if (header.entryCount() == 0 && header.textLength() > 0) {
@@ -158,7 +159,7 @@ final class RunColumn {
       }
     }
     int width = Long.SIZE - Long.numberOfLeadingZeros(lengthBits);
-    output.packValues(lengths, valueCount, 0, 0, width);
+    output.packValues(lengths, valueCount, 0, width);
     int textStart = output.alignToByte();
     for (int i = 0; i < valueCount; i++) {
       output.copyBytes(file, textOffset + starts[i], (int) lengths[i]);

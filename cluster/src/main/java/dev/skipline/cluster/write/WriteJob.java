@@ -1,9 +1,12 @@
 package dev.skipline.cluster.write;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.cluster.catalog.CatalogClient;
+import dev.skipline.cluster.catalog.CatalogLease;
 import dev.skipline.cluster.catalog.OpenWrite;
 import dev.skipline.cluster.catalog.state.StorageNodeInfo;
 import dev.skipline.cluster.placement.Placement;
+import dev.skipline.cluster.placement.PlacementInput;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.cluster.rpc.RpcMethod;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,20 +43,33 @@ import org.slf4j.LoggerFactory;
 public final class WriteJob implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WriteJob.class);
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
+  private static final int MAX_REFRESH_COUNT = 4;
+  private static final Duration REFRESH_DELAY = Duration.ofMillis(500);
   private static final long MIN_USABLE_DISK_BYTES = 1 << 20;
+
+  /** The nodes as the catalog last listed them, after {@code refreshCount} earlier listings. */
+  private record NodeView(Placement placement, List<StorageNodeInfo> writable, int refreshCount) {
+    static NodeView of(PlacementInput input, int refreshCount) {
+      List<StorageNodeInfo> writable = new ArrayList<>(input.listWritableNodes());
+      Collections.shuffle(writable);
+      return new NodeView(
+          new Placement(input, ThreadLocalRandom.current().nextLong()), writable, refreshCount);
+    }
+  }
 
   private final CatalogClient catalog;
   private final RpcClient client;
   private final boolean isBackground;
   private final OpenWrite write;
-  private final Placement placement;
-  private final List<StorageNodeInfo> writableNodes;
+
   private final AtomicInteger nextPieceId = new AtomicInteger();
   private final AtomicInteger nextFileIndex = new AtomicInteger();
   private final Set<NodeAddress> contactedNodes = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Capacity> capacities = new ConcurrentHashMap<>();
   private final Map<Integer, NodeFailure> failures = new ConcurrentHashMap<>();
   private final Thread renewer;
+  private final Object refreshLock = new Object();
+  private volatile NodeView nodes;
 
   // Guarded by this.
   private final Map<Integer, Integer> runningCounts = new HashMap<>();
@@ -69,9 +86,7 @@ public final class WriteJob implements AutoCloseable {
     this.client = client;
     this.isBackground = isBackground;
     write = catalog.beginWrite(tableId);
-    placement = new Placement(write.placement(), write.writeId());
-    writableNodes = new ArrayList<>(write.placement().listWritableNodes());
-    Collections.shuffle(writableNodes);
+    nodes = NodeView.of(write.placement(), 0);
     renewer = Thread.startVirtualThread(this::renewSessions);
   }
 
@@ -92,7 +107,7 @@ public final class WriteJob implements AutoCloseable {
 
   /** Returns how many tasks a coordinator keeps running or waiting for a node. */
   int getMaxTaskCount() {
-    return Math.clamp(32L * writableNodes.size(), 1, 2048);
+    return Math.clamp(32L * nodes.writable.size(), 1, 2048);
   }
 
   RpcClient getClient() {
@@ -100,7 +115,7 @@ public final class WriteJob implements AutoCloseable {
   }
 
   List<StorageNodeInfo> getWritableNodes() {
-    return writableNodes;
+    return nodes.writable;
   }
 
   int allocatePieceId() {
@@ -208,10 +223,30 @@ public final class WriteJob implements AutoCloseable {
 
   /** Returns a replica set without failed nodes, or throws with the reason that there is none. */
   List<StorageNodeInfo> chooseReplicas(long byteCount) {
-    try {
-      return placement.chooseReplicas(byteCount, failures.keySet());
-    } catch (SqlException shortage) {
-      throw createShortageError(shortage.getMessage());
+    while (true) {
+      NodeView view = nodes;
+      try {
+        return view.placement.chooseReplicas(byteCount, failures.keySet());
+      } catch (SqlException shortage) {
+        if (view.refreshCount == MAX_REFRESH_COUNT) {
+          throw createShortageError(shortage.getMessage());
+        }
+        refreshNodes(view);
+      }
+    }
+  }
+
+  /** Gives failed nodes another chance and adds returned ones, as a rolling restart requires. */
+  private void refreshNodes(NodeView stale) {
+    synchronized (refreshLock) {
+      if (nodes.refreshCount == stale.refreshCount) {
+        Uninterruptibles.sleepUninterruptibly(REFRESH_DELAY.multipliedBy(stale.refreshCount));
+        try (CatalogLease lease = catalog.readState()) {
+          capacities.keySet().removeAll(failures.keySet());
+          failures.clear();
+          nodes = NodeView.of(PlacementInput.of(lease.getState()), stale.refreshCount + 1);
+        }
+      }
     }
   }
 

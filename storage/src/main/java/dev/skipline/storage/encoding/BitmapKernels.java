@@ -46,7 +46,7 @@ public final class BitmapKernels {
   }
 
   /** Lists the rows below {@code rowCount} that are not NULL, and returns their count. */
-  static int listValueRows(boolean[] nulls, int rowCount, int[] rows) {
+  public static int listValueRows(boolean[] nulls, int rowCount, int[] rows) {
     int count = 0;
     int row = 0;
     for (; row <= rowCount - BYTE_LANES; row += BYTE_LANES) {

@@ -28,11 +28,19 @@ public final class BitPacker {
   /** Appends the low {@code width} bits of each of {@code values[from..to)} less {@code base}. */
   public static void packValues(
       long[] values, int from, int to, long base, int width, ByteSink sink) {
+    int position = sink.allocate(countBytes(to - from, width));
+    packValues(values, from, to, base, width, sink.getArray(), position);
+  }
+
+  /**
+   * Packs into {@code output} from {@code offset}, and may overwrite the eight bytes that follow.
+   */
+  public static void packValues(
+      long[] values, int from, int to, long base, int width, byte[] output, int offset) {
     if (width == 0) {
       return;
     }
-    int position = sink.allocate(countBytes(to - from, width));
-    byte[] output = sink.getArray();
+    int position = offset;
     long mask = getMask(width);
     int i = from;
     // Eight values fill whole bytes, so narrow ones need no branch.
