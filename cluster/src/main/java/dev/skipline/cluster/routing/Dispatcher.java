@@ -99,6 +99,7 @@ final class Dispatcher<T> implements AutoCloseable {
     ReadProtocol.@Nullable Held held;
     long fetchBytes;
     long startNanos;
+    long rowCount;
     boolean hedged;
     boolean accepted;
 
@@ -126,6 +127,7 @@ final class Dispatcher<T> implements AutoCloseable {
   private long remainingTaskCount;
   private long fetchBytes;
   private long slowestAcceptedNanos;
+  private long largestAcceptedRows;
   private long hedgeCheckNanos = System.nanoTime();
 
   /** Creates a dispatcher that has at most {@code maxRequestCount} first attempts running. */
@@ -198,6 +200,7 @@ final class Dispatcher<T> implements AutoCloseable {
           latestAttempts.put(node, attempt);
         }
         attempt.tasks.add(task);
+        attempt.rowCount += protocol.getRowCount(task.value);
       } else if (task.activeNodeIds.isEmpty()) {
         throw createUnavailableError(task);
       }
@@ -302,6 +305,7 @@ final class Dispatcher<T> implements AutoCloseable {
     attempt.accepted = true;
     endAttempt(attempt);
     slowestAcceptedNanos = Math.max(slowestAcceptedNanos, System.nanoTime() - attempt.startNanos);
+    largestAcceptedRows = Math.max(largestAcceptedRows, attempt.rowCount);
     boolean duplicated = false;
     for (Task task : attempt.tasks) {
       checkState(!task.done, "a task of file %s has two accepted replies", task.file.id());
@@ -374,17 +378,29 @@ final class Dispatcher<T> implements AutoCloseable {
         // A fetch runs on the bulk connection, and silence is measured on the other one.
         attempt.node.sendProbe();
       }
-      long rowCount =
-          attempt.tasks.stream().mapToLong(task -> protocol.getRowCount(task.value)).sum();
+      long rowCount = attempt.rowCount;
       boolean slow =
           attempt.fetchBytes == 0
               && nowNanos - attempt.startNanos
-                  > delayNanos + EXPECTED_NANOS_PER_ROW * rowCount / attempt.node.getCoreCount();
+                  > delayNanos + estimateScanNanos(rowCount, attempt.node);
       if (attempt.node.isUnresponsive() || (slow && router.tryAcquireHedge())) {
         attempt.hedged = true;
         resendTasks(attempt.tasks, Counter.HEDGES);
       }
     }
+  }
+
+  /**
+   * Returns a generous time for the rows of a request, beyond that of the requests already
+   * answered.
+   */
+  private long estimateScanNanos(long rowCount, RoutedNode node) {
+    // A node that does not answer pings, as in a long garbage collection, is not scanning either.
+    return node.isSilent()
+        ? 0
+        : EXPECTED_NANOS_PER_ROW
+            * Math.max(0, rowCount - largestAcceptedRows)
+            / node.getCoreCount();
   }
 
   private void endAttempt(Attempt attempt) {

@@ -61,13 +61,17 @@ final class RoutedNode {
     return estimateCost(System.nanoTime()) < UNHEALTHY_COST;
   }
 
+  boolean isSilent() {
+    return client.getSilenceNanos(address) > SUSPECT_SILENCE_NANOS;
+  }
+
   boolean isUnresponsive() {
     return client.getSilenceNanos(address) > UNRESPONSIVE_SILENCE_NANOS;
   }
 
   /** Returns the relative cost of sending the node more work. Probes it if it seems unhealthy. */
   double estimateCost(long nowNanos) {
-    if (unreachable || client.getSilenceNanos(address) > SUSPECT_SILENCE_NANOS) {
+    if (unreachable || isSilent()) {
       if (nowNanos - probeNanos > PROBE_INTERVAL_NANOS) {
         probeNanos = nowNanos;
         sendProbe();

@@ -24,6 +24,11 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
   static final Executor WORKERS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("rpc-worker-", 0).daemon().factory());
 
+  /** Keeps a burst of handshakes from delaying established connections, such as Raft's. */
+  private static final Executor HANDSHAKES =
+      Executors.newFixedThreadPool(
+          2, Thread.ofPlatform().name("rpc-handshake-", 0).daemon().factory());
+
   private final ByteBuffer header = ByteBuffer.allocate(Frame.HEADER_BYTES);
   private ByteBuffer target = header;
   private boolean readingPayload;
@@ -45,7 +50,7 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
     channel
         .pipeline()
         .addLast(
-            tls.newHandler(channel.alloc()),
+            tls.newHandler(channel.alloc(), HANDSHAKES),
             new ChunkedWriteHandler(),
             new FlushConsolidationHandler(64, true),
             this);
