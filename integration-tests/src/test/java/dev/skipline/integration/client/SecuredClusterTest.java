@@ -63,7 +63,7 @@ class SecuredClusterTest {
                 "--tls-key-file=" + keyFile,
                 "broker:--max-connections=" + MAX_CONNECTIONS,
                 "broker-2:--login-timeout=1",
-                "broker-3:--stall-timeout=1"));
+                "broker-3:--stall-timeout=3"));
     SharedCluster.createNumbersTable(cluster);
   }
 
@@ -144,7 +144,10 @@ class SecuredClusterTest {
         Connection fetching = cluster.connect("broker-3");
         Connection loading = cluster.connect("broker-3");
         Connection exporting = cluster.connect("broker-3");
+        Connection uncommitted = cluster.connect("broker-3");
         Statement statement = fetching.createStatement()) {
+      uncommitted.setAutoCommit(false);
+      TestCluster.copyCsv(uncommitted, "numbers", "1,1,uncommitted\n");
       idle.setAutoCommit(false);
       TestCluster.executeSql(idle, "SELECT count(*) FROM numbers");
       fetching.setAutoCommit(false);
@@ -165,6 +168,7 @@ class SecuredClusterTest {
                         "SELECT 1 FROM system.queries WHERE state = 'running' AND pid <> pg_backend_pid()")
                     .isEmpty());
       }
+      JdbcTest.assertSqlState("25P03", uncommitted::commit);
       assertThat(idle.isValid(60)).isTrue();
     }
   }

@@ -46,6 +46,7 @@ final class ClientConnection implements Runnable {
   private MessageReader reader;
   private MessageWriter writer;
   private boolean isEncrypted;
+  private volatile boolean hasStalled;
 
   ClientConnection(PostgresServer server, BrokerServices services, Socket socket)
       throws IOException {
@@ -70,6 +71,11 @@ final class ClientConnection implements Runnable {
     } catch (IOException disconnect) {
       if (server.isClosing()) {
         reportFatalError(createShutdownError());
+      } else if (hasStalled) {
+        reportFatalError(
+            new SqlException(
+                SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
+                "terminating connection because the client left a statement unfinished for longer than --stall-timeout"));
       }
     } catch (RuntimeException failure) {
       reportFatalError(failure);
@@ -86,15 +92,21 @@ final class ClientConnection implements Runnable {
       closeSocket();
     } else if (stalls.isStalled(config.stallTimeout())) {
       LOGGER.warn("Closing the stalled connection of {}", socket.getRemoteSocketAddress());
-      closeSocket();
+      hasStalled = true;
+      interruptConnection();
     } else if (currentPhase == Phase.ACTIVE && elapsedNanos > DISCONNECT_PROBE_DELAY_NANOS) {
       Thread.startVirtualThread(this::cancelIfDisconnected);
     } else if (server.isClosing() && (currentPhase == Phase.IDLE || currentPhase == Phase.LOGIN)) {
-      try {
-        socket.shutdownInput();
-      } catch (IOException alreadyShutDown) {
-        closeSocket();
-      }
+      interruptConnection();
+    }
+  }
+
+  /** The first call wakes a blocked read, so that the client gets a reason. The second closes. */
+  private void interruptConnection() {
+    try {
+      socket.shutdownInput();
+    } catch (IOException alreadyShutDown) {
+      closeSocket();
     }
   }
 

@@ -53,6 +53,10 @@ final class Portal implements AutoCloseable {
     return size;
   }
 
+  boolean isLoad() {
+    return result instanceof StatementResult.CopyIn;
+  }
+
   long getStartNanos() {
     return startNanos;
   }

@@ -44,6 +44,7 @@ final class QueryProtocol implements AutoCloseable {
 
   private Map<String, String> reportedSettings = Map.of();
   private boolean isSkippingToSync;
+  private boolean hasUncommittedLoad;
 
   /** A Describe that is answered when the next message shows whether the portal is to be run. */
   private @Nullable Portal portalToDescribe;
@@ -87,6 +88,10 @@ final class QueryProtocol implements AutoCloseable {
     Session.TransactionStatus status = session.getTransactionStatus();
     if (status == Session.TransactionStatus.IDLE) {
       portals.clear();
+      if (hasUncommittedLoad) {
+        hasUncommittedLoad = false;
+        stalls.endStatement();
+      }
     }
     Map<String, String> settings = session.getReportedSettings();
     if (!settings.equals(reportedSettings)) {
@@ -247,6 +252,11 @@ final class QueryProtocol implements AutoCloseable {
       }
       case SqlStatement.Deallocate _, SqlStatement.DiscardAll _ -> statements.removeNamed();
       default -> {}
+    }
+    if (portal.isLoad() && !hasUncommittedLoad) {
+      // A COPY stays unfinished until its transaction ends.
+      hasUncommittedLoad = true;
+      stalls.beginStatement();
     }
     metrics.recordSuccess(portal.getStartNanos());
     writer.writeCommandComplete(tag);
