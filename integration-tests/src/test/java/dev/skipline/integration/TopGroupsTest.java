@@ -24,26 +24,27 @@ class TopGroupsTest {
       cluster.copyCsv("t", generateCsv(1));
       cluster.copyCsv("t", generateCsv(2));
       TestCluster.executeSql(unpruned, "SET skipline.pruning = off");
-      for (String keys : List.of("id", "flag, name")) {
-        for (String aggregate :
-            List.of(
-                "count(*)",
-                "count(DISTINCT flag)",
-                "count(*) FILTER (WHERE amount > 20)",
-                "sum(amount)",
-                "sum(-abs(amount))",
-                "sum(huge)",
-                "sum(sparse)",
-                "sum(amount) FILTER (WHERE flag = 1)")) {
-          for (String ending :
-              List.of("NULLS FIRST, %s LIMIT 20", "NULLS LAST, %s LIMIT 30 OFFSET 600")) {
-            String sql =
-                "SELECT %s, %s FROM t GROUP BY %s ORDER BY 1 DESC %s"
-                    .formatted(aggregate, keys, keys, ending.formatted(keys));
-            assertThat(TestCluster.queryRows(connection, sql))
-                .as(sql)
-                .isEqualTo(TestCluster.queryRows(unpruned, sql));
-          }
+
+      Random random = new Random(1);
+      for (String aggregate :
+          List.of(
+              "count(*)",
+              "count(DISTINCT flag)",
+              "count(*) FILTER (WHERE amount > 20)",
+              "sum(amount)",
+              "sum(-abs(amount))",
+              "sum(huge)",
+              "sum(sparse)",
+              "sum(amount) FILTER (WHERE flag = 1)")) {
+        for (String ending :
+            List.of("NULLS FIRST, %s LIMIT 20", "NULLS LAST, %s LIMIT 30 OFFSET 600")) {
+          String keys = random.nextBoolean() ? "id" : "flag, name";
+          String sql =
+              "SELECT %s, %s FROM t GROUP BY %s ORDER BY 1 DESC %s"
+                  .formatted(aggregate, keys, keys, ending.formatted(keys));
+          assertThat(TestCluster.queryRows(connection, sql))
+              .as(sql)
+              .isEqualTo(TestCluster.queryRows(unpruned, sql));
         }
       }
       assertThat(

@@ -3,6 +3,7 @@ package dev.skipline.engine.collect;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.engine.group.ValueHashes;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,9 +46,11 @@ public final class ListSplitter {
     while (offset < list.end()) {
       int size = holdsText ? TextEntries.readSize(list.bytes(), offset) : Long.BYTES;
       // Bits 16 to 31: deduplication uses the lowest and the highest bits of the same hash.
-      int partition =
-          (((int) ValueHashes.hashBytes(list.bytes(), offset, size) >>> 16) * targets.length)
-              >>> 16;
+      long hash =
+          holdsText
+              ? ValueHashes.hashBytes(list.bytes(), offset, size)
+              : (LittleEndian.getLong(list.bytes(), offset) * 0xC4CEB9FE1A85EC53L) >>> 32;
+      int partition = (((int) hash >>> 16) * targets.length) >>> 16;
       if (size > targets[partition].length - sizes[partition]) {
         targets[partition] = ByteArrays.grow(targets[partition], sizes[partition] + size);
       }

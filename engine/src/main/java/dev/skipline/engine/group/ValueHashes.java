@@ -6,6 +6,7 @@ import dev.skipline.core.type.Interval;
 import dev.skipline.core.type.SortKeys;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
@@ -28,28 +29,41 @@ public final class ValueHashes {
   public static long[] hashRows(List<Vector> columns, int rowCount) {
     long[] hashes = new long[rowCount];
     for (Vector column : columns) {
-      long[] words = reduceToWords(column, rowCount);
-      boolean[] nulls = column.nulls();
-      for (int row = 0; row < rowCount; row++) {
-        long word = nulls != null && nulls[row] ? NULL_HASH : words[row];
-        hashes[row] = HashCommon.murmurHash3(hashes[row] + word + 0x9E3779B97F4A7C15L);
-      }
+      mixColumn(column, rowCount, hashes);
     }
     return hashes;
   }
 
-  private static long[] reduceToWords(Vector column, int rowCount) {
-    if (column instanceof LongVector || column instanceof DoubleVector) {
-      return Vectors.toSortKeys(column);
+  /** Updates {@code hashes}, which start as zeros, with one more column. */
+  public static void mixColumn(Vector column, int rowCount, long[] hashes) {
+    boolean[] nulls = column.nulls();
+    switch (column) {
+      case LongVector _, DoubleVector _ ->
+          addWords(Vectors.toSortKeys(column), nulls, rowCount, hashes);
+      case TextVector text -> {
+        for (int row = 0; row < rowCount; row++) {
+          hashes[row] += nulls != null && nulls[row] ? NULL_HASH : hashText(text, row);
+        }
+      }
+      case ObjectVector objects -> {
+        for (int row = 0; row < rowCount; row++) {
+          hashes[row] += hashObject(objects.getValue(row));
+        }
+      }
     }
-    long[] words = new long[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      words[row] =
-          column instanceof TextVector text
-              ? hashText(text, row)
-              : hashObject(column.getValue(row));
+    scrambleBits(hashes, rowCount);
+  }
+
+  private static void addWords(long[] words, boolean @Nullable [] nulls, int count, long[] hashes) {
+    for (int row = 0; row < count; row++) {
+      hashes[row] += nulls != null && nulls[row] ? NULL_HASH : words[row];
     }
-    return words;
+  }
+
+  private static void scrambleBits(long[] hashes, int count) {
+    for (int row = 0; row < count; row++) {
+      hashes[row] = HashCommon.murmurHash3(hashes[row] + 0x9E3779B97F4A7C15L);
+    }
   }
 
   public static long hashBytes(byte[] bytes, int offset, int length) {

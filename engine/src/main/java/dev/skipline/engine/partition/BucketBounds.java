@@ -6,7 +6,9 @@ import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.group.ValueHashes;
 import dev.skipline.engine.vector.Vectors;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -31,26 +33,35 @@ public final class BucketBounds {
   public record Selection(long[] bitmap, float maxExcludedBound, int usedCount) {}
 
   private final float[] bounds;
+  private long[] hashes = {};
 
   /** {@code bucketCount} is a power of two, at least 64. */
   public BucketBounds(int bucketCount) {
     bounds = new float[bucketCount];
   }
 
-  /** Returns whether the bucket of each key is in {@code bitmap}. */
-  public static Vector testMembership(Vector keys, long[] bitmap) {
-    long[] values = ValueHashes.hashRows(List.of(keys), keys.size());
-    for (int row = 0; row < values.length; row++) {
+  /**
+   * Writes whether the bucket of each key is in {@code bitmap} to {@code values}, and returns them.
+   */
+  public static Vector testMembership(Vector keys, long[] bitmap, long[] values) {
+    hashKeys(keys, values);
+    for (int row = 0, count = keys.size(); row < count; row++) {
       values[row] = (bitmap[(int) (values[row] >>> 6) & (bitmap.length - 1)] >>> values[row]) & 1;
     }
-    return LongVector.of(values);
+    return new LongVector(keys.size(), values, null);
+  }
+
+  private static void hashKeys(Vector keys, long[] hashes) {
+    Arrays.fill(hashes, 0, keys.size(), 0);
+    ValueHashes.mixColumn(keys, keys.size(), hashes);
   }
 
   public void addRows(Vector keys, LongVector weights, float nullWeight) {
-    long[] hashes = ValueHashes.hashRows(List.of(keys), keys.size());
+    hashes = LongArrays.grow(hashes, keys.size(), 0);
+    hashKeys(keys, hashes);
     long[] values = weights.values();
     boolean[] nulls = weights.nulls();
-    for (int row = 0; row < hashes.length; row++) {
+    for (int row = 0, count = keys.size(); row < count; row++) {
       long positive = values[row] & ~(values[row] >> 63);
       addWeight(
           (int) hashes[row] & (bounds.length - 1),

@@ -13,11 +13,12 @@ record CandidateGroupsBuilder(ScanOutput.CandidateGroups output, ResultBuilder g
   public Collector createCollector(ChunkReader reader) {
     Collector collector = groups.createCollector(reader);
     ColumnReader key = reader.getColumn(output.key());
+    long[] buffer = new long[RowBlock.MAX_ROWS];
     return new Collector() {
       @Override
       public void collectRows(FileId segmentId, RowSelection selection) {
-        selection.retainRows(
-            block -> BucketBounds.testMembership(key.readTransient(block), output.buckets()));
+        selection.retainRows(block ->
+            BucketBounds.testMembership(key.readTransient(block), output.buckets(), buffer));
         if (!selection.isEmpty()) {
           collector.collectRows(segmentId, selection);
         }

@@ -8,6 +8,7 @@ import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * evaluated once per dictionary entry or time bucket when that is less work than once per row.
  */
 final class ChunkExpression {
+  /** The dictionary entries that a bulk read decodes in the time of one random access. */
+  private static final int TEXT_RANDOM_ACCESS_COST = 8;
+
   private final Expression expression;
   private final ExpressionEvaluator evaluator;
   private final Map<Integer, ColumnReader> columns = new HashMap<>();
@@ -30,6 +34,8 @@ final class ChunkExpression {
   private @Nullable TimeCoder timeCoder;
   private @Nullable Object lastDictionaryKey;
   private @Nullable CodedValues lastMapping;
+  private int rowsUntilMapping;
+  private boolean readsText;
   private int[] codes = {};
 
   ChunkExpression(Expression expression, ChunkReader reader) {
@@ -38,6 +44,7 @@ final class ChunkExpression {
     Set<Expression.ColumnReference> references = Expressions.collectColumns(expression);
     for (Expression.ColumnReference column : references) {
       columns.put(column.column(), reader.getColumn(column));
+      readsText |= !Vectors.hasSortKeys(column.type());
       if (references.size() == 1
           && reader.isPruningEnabled()
           && (column.type().kind() == TypeKind.TIMESTAMP
@@ -73,28 +80,47 @@ final class ChunkExpression {
       codedValues = new CodedValues.Uniform(readVector(RowBlock.ofRows(0)));
     } else if (columns.size() == 1) {
       CodedValues source = new CodedValues.Stored(columns.values().iterator().next());
-      if (expression instanceof Expression.ColumnReference) {
-        return source.getCodeCount() > 0 ? source : null;
-      }
-      if (timeCoder != null) {
+      boolean isColumn = expression instanceof Expression.ColumnReference;
+      if (!isColumn && timeCoder != null) {
         source = Objects.requireNonNullElse(timeCoder.findBuckets(rowCount), source);
       }
-      Object dictionaryKey = source.getDictionaryKey();
-      if (dictionaryKey.equals(lastDictionaryKey)) {
-        codedValues = lastMapping;
-      } else if (source.getCodeCount() > 0 && source.getCodeCount() <= rowCount) {
-        codedValues = mapDictionary(source);
-        lastMapping = codedValues;
-        lastDictionaryKey = dictionaryKey;
+      if (source.getCodeCount() == 0) {
+        return null;
       }
+      // Numbers are decoded faster than they are looked up.
+      if (!isColumn || !Vectors.hasSortKeys(expression.type())) {
+        codedValues = findMapping(source, rowCount);
+      }
+      return isColumn && codedValues == null ? source : codedValues;
     }
     return codedValues;
+  }
+
+  /** Evaluates a dictionary once the rows of the chunks that share it are enough to repay that. */
+  private @Nullable CodedValues findMapping(CodedValues source, int rowCount) {
+    Object dictionaryKey = source.getDictionaryKey();
+    if (!dictionaryKey.equals(lastDictionaryKey)) {
+      lastDictionaryKey = dictionaryKey;
+      lastMapping = null;
+      rowsUntilMapping =
+          readsText
+              ? Math.ceilDiv(source.getCodeCount(), TEXT_RANDOM_ACCESS_COST)
+              : source.getCodeCount();
+    }
+    if (rowsUntilMapping > 0) {
+      rowsUntilMapping -= rowCount;
+      lastMapping = rowsUntilMapping > 0 ? null : mapDictionary(source);
+    }
+    return lastMapping;
   }
 
   private @Nullable CodedValues mapDictionary(CodedValues source) {
     Vector dictionary = source.readDictionary();
     try {
-      return new CodedValues.Mapped(source, evaluator.evaluate(_ -> dictionary, dictionary.size()));
+      return new CodedValues.Mapped(
+          source,
+          evaluator.evaluate(_ -> dictionary, dictionary.size()),
+          source.getDictionaryKey());
     } catch (SqlException _) {
       // The failing entry may belong to no selected row, so only row-wise evaluation may fail.
       return null;

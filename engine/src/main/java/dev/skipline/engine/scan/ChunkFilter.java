@@ -81,7 +81,7 @@ final class ChunkFilter {
 
   private static void retainPredicate(ChunkExpression predicate, RowSelection selection) {
     if (predicate.prepareChunk(selection.countRows())
-        instanceof CodedValues.Mapped(CodedValues source, LongVector results)) {
+        instanceof CodedValues.Mapped(CodedValues source, LongVector results, _)) {
       boolean[] matchingCodes = new boolean[results.size()];
       int matchCount = 0;
       for (int code = 0; code < matchingCodes.length; code++) {

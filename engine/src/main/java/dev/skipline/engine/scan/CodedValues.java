@@ -77,10 +77,11 @@ interface CodedValues {
   }
 
   /** A function of {@code source}, evaluated once for each of its codes. */
-  record Mapped(CodedValues source, Vector dictionary) implements CodedValues {
+  record Mapped(CodedValues source, Vector dictionary, Object dictionaryKey)
+      implements CodedValues {
     @Override
     public Object getDictionaryKey() {
-      return source.getDictionaryKey();
+      return dictionaryKey;
     }
 
     @Override

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.Aggregator;
-import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +25,7 @@ final class GroupAssigner {
   private final Aggregator aggregator;
   private final List<ChunkExpression> keys;
   private final @Nullable CodedValues[] codedKeys;
+  private final @Nullable CodedValues[] internedKeys;
   private int combinationCount;
   private boolean isDense;
   private int soleGroup;
@@ -42,6 +42,7 @@ final class GroupAssigner {
     this.aggregator = aggregator;
     keys = ChunkExpression.compileAll(aggregator.getKeys(), reader);
     codedKeys = new CodedValues[keys.size()];
+    internedKeys = new CodedValues[keys.size()];
   }
 
   /** Prepares for {@code rowCount} rows, at least one, of the reader's current chunk. */
@@ -68,15 +69,24 @@ final class GroupAssigner {
       return;
     }
     for (int key = 0; key < codedKeys.length; key++) {
-      CodedValues coded = codedKeys[key];
       codedKeys[key] =
-          coded == null
-                  || 2 * coded.getCodeCount() > rowCount
-                  || Vectors.hasSortKeys(aggregator.getKeys().get(key).type())
-              ? null
-              : new CodedValues.Mapped(
-                  coded, aggregator.internKeyValues(key, coded.readDictionary()));
+          codedKeys[key] instanceof CodedValues.Mapped mapped
+              ? internDictionary(key, mapped)
+              : null;
     }
+  }
+
+  private CodedValues internDictionary(int key, CodedValues.Mapped values) {
+    CodedValues interned = internedKeys[key];
+    if (interned == null || !interned.getDictionaryKey().equals(values.getDictionaryKey())) {
+      interned =
+          new CodedValues.Mapped(
+              values.source(),
+              aggregator.internKeyValues(key, values.dictionary()),
+              values.dictionaryKey());
+      internedKeys[key] = interned;
+    }
+    return interned;
   }
 
   /**

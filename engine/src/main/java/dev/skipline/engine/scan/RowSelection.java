@@ -5,6 +5,7 @@ import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
 
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -89,11 +90,11 @@ final class RowSelection {
     for (long rest = block.getPages(); rest != 0; rest &= rest - 1) {
       int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
       for (int word = firstWord; word < firstWord + PAGE_WORDS; word++) {
-        long bits = 0;
-        for (int bit = 0, count = Long.bitCount(bitmap[word]); bit < count; bit++, index++) {
-          bits |= (matches.isNull(index) ? 0 : values[index]) << bit;
-        }
-        bitmap[word] = Long.expand(bits, bitmap[word]);
+        int count = Long.bitCount(bitmap[word]);
+        bitmap[word] =
+            Long.expand(
+                DenseKernels.packBooleans(values, matches.nulls(), index, count), bitmap[word]);
+        index += count;
       }
     }
   }

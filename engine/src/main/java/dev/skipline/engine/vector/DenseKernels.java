@@ -80,6 +80,20 @@ public final class DenseKernels {
     }
   }
 
+  /** Returns a bit for each of up to 64 booleans from {@code from}, set if it is TRUE. */
+  public static long packBooleans(long[] values, boolean @Nullable [] nulls, int from, int count) {
+    long bits = 0;
+    int i = 0;
+    for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      long nullBits = nulls == null ? 0 : VectorMask.fromArray(LONGS, nulls, from + i).toLong();
+      bits |= (LongVector.fromArray(LONGS, values, from + i).eq(1).toLong() & ~nullBits) << i;
+    }
+    for (; i < count; i++) {
+      bits |= (nulls != null && nulls[from + i] ? 0 : values[from + i]) << i;
+    }
+    return bits;
+  }
+
   public static int countFlags(boolean[] flags, int count) {
     int total = 0;
     int i = 0;

@@ -40,7 +40,7 @@ record TopGroupsReader(PartPruner pruner, List<PartRead> reads, GroupQuery query
   /** Bounds what the broker receives when many nodes each send an array of buckets. */
   private static final int MAX_RECEIVED_BUCKETS = 1 << 25;
 
-  private static final int BUCKETS_PER_CANDIDATE = 64;
+  private static final int BUCKETS_PER_CANDIDATE = 512;
   private static final int SAMPLE_ROWS = 8192;
 
   /** Whether most values of a column differ, by table ID and column. It only selects the plan. */
@@ -134,7 +134,7 @@ record TopGroupsReader(PartPruner pruner, List<PartRead> reads, GroupQuery query
           tasks,
           new ScanOutput.GroupBounds(key, weight, getSortKey().nullsFirst(), bucketCount),
           bounds::addSerialized);
-      return bounds.selectGreatest(bucketCount / BUCKETS_PER_CANDIDATE + 8 * (int) query.limit());
+      return bounds.selectGreatest(bucketCount / BUCKETS_PER_CANDIDATE + 12 * (int) query.limit());
     }
   }
 
