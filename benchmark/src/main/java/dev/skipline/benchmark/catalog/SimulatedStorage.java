@@ -2,6 +2,7 @@ package dev.skipline.benchmark.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.cluster.catalog.CatalogConnection;
 import dev.skipline.cluster.catalog.CatalogProtocol;
 import dev.skipline.cluster.catalog.NodeMetrics;
@@ -48,6 +49,7 @@ final class SimulatedStorage implements AutoCloseable {
 
   private final Map<Integer, Queue<FileId>> filesByNode = new ConcurrentHashMap<>();
   private final Map<NodeAddress, Integer> nodeIds = new ConcurrentHashMap<>();
+  private final Queue<Thread> senders = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> closers = new ConcurrentLinkedQueue<>();
 
   private final Path directory;
@@ -96,7 +98,8 @@ final class SimulatedStorage implements AutoCloseable {
             new NodeMetrics(0, 0, 1, Long.MAX_VALUE, 0),
             Map.of());
     Thread sender = Thread.startVirtualThread(() -> sendHeartbeats(catalog, heartbeat));
-    closers.addAll(List.of(sender::interrupt, server::close, rpc::close));
+    senders.add(sender);
+    closers.addAll(List.of(server::close, rpc::close));
   }
 
   StoredFile placeFile(LocalFile file, Placement placement) {
@@ -123,6 +126,7 @@ final class SimulatedStorage implements AutoCloseable {
       CatalogConnection catalog, CatalogProtocol.Heartbeat heartbeat) {
     while (!Thread.currentThread().isInterrupted()) {
       try {
+        catalog.connectToAllMembers();
         catalog.callLeader(CatalogProtocol.HEARTBEAT, heartbeat, TIMEOUT);
       } catch (SqlException _) {
         // The report counts the nodes that the leader has marked as down.
@@ -133,6 +137,8 @@ final class SimulatedStorage implements AutoCloseable {
 
   @Override
   public void close() {
+    senders.forEach(Thread::interrupt);
+    senders.forEach(Uninterruptibles::joinUninterruptibly);
     closers.forEach(Runnable::run);
   }
 }

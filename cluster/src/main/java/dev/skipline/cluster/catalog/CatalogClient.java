@@ -270,6 +270,7 @@ public final class CatalogClient implements AutoCloseable {
   }
 
   private void renewLeases() {
+    connection.connectToAllMembers();
     if (broker != null) {
       NodeMetrics metrics =
           sampler.sampleMetrics(broker.dataDirectory().toFile().getUsableSpace(), 0);

@@ -62,6 +62,11 @@ public final class CatalogConnection {
     knownMembers.addAll(members);
   }
 
+  /** Call it periodically, so that a failover does not begin with a handshake from every node. */
+  public void connectToAllMembers() {
+    knownMembers.forEach(rpc::openConnection);
+  }
+
   public ConfirmedRead findLeader(Duration timeout) {
     return readConfirmed(ReadRequest.LEADER_ONLY, System.nanoTime() + timeout.toNanos());
   }

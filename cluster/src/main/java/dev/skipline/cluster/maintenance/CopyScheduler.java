@@ -49,6 +49,7 @@ final class CopyScheduler {
   private final BlockingQueue<Completion> completions = new LinkedBlockingQueue<>();
   private final Map<Long, List<ReplicaChange>> changesByPlannedPosition = new HashMap<>();
   private final List<ReplicaTask> queuedTasks = new ArrayList<>();
+  private int maxRunningCount;
   private long copiedBytes;
 
   CopyScheduler(LeaderTerm term, RpcClient rpc, InventoryTracker inventories) {
@@ -57,7 +58,8 @@ final class CopyScheduler {
     files = new FileClient(rpc);
   }
 
-  void replaceQueue(List<ReplicaTask> tasks) {
+  void replaceQueue(List<ReplicaTask> tasks, int maxRunningCount) {
+    this.maxRunningCount = maxRunningCount;
     queuedTasks.clear();
     tasks.stream()
         .filter(task -> !runningCopies.containsKey(task.getFile().id()))
@@ -109,7 +111,7 @@ final class CopyScheduler {
       recordChange(task, state.position());
       return true;
     }
-    if (!isFree(targetId)) {
+    if (runningCopies.size() >= maxRunningCount || !isFree(targetId)) {
       return false;
     }
     List<Integer> sourceIds = task.sourceIds().stream().filter(this::isFree).toList();

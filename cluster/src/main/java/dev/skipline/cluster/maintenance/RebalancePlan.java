@@ -5,15 +5,19 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.cluster.catalog.state.CatalogState;
 import dev.skipline.cluster.catalog.state.StorageNodeInfo;
 import dev.skipline.cluster.placement.PlacementInput;
+import dev.skipline.cluster.rewrite.CompactionPolicy;
 import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -33,14 +37,18 @@ final class RebalancePlan {
   private static final int RECENT_TOLERANCE_FILES = 3;
 
   private final ClusterView view;
+  private final IntPredicate isPersistent;
+  private final Set<Integer> outlierIds = new HashSet<>();
   private final CatalogState state;
   private final List<StorageNodeInfo> nodes;
   private final long[] storedBytes;
   private final long[] recentBytes;
   private final Map<FileId, ReplicaTask> tasks = new LinkedHashMap<>();
 
-  RebalancePlan(ClusterView view) {
+  /** Corrects only the outliers for which {@code isPersistent} holds. */
+  RebalancePlan(ClusterView view, IntPredicate isPersistent) {
     this.view = view;
+    this.isPersistent = isPersistent;
     state = view.getState();
     PlacementInput usages = PlacementInput.of(state);
     nodes = usages.listWritableNodes();
@@ -66,6 +74,10 @@ final class RebalancePlan {
     return List.copyOf(tasks.values());
   }
 
+  Set<Integer> getOutlierIds() {
+    return outlierIds;
+  }
+
   private void levelBytes(
       List<StorageNodeInfo> group, long[] bytes, boolean recent, long minTolerance) {
     double mean = group.stream().mapToLong(node -> bytes[node.id()]).average().orElse(0);
@@ -74,18 +86,26 @@ final class RebalancePlan {
     Set<StorageNodeInfo> outliers =
         group.stream()
             .filter(node -> Math.abs(bytes[node.id()] - mean) > tolerance)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+    outliers.forEach(node -> outlierIds.add(node.id()));
+    outliers.removeIf(node -> !isPersistent.test(node.id()));
     if (outliers.isEmpty()) {
       return;
     }
     Comparator<StorageNodeInfo> byBytes = Comparator.comparingLong(node -> bytes[node.id()]);
     List<StorageNodeInfo> sources =
         group.stream().filter(node -> bytes[node.id()] > mean).sorted(byBytes.reversed()).toList();
+    Set<FileId> mergingPartIds =
+        state.tables().values().stream()
+            .flatMap(CompactionPolicy::streamPendingMerges)
+            .flatMap(List::stream)
+            .map(Part::getId)
+            .collect(Collectors.toSet());
     Map<Integer, List<LiveFile>> filesBySource =
         LiveFile.groupByNode(
             state,
             sources.stream().map(StorageNodeInfo::id).toList(),
-            file -> file.recent() == recent);
+            file -> file.recent() == recent && !mergingPartIds.contains(file.part().getId()));
     int maxTaskCount = tasks.size() + RepairPlan.MAX_TASK_COUNT * group.size() / nodes.size() / 2;
     for (StorageNodeInfo source : sources) {
       List<LiveFile> files = requireNonNull(filesBySource.get(source.id()));

@@ -30,6 +30,11 @@ final class ReplicaMaintainer {
 
   private static final int IDLE_BACKOFF = 100;
 
+  private static final long REBALANCE_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final int MANY_FILES_PER_NODE = 8;
+  private static final int NODES_PER_REBALANCE_COPY = 10;
+  private static final int MIN_REBALANCE_COPIES = 4;
+
   private final LeaderTerm term;
   private final FailureDetector detector;
   private final InventoryTracker inventories;
@@ -39,6 +44,9 @@ final class ReplicaMaintainer {
 
   /** For each draining node, a write ID from which on no write places files on it. */
   private final Map<Integer, Long> drainWriteIds = new HashMap<>();
+
+  /** When rebalancing may begin for each node whose bytes are far from the mean. */
+  private final Map<Integer, Long> rebalanceDueNanos = new HashMap<>();
 
   private @Nullable ClusterView plannedView;
   private @Nullable RepairPlan plan;
@@ -120,15 +128,37 @@ final class ReplicaMaintainer {
     List<ReplicaTask> tasks = repair.getTasks();
     // Rebalancing during an outage would be undone when the nodes return.
     if (tasks.isEmpty() && repair.underReplicatedFileCount == repair.unavailableFileCount) {
-      tasks = new RebalancePlan(view).getTasks();
+      tasks = planRebalance(view, repair.fileCount);
+      copies.replaceQueue(
+          tasks,
+          Math.max(
+              MIN_REBALANCE_COPIES, view.getState().nodes().size() / NODES_PER_REBALANCE_COPY));
+    } else {
+      copies.replaceQueue(tasks, Integer.MAX_VALUE);
     }
-    copies.replaceQueue(tasks);
     plannedView = view;
     planOutdated = false;
     planHadTasks = !tasks.isEmpty();
     planCpuNanos = threads.getCurrentThreadCpuTime() - startCpuNanos;
     planEndNanos = System.nanoTime();
     return repair;
+  }
+
+  /** Loads and compaction cause passing imbalances, so only a new node is corrected at once. */
+  private List<ReplicaTask> planRebalance(ClusterView view, long fileCount) {
+    CatalogState state = view.getState();
+    long now = System.nanoTime();
+    RebalancePlan rebalance =
+        new RebalancePlan(view, nodeId -> now - rebalanceDueNanos.getOrDefault(nodeId, now) > 0);
+    rebalanceDueNanos.keySet().retainAll(rebalance.getOutlierIds());
+    double meanBytes =
+        state.nodeFiles().values().stream().mapToLong(NodeFiles::storedBytes).average().orElse(0);
+    boolean hasManyFiles = fileCount >= (long) MANY_FILES_PER_NODE * state.nodes().size();
+    for (int nodeId : rebalance.getOutlierIds()) {
+      boolean isNew = hasManyFiles && state.getNodeFiles(nodeId).storedBytes() < meanBytes / 4;
+      rebalanceDueNanos.putIfAbsent(nodeId, isNew ? now : now + REBALANCE_DELAY_NANOS);
+    }
+    return rebalance.getTasks();
   }
 
   /**

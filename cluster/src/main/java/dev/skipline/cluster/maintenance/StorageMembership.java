@@ -144,6 +144,7 @@ public final class StorageMembership implements AutoCloseable {
   private void sendHeartbeat() {
     NodeIdentity node = requireNonNull(identity);
     try {
+      catalog.connectToAllMembers();
       NodeMetrics metrics =
           sampler.sampleMetrics(store.getUsableBytes(), store.listDamagedFiles().size());
       Heartbeat heartbeat =

@@ -6,6 +6,7 @@ import dev.skipline.storage.part.Table;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Decides which parts of one projection and day to merge; see journal/compaction.md. */
 public final class CompactionPolicy {
@@ -26,10 +27,15 @@ public final class CompactionPolicy {
 
   /** Returns how many of the table's (projection, day) pairs still have parts to merge. */
   public static long countPendingMerges(Table table) {
+    return streamPendingMerges(table).count();
+  }
+
+  /** Returns the parts that are still to be merged, by projection and day. */
+  public static Stream<List<Part>> streamPendingMerges(Table table) {
     return table.partsByProjection().values().stream()
         .flatMap(parts -> parts.getPartsByDay().values().stream())
-        .filter(parts -> listCandidates(parts).size() > 1)
-        .count();
+        .map(CompactionPolicy::listCandidates)
+        .filter(candidates -> candidates.size() > 1);
   }
 
   /**

@@ -78,7 +78,7 @@ final class ClientConnection extends FrameHandler {
   }
 
   boolean isClosed() {
-    return closeReason != null;
+    return closeReason != null || connected.cause() != null;
   }
 
   long getSilenceNanos() {

@@ -36,15 +36,21 @@ public final class RpcClient implements AutoCloseable {
   public <Q, R> CompletableFuture<R> call(
       NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
     ByteBuffer payload = RecordCodec.encode(method.requestType(), request);
-    return connections
-        .compute(
-            new Route(address, method.bulk()),
-            (_, existing) ->
-                existing != null && !existing.isClosed()
-                    ? existing
-                    : new ClientConnection(
-                        address, (method.bulk() ? bulkEventLoops : eventLoops).next(), tls))
-        .startCall(method, payload, timeout);
+    return getConnection(address, method.bulk()).startCall(method, payload, timeout);
+  }
+
+  /** Begins to connect unless connected, so that a later call needs no handshake. */
+  public void openConnection(NodeAddress address) {
+    getConnection(address, false);
+  }
+
+  private ClientConnection getConnection(NodeAddress address, boolean bulk) {
+    return connections.compute(
+        new Route(address, bulk),
+        (_, existing) ->
+            existing != null && !existing.isClosed()
+                ? existing
+                : new ClientConnection(address, (bulk ? bulkEventLoops : eventLoops).next(), tls));
   }
 
   /** Like {@link #call}, but waits for the response and throws the {@code SqlException}. */

@@ -10,7 +10,9 @@ import dev.skipline.core.schema.SchemaChange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -127,6 +129,30 @@ class CatalogGroupTest {
       cluster.startNodes(MEMBERS);
 
       assertThat(readTableNames(cluster.createClient())).containsExactly("acknowledged");
+    }
+  }
+
+  @Test
+  void restartsAfterTornAppendsOnAllMembersAndAfterTwoWipes() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 3)) {
+      cluster.createClient().changeSchema(TestCatalog.createTable("acknowledged"));
+      cluster.stopNodes(MEMBERS);
+      assertThat(findFiles("", "log_inprogress")).hasSize(3);
+      for (Path segment : findFiles("", "log_inprogress")) {
+        Files.write(
+            segment, Arrays.copyOf(new byte[] {100, 8, 1, 16, 9}, 4096), StandardOpenOption.APPEND);
+      }
+      cluster.startNodes(MEMBERS);
+      assertThat(readTableNames(cluster.createClient())).containsExactly("acknowledged");
+
+      String leader = cluster.findLeaderName();
+      String follower = MEMBERS[leader.equals(MEMBERS[0]) ? 1 : 0];
+      cluster.createClient().changeSchema(TestCatalog.createTable("later"));
+      cluster.stopNodes(follower, leader);
+      cluster.wipeDisk(leader);
+      cluster.wipeDisk(follower);
+      cluster.startNodes(leader, follower);
+      assertThat(readTableNames(cluster.createClient())).containsExactly("acknowledged", "later");
     }
   }
 

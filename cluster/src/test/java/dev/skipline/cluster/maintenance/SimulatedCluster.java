@@ -69,7 +69,8 @@ final class SimulatedCluster {
   }
 
   List<ReplicaTask> planRebalance() {
-    return new RebalancePlan(new ClusterView(catalog.getState(), _ -> Duration.ZERO, Map.of()))
+    return new RebalancePlan(
+            new ClusterView(catalog.getState(), _ -> Duration.ZERO, Map.of()), _ -> true)
         .getTasks();
   }
 

@@ -37,6 +37,10 @@ final class RaftSettings {
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.ONE_DAY);
     RaftServerConfigKeys.setStagingTimeout(properties, ofMillis(20_000));
 
+    // An append torn by power loss is a checksum error in the preallocated tail. Dropping entries
+    // is
+    // a rollback, which the recovery floor makes safe.
+    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
     // Logging the commit index would double the fsyncs of a commit.
     Log.setLogMetadataEnabled(properties, false);
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_RECORD_BYTES + 1024));

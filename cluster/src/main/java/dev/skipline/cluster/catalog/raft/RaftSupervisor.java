@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class RaftSupervisor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftSupervisor.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration SUPERVISION_INTERVAL = Duration.ofMillis(250);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
   private static final long MIN_USABLE_BYTES = 4 << 20;
 
@@ -108,7 +109,10 @@ public final class RaftSupervisor implements AutoCloseable {
               member.getTransport().findFloor());
         }
         while (member.isAlive()) {
-          Thread.sleep(POLL_INTERVAL);
+          // Followers exchange no messages until an election, which should not wait for a
+          // handshake.
+          member.getVoterSets().forEach(voters -> voters.forEach(rpc::openConnection));
+          Thread.sleep(SUPERVISION_INTERVAL);
         }
         try {
           LOGGER.warn("Restarting the Raft server after a failure");

@@ -165,8 +165,12 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     }
     // A pre-vote carries the old term, and must succeed for the member to get past it.
     long term = request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm();
-    return RequestVoteReplyProto.parseFrom(
-        callPeer(REQUEST_VOTE, term, request.getServerRequest(), request));
+    var reply =
+        RequestVoteReplyProto.parseFrom(
+            callPeer(REQUEST_VOTE, term, request.getServerRequest(), request));
+    // Ratis ignores a voter that reports an empty log, so two wiped members would block the third
+    // for good.
+    return reply.toBuilder().clearLastEntry().build();
   }
 
   @Override

@@ -44,14 +44,19 @@ final class NodeEditor {
     putNode(
         new StorageNodeInfo(
             node.id(), node.address(), node.zone(), node.health(), command.draining()));
-    long remainingCount = editor.nodes.values().stream().filter(other -> !other.draining()).count();
-    if (command.draining() && remainingCount < editor.previous.replicaCount()) {
+    if (command.draining()) {
+      checkNodeCount(editor.previous.replicaCount());
+    }
+  }
+
+  void checkNodeCount(int replicaCount) {
+    long nodeCount = editor.nodes.values().stream().filter(node -> !node.draining()).count();
+    if (nodeCount < replicaCount) {
       throw SqlException.of(
           SqlState.INVALID_PARAMETER_VALUE,
-          "draining storage node %d would leave %d nodes for %d replicas",
-          node.id(),
-          remainingCount,
-          editor.previous.replicaCount());
+          "the change would leave %d nodes for %d replicas",
+          nodeCount,
+          replicaCount);
     }
   }
 

@@ -64,7 +64,10 @@ final class StateEditor {
       }
       case CatalogCommand.AbortWrite(long writeId) -> openWrites = openWrites.minus(writeId);
       case Commit commit -> value = new CommitEditor(this, commit).applyCommit();
-      case CatalogCommand.SetReplicaCount(int count) -> setReplicaCount(count);
+      case CatalogCommand.SetReplicaCount(int count) -> {
+        setReplicaCount(count);
+        new NodeEditor(this).checkNodeCount(count);
+      }
       case CatalogCommand.RegisterNode command ->
           value = new NodeEditor(this).registerNode(command);
       case CatalogCommand.SetNodeHealth(var healthByNode) ->

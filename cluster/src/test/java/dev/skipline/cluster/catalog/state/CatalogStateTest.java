@@ -154,6 +154,7 @@ class CatalogStateTest {
     catalog.submitCommand(new CatalogCommand.SetDraining(1, true));
     catalog.submitCommand(new CatalogCommand.SetDraining(4, true));
     assertRejected(new CatalogCommand.SetDraining(5, true), "would leave 2 nodes");
+    assertRejected(new CatalogCommand.SetReplicaCount(4), "3 nodes for 4 replicas");
     assertRejected(new CatalogCommand.RemoveNode(1), "not drained");
     catalog.submitCommand(new CatalogCommand.RemoveNode(4));
     assertThat(catalog.getState().nodes()).containsOnlyKeys(1, 2, 3, 5);
