@@ -49,3 +49,8 @@ SELECT id, seconds = 0 OR (SELECT 100 / c.seconds) > 2, NOT (seconds <> 0 AND (S
 SELECT tower, (WITH r AS (SELECT max(cost) m FROM repairs WHERE tower = t.tower) SELECT a.m + (SELECT m FROM r) FROM r a) FROM towers t
 SELECT id FROM calls c WHERE seconds IN (SELECT cost FROM repairs WHERE tower = c.tower)
 SELECT count(DISTINCT (SELECT random() WHERE c.dropped)) > 9, EXISTS (SELECT) FROM calls c
+SELECT id, EXISTS (SELECT * FROM repairs r WHERE c.tower = r.tower AND cost > 100), NOT EXISTS (SELECT FROM calls d WHERE d.dropped AND d.seconds + 1 = c.seconds) FROM calls c
+SELECT id, EXISTS (SELECT 1 FROM calls d WHERE d.charge = c.seconds), EXISTS (SELECT 1 FROM calls d WHERE d.seconds::float8 = c.charge) FROM calls c
+SELECT id, EXISTS (SELECT 1 FROM repairs WHERE tower = c.tower AND cost > c.tower), EXISTS (SELECT 1 FROM repairs WHERE c.tower = '3') FROM calls c
+SELECT id, EXISTS (SELECT count(*) FROM repairs WHERE tower = c.tower), EXISTS (SELECT 1 FROM repairs WHERE tower = c.tower OFFSET 1) FROM calls c
+SELECT tower, EXISTS (WITH u AS (SELECT * FROM towers WHERE tower > 3) SELECT t.region FROM u WHERE u.region = t.region) FROM towers t

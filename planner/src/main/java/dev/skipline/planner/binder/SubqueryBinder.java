@@ -1,34 +1,53 @@
 package dev.skipline.planner.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.planner.plan.BrokerFunction;
 import dev.skipline.planner.plan.Plan;
 import dev.skipline.planner.sql.Node;
+import dev.skipline.planner.sql.Query;
 import dev.skipline.planner.sql.SqlLimits;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Binds a subquery in an expression as a function of the outer columns that it reads. Each call
  * binds the subquery again with those values as constants, so they prune like literals. Without
  * outer columns the function is called during binding, and its result prunes the outer query.
+ *
+ * <p>An EXISTS that is correlated by one equality switches to reading all its keys once the calls
+ * so far have cost as much as that scan.
  */
 final class SubqueryBinder {
   private static final int BYTES_PER_CACHED_VALUE = 64;
+
+  /** One call takes about as long as scanning this many rows. */
+  private static final long ROWS_PER_CALL = 1 << 20;
 
   private final ExpressionBinder outer;
   private final Node.Subquery subquery;
   private final Map<Node.ColumnName, Expression> outerColumns = new LinkedHashMap<>();
   private final Map<List<@Nullable Object>, Result> results = new HashMap<>();
+
+  private long tableRowCount;
+  private boolean hasTriedKeys;
+
+  /** Answers an EXISTS from the keys of all its matching rows. */
+  private @Nullable Predicate<List<@Nullable Object>> keyTest;
 
   private record Result(@Nullable Object value) {}
 
@@ -37,9 +56,11 @@ final class SubqueryBinder {
     this.subquery = subquery;
   }
 
-  Expression bindSubquery() {
+  /**
+   * Binds the subquery without running it, collects its outer columns and returns its column types.
+   */
+  private List<DataType> checkSubquery() {
     BindContext context = outer.context;
-    int volatileCount = context.getVolatileCount();
     Map<Expression, Expression> placeholders = new HashMap<>();
     EnclosingScope.ColumnResolver resolver =
         name -> {
@@ -48,8 +69,21 @@ final class SubqueryBinder {
               ? null
               : placeholders.computeIfAbsent(column, _ -> context.createPlaceholder(column.type()));
         };
-    List<DataType> types =
-        Vectors.getTypes(bindQuery(context.startNestedPass(false), resolver).plan().outputs());
+    Plan plan = bindQuery(context.startNestedPass(false), resolver).plan();
+    tableRowCount = countTableRows(plan);
+    return Vectors.getTypes(plan.outputs());
+  }
+
+  private static long countTableRows(Plan plan) {
+    return plan instanceof Plan.Scan scan
+        ? scan.table().getParts(Projection.BASE_ID).getRowCount()
+        : plan.getInputs().stream().mapToLong(SubqueryBinder::countTableRows).sum();
+  }
+
+  Expression bindSubquery() {
+    BindContext context = outer.context;
+    int volatileCount = context.getVolatileCount();
+    List<DataType> types = checkSubquery();
     if (subquery.kind() != Node.SubqueryKind.EXISTS && types.size() != 1) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
     }
@@ -67,13 +101,60 @@ final class SubqueryBinder {
                     values.values(),
                     (key, cached) ->
                         cached == null || isVolatile
-                            ? new Result(computeResult(key, types))
+                            ? new Result(
+                                !isVolatile && prepareKeyTest()
+                                    ? (Object) requireNonNull(keyTest).test(key)
+                                    : computeResult(key, types))
                             : cached)
                 .value;
     var function =
         new BrokerFunction(
             Vectors.getTypes(arguments), arguments.size(), resultType, false, isVolatile, body);
     return BrokerCalls.bindCall("subquery", function, arguments, context);
+  }
+
+  /** Returns whether {@link #keyTest} is available, reading the keys if that is due. */
+  private boolean prepareKeyTest() {
+    if (!hasTriedKeys
+        && subquery.kind() == Node.SubqueryKind.EXISTS
+        && outerColumns.size() == 1
+        && results.size() * ROWS_PER_CALL > tableRowCount) {
+      hasTriedKeys = true;
+      outerColumns.forEach((name, column) -> keyTest = createKeyTest(name, column.type()));
+    }
+    return keyTest != null;
+  }
+
+  /** Returns null if the subquery has another form, or its keys are too many or raise an error. */
+  private @Nullable Predicate<List<@Nullable Object>> createKeyTest(
+      Node.ColumnName name, DataType type) {
+    Query query = ExistsRewriter.selectKeys(subquery.query(), name);
+    if (query == null) {
+      return null;
+    }
+    SubqueryBinder keys =
+        new SubqueryBinder(outer, new Node.Subquery(Node.SubqueryKind.SET, query));
+    ExpressionEvaluator membership;
+    try {
+      List<DataType> keyTypes = keys.checkSubquery();
+      if (!keys.outerColumns.isEmpty() || keyTypes.getFirst().elementType() != null) {
+        return null;
+      }
+      Constant keyArray =
+          new Constant(
+              keys.computeResult(List.of(), keyTypes), DataType.ofArray(keyTypes.getFirst()));
+      membership =
+          ExpressionEvaluator.compile(
+              outer.context.createCall(
+                  "any", List.of(new Expression.ColumnReference(0, type), keyArray)));
+    } catch (SqlException failure) {
+      // The calls for single values read fewer rows, and repeat any error that concerns them.
+      return null;
+    }
+    return values ->
+        Long.valueOf(1)
+            .equals(
+                membership.evaluate(_ -> VectorBuilder.buildVector(type, values), 1).getValue(0));
   }
 
   private @Nullable Object computeResult(List<@Nullable Object> values, List<DataType> types) {
