@@ -221,4 +221,22 @@ public final class BitmapKernels {
       }
     }
   }
+
+  /**
+   * Writes {@code table[index]} for each of {@code indexes[0..count)} as bits from {@code
+   * firstWord} on. {@code flags} is temporary storage, rounded up to whole words.
+   */
+  static void lookUpFlags(
+      int[] indexes, int count, boolean[] table, boolean[] flags, long[] bitmap, int firstWord) {
+    for (int i = 0; i < count; i++) {
+      flags[i] = table[indexes[i]];
+    }
+    for (int word = 0; word * Long.SIZE < count; word++) {
+      long bits = 0;
+      for (int bit = 0; bit < Long.SIZE; bit += BYTE_LANES) {
+        bits |= VectorMask.fromArray(BYTES, flags, word * Long.SIZE + bit).toLong() << bit;
+      }
+      bitmap[firstWord + word] = bits;
+    }
+  }
 }

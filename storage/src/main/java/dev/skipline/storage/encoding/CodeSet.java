@@ -1,6 +1,7 @@
 package dev.skipline.storage.encoding;
 
 import dev.skipline.storage.synopsis.DomainSearch;
+import it.unimi.dsi.fastutil.booleans.BooleanArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,6 +18,7 @@ final class CodeSet {
   private long @Nullable [] table;
 
   private int tableShift;
+  private boolean[] flags = BooleanArrays.EMPTY_ARRAY;
 
   /** Adds a range, unless it is empty. Neither bound may be below that of an earlier range. */
   void addRange(long low, long high) {
@@ -60,6 +62,23 @@ final class CodeSet {
 
   boolean contains(long code) {
     return intersects(code, code);
+  }
+
+  /** Returns whether each code from 0 to at least {@code codeCount} (exclusive) is a member. */
+  boolean[] getFlags(int codeCount) {
+    if (flags.length < codeCount) {
+      flags = new boolean[Math.max(codeCount, 2 * flags.length)];
+      for (int range = findRange(0);
+          range < getRangeCount() && getLow(range) < flags.length;
+          range++) {
+        Arrays.fill(
+            flags,
+            (int) Math.max(0, getLow(range)),
+            (int) Math.min(flags.length - 1L, getHigh(range)) + 1,
+            true);
+      }
+    }
+    return flags;
   }
 
   /** Returns a bit for each of {@code codes[from..from + 64)}. The set must not be empty. */

@@ -7,7 +7,7 @@ import java.util.Arrays;
 /** Frame of reference: differences from one base at one bit width. Width 0 is a constant. */
 final class PackedSequence extends LongSequence {
   /** With more ranges, one table lookup per value is faster than one SIMD pass per range. */
-  private static final int MAX_RANGE_PASSES = 12;
+  private static final int MAX_RANGE_PASSES = 8;
 
   private final ChecksummedFile file;
   private final int dataOffset;
@@ -82,11 +82,7 @@ final class PackedSequence extends LongSequence {
       int count = Math.min(batchLength, to - start);
       int word = firstWord + (start - from) / Long.SIZE;
       if (usesTable) {
-        long[] values = ReadBuffers.get().longs;
-        readLongs(start, start + count, values, 0);
-        for (int index = 0; index < count; index += Long.SIZE) {
-          bitmap[word++] = codes.findMembers(values, index);
-        }
+        lookUpMatches(codes, start, count, bitmap, word);
         continue;
       }
       byte[] packed = copyPacked(start, count);
@@ -98,6 +94,25 @@ final class PackedSequence extends LongSequence {
         UnpackKernels.markRange(
             packed, width, low, high, bitmap, word, Math.ceilDiv(count, Long.SIZE));
       }
+    }
+  }
+
+  private void lookUpMatches(CodeSet codes, int from, int count, long[] bitmap, int firstWord) {
+    ReadBuffers buffers = ReadBuffers.get();
+    if (width <= Short.SIZE && base >= 0 && base <= ColumnChunk.MAX_ROWS) {
+      readInts(from, from + count, buffers.ints, 0);
+      BitmapKernels.lookUpFlags(
+          buffers.ints,
+          count,
+          codes.getFlags((int) base + (1 << width)),
+          buffers.flags,
+          bitmap,
+          firstWord);
+      return;
+    }
+    readLongs(from, from + count, buffers.longs, 0);
+    for (int index = 0; index < count; index += Long.SIZE) {
+      bitmap[firstWord + index / Long.SIZE] = codes.findMembers(buffers.longs, index);
     }
   }
 

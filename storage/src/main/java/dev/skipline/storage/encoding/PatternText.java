@@ -1,6 +1,7 @@
 package dev.skipline.storage.encoding;
 
 import dev.skipline.core.vector.TextVector;
+import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.io.LittleEndian;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class PatternText implements TextSequence {
   /** Lookup tables replace division once this many strings have been decoded. */
   private static final int TABLE_THRESHOLD = 96;
+
+  private static final long LOW_BITS = 0x7F7F7F7F7F7F7F7FL;
 
   private final TextPattern pattern;
   private final LongSequence[] words;
@@ -56,7 +59,7 @@ final class PatternText implements TextSequence {
     }
     // Each group stores eight bytes, and the next group overwrites the excess.
     int stride = pattern.getStart(groupCount - 1) + Long.BYTES;
-    byte[] bytes = new byte[count * stride];
+    byte[] bytes = new byte[count * stride + Long.BYTES];
     long[] values = ReadBuffers.get().getCodes(count);
     for (int group = 0; group < groupCount; group++) {
       if (group == 0 || pattern.getWord(group) != pattern.getWord(group - 1)) {
@@ -90,10 +93,13 @@ final class PatternText implements TextSequence {
       starts[i] = i * stride;
       ends[i] = i * stride + minLength;
     }
-    for (int position = minLength; position < pattern.getMaxLength(); position++) {
+    for (int position = minLength; position < pattern.getMaxLength(); position += Long.BYTES) {
+      int length = Math.min(Long.BYTES, pattern.getMaxLength() - position);
+      long highBits = ~LOW_BITS & BitPacker.getMask(length * Byte.SIZE);
       for (int i = 0; i < count; i++) {
-        // Adds 1 for a byte that is not 0.
-        ends[i] += -(bytes[starts[i] + position] & 0xFF) >>> 31;
+        // Counts the bytes that are not 0.
+        long word = LittleEndian.getLong(bytes, starts[i] + position);
+        ends[i] += Long.bitCount((((word & LOW_BITS) + LOW_BITS) | word) & highBits);
       }
     }
     return new TextVector(count, bytes, starts, ends, null);

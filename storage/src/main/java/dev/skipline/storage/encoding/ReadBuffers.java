@@ -30,6 +30,7 @@ final class ReadBuffers {
 
   final long[] longs = new long[CAPACITY];
   final int[] ints = new int[CAPACITY];
+  final boolean[] flags = new boolean[CAPACITY];
   final long[] matches = new long[MAX_WORDS];
   final Level[] levels = new Level[LongSequence.MAX_DEPTH];
   private long[] codes = {};
