@@ -67,20 +67,6 @@ public record TextDomain(byte[][] bounds, boolean includesNull) implements Domai
     return countBoundsUpTo(bytes, start, end) % 2 == 1;
   }
 
-  /** Whether any string from {@code min} to {@code max}, inclusive, is in the domain. */
-  public boolean overlapsRange(byte[] min, byte[] max) {
-    int count = countBoundsUpTo(min, 0, min.length);
-    return count % 2 == 1
-        || (count < bounds.length && Arrays.compareUnsigned(bounds[count], max) <= 0);
-  }
-
-  /** Whether every string from {@code min} to {@code max}, inclusive, is in the domain. */
-  public boolean containsRange(byte[] min, byte[] max) {
-    int count = countBoundsUpTo(min, 0, min.length);
-    return count % 2 == 1
-        && (count == bounds.length || Arrays.compareUnsigned(max, bounds[count]) < 0);
-  }
-
   @Override
   public TextDomain withNull(boolean includesNull) {
     return new TextDomain(bounds, includesNull);

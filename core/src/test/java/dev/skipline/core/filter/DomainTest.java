@@ -52,13 +52,6 @@ class DomainTest {
           .isEqualTo(!longs.intersect(LongDomain.ofRange(min, max)).isEmpty());
       assertThat(longs.containsRange(min, max))
           .isEqualTo(longs.contains(LongDomain.ofRange(min, max)));
-
-      TextDomain strings = (TextDomain) generateDomain(DataType.TEXT, STRINGS);
-      byte[] first = ((String) STRINGS.get(low)).getBytes(UTF_8);
-      byte[] last = ((String) STRINGS.get(high)).getBytes(UTF_8);
-      TextDomain range = TextDomain.ofRange(first, TextDomain.getSuccessor(last));
-      assertThat(strings.overlapsRange(first, last)).isEqualTo(!strings.intersect(range).isEmpty());
-      assertThat(strings.containsRange(first, last)).isEqualTo(strings.contains(range));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skipline.integration.differential.DifferentialSession.Mode;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +171,23 @@ class PruningHazardTest extends DifferentialTestBase {
   }
 
   @Test
+  void theFirstAndLastTimeOfAPartAreInclusive() throws Exception {
+    String time = "timestamptz '1970-01-01 00:00Z' + ($ - 1501) * interval '1 microsecond'";
+    // The first load spans midnight, so it becomes two parts.
+    createTableWithOptions(
+        "time_column = 'v'",
+        "timestamptz",
+        time.replace("$", "n"),
+        time.replace("$", "nullif(n, 7) + 2500"));
+    compareAllOperators(
+        "v",
+        Stream.of("1", "1024", "1025", "1500", "1501", "2500", "2501", "5000")
+            .map(row -> time.replace("$", row))
+            .toArray(String[]::new));
+    assertAllPrune("v >= " + time.replace("$", "2500"), "v <= " + time.replace("$", "1501"));
+  }
+
+  @Test
   void onlyMonotonicFunctionsAreInverted() throws Exception {
     createTable("integer", "n - 1250", "n + 8000", "-n - 8000", "n + 16777000");
     for (String function :
@@ -281,9 +299,13 @@ class PruningHazardTest extends DifferentialTestBase {
    * gives the column {@code v} as a function of the row number {@code n}.
    */
   private void createTable(String type, String... valueExpressions) throws Exception {
+    createTableWithOptions("time_column = 'load_day'", type, valueExpressions);
+  }
+
+  private void createTableWithOptions(String options, String type, String... valueExpressions)
+      throws Exception {
     session.executeOnBoth("DROP TABLE IF EXISTS hazard");
-    session.createTable(
-        "hazard", "load_day date, payload integer, v " + type, "time_column = 'load_day'");
+    session.createTable("hazard", "load_day date, payload integer, v " + type, options);
     for (int load = 0; load < valueExpressions.length; load++) {
       session.loadQueryResult(
           "hazard",
