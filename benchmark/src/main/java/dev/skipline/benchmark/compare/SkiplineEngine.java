@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A local Skipline cluster, queried through the PostgreSQL protocol. */
 final class SkiplineEngine implements Engine {
+  private static final String OVERLOAD_STATE = "53000";
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   private final LocalCluster cluster;
@@ -60,7 +61,19 @@ final class SkiplineEngine implements Engine {
   @Override
   public List<List<@Nullable String>> executeQuery(String sql, boolean useCache)
       throws SQLException, InterruptedException {
-    return (useCache ? cachedConnections : uncachedConnections).executeSql(sql);
+    long deadline = System.nanoTime() + TIMEOUT.toNanos();
+    while (true) {
+      try {
+        return (useCache ? cachedConnections : uncachedConnections).executeSql(sql);
+      } catch (SQLException failure) {
+        // A class of long scans alone exceeds their admission quota. Refused attempts count as CPU
+        // time.
+        if (!OVERLOAD_STATE.equals(failure.getSQLState()) || System.nanoTime() > deadline) {
+          throw failure;
+        }
+        Thread.sleep(500);
+      }
+    }
   }
 
   @Override

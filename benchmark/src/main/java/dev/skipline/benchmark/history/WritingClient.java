@@ -24,6 +24,8 @@ final class WritingClient {
   private final SplittableRandom random;
   private final IntArrayList liveLoads = new IntArrayList();
 
+  private final IntArrayList removedLoads = new IntArrayList();
+
   @FunctionalInterface
   interface Request {
     void send(Connection connection) throws IOException, SQLException;
@@ -41,8 +43,7 @@ final class WritingClient {
     if (choice == 0) {
       abandonLoad(context.nextLoadNumber().getAndIncrement());
     } else if (choice == 1 && !liveLoads.isEmpty()) {
-      int load = liveLoads.getInt(random.nextInt(liveLoads.size()));
-      sendRequest("repeat " + load, connection -> sendLoad(connection, load, null));
+      repeatLoadId();
     } else if (removesLoad && random.nextBoolean()) {
       int removed = liveLoads.removeInt(random.nextInt(liveLoads.size()));
       runWrite(
@@ -97,16 +98,43 @@ final class WritingClient {
             isAcknowledged ? history.getMicros() : HistoryEntry.NEVER,
             addedLoad,
             removedLoad));
+    if (removedLoad != null) {
+      removedLoads.add(removedLoad.intValue());
+    }
     if (addedLoad != null) {
       liveLoads.add(addedLoad.intValue());
     }
+  }
+
+  /** Resends a live or a removed load, or other rows under a live ID. None may change the table. */
+  private void repeatLoadId() throws IOException {
+    int kind = random.nextInt(3);
+    IntArrayList loads = kind == 0 && !removedLoads.isEmpty() ? removedLoads : liveLoads;
+    int load = loads.getInt(random.nextInt(loads.size()));
+    if (kind < 2) {
+      sendRequest("repeat " + load, connection -> sendLoad(connection, load, null));
+      return;
+    }
+    sendRequest(
+        "conflict with " + load,
+        connection -> {
+          setLoadId(connection, load);
+          startCopy(connection, context.table().generateRows(load).subList(0, 100)).endCopy();
+          context
+              .history()
+              .appendViolation("P1: the ID of load " + load + " was accepted with other rows");
+        });
+  }
+
+  private static void setLoadId(Connection connection, int load) throws SQLException {
+    executeSql(connection, "SET skipline.load_id = 'load-" + load + "'");
   }
 
   /** An odd load is one COPY; an even load is a transaction of two. */
   private void sendLoad(Connection connection, int load, @Nullable Integer replacedLoad)
       throws IOException, SQLException {
     List<EventTable.Row> rows = context.table().generateRows(load);
-    executeSql(connection, "SET skipline.load_id = 'load-" + load + "'");
+    setLoadId(connection, load);
     if (replacedLoad != null) {
       executeSql(connection, "SET skipline.replace_load_id = 'load-" + replacedLoad + "'");
     }
