@@ -115,6 +115,7 @@ public record InputOptions(
         quote,
         escape,
         (byte) '\n',
+        false,
         removeText(options, "null", isCsv ? "" : "\\N"),
         removeList(csv, "force_null"),
         removeList(csv, "force_not_null"),

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
+import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,8 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** Cuts a COPY input into {@linkplain Piece pieces} on the broker, without decoding its values. */
 public final class InputSplitter {
@@ -48,14 +48,17 @@ public final class InputSplitter {
       }
     } catch (EOFException _) {
       throw InputErrors.createFileError(options.fileName(), "the file is truncated");
-    } catch (ZipException failure) {
-      throw InputErrors.createFileError(
-          options.fileName(), "invalid gzip data: " + failure.getMessage());
+
     } catch (CharacterCodingException _) {
       throw SqlException.of(
           SqlState.CHARACTER_NOT_IN_REPERTOIRE,
           "%s: invalid byte sequence for the file's encoding",
           options.fileName());
+    } catch (IOException failure) {
+      throw new SqlException(
+          SqlState.IO_ERROR,
+          options.fileName() + ": cannot read the input: " + failure.getMessage(),
+          failure);
     }
   }
 
@@ -73,7 +76,12 @@ public final class InputSplitter {
     PeekingStream text = new PeekingStream(input);
     if (options.dialect().isLenient()) {
       if (text.startsWith(new byte[] {0x1f, (byte) 0x8b})) {
-        text = new PeekingStream(new GZIPInputStream(text, GZIP_BUFFER_BYTES));
+        text = new PeekingStream(openGzip(text));
+      }
+      if (text.startsWith(new byte[] {'P', 'K', 3, 4})) {
+        throw InputErrors.createFileError(
+            options.fileName(),
+            "the file is a ZIP archive or a spreadsheet; extract it or save it as CSV");
       }
       for (Charset charset : List.of(UTF_8, StandardCharsets.UTF_16LE, StandardCharsets.UTF_16BE)) {
         byte[] byteOrderMark = "\ufeff".getBytes(charset);
@@ -82,8 +90,20 @@ public final class InputSplitter {
           encoding = charset;
         }
       }
+      if (text.peekBytes(1).length == 0) {
+        throw InputErrors.createFileError(
+            options.fileName(), "the file is empty; it needs at least a header");
+      }
     }
     return encoding.equals(UTF_8) ? text : new TranscodingStream(text, encoding);
+  }
+
+  /** The JDK's decompressor takes a damaged header of a later member for the end of the data. */
+  private static InputStream openGzip(InputStream input) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setInputStream(new BufferedInputStream(input, GZIP_BUFFER_BYTES))
+        .setDecompressConcatenated(true)
+        .get();
   }
 
   private static final class PeekingStream extends PushbackInputStream {
@@ -92,9 +112,13 @@ public final class InputSplitter {
     }
 
     boolean startsWith(byte[] prefix) throws IOException {
-      byte[] actual = readNBytes(prefix.length);
-      unread(actual);
-      return Arrays.equals(actual, prefix);
+      return Arrays.equals(peekBytes(prefix.length), prefix);
+    }
+
+    byte[] peekBytes(int length) throws IOException {
+      byte[] bytes = readNBytes(length);
+      unread(bytes);
+      return bytes;
     }
   }
 }

@@ -142,6 +142,9 @@ final class RecordTokenizer {
         finishLine(separator);
         return;
       }
+      if (dialect.isPadded() && position < bytes.length && bytes[position] == ' ') {
+        position++;
+      }
     }
     throw createError("the row has more than " + MAX_RECORD_FIELDS + " fields");
   }

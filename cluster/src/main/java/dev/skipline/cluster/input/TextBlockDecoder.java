@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.ZoneId;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes blocks of CSV or of PostgreSQL's text format: first the fields, then column by column.
@@ -32,6 +33,9 @@ final class TextBlockDecoder implements BlockDecoder {
   private final BitSet normalizedColumns = new BitSet();
 
   private int expectedRowCount;
+
+  /** Locates the first number like 1.234. It is an error once a decimal comma appears too. */
+  private @Nullable SqlException ambiguousPointError;
 
   TextBlockDecoder(String fileName, TextDialect dialect, FieldLayout layout, ZoneId zone) {
     this.fileName = fileName;
@@ -58,6 +62,9 @@ final class TextBlockDecoder implements BlockDecoder {
       for (int index = 0; index < builders.size(); index++) {
         parseColumn(block, index, builders.get(index));
       }
+    }
+    if (ambiguousPointError != null && normalizer.hasSeenDecimalComma()) {
+      throw ambiguousPointError;
     }
     int rowCount = builders.getFirst().size();
     expectedRowCount = rowCount + rowCount / 16;
@@ -130,18 +137,27 @@ final class TextBlockDecoder implements BlockDecoder {
       }
     } catch (SqlException failure) {
       boolean suggestsEncoding =
-          dialect.isLenient() && failure.getState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE;
-      throw InputErrors.createValueError(
-          fileName,
-          rowNumbers.getLong(field / layout.fieldCount()),
-          column,
-          tokenizer.getText(field),
+          dialect.isLenient()
+              && failure.getState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE
+              && tokenizer.getText(field).indexOf(0) < 0;
+      throw createValueError(
+          index,
+          field,
           suggestsEncoding
               ? new SqlException(
                   failure.getState(),
                   "not valid UTF-8; name the file's encoding, such as --encoding windows-1252")
               : failure);
     }
+  }
+
+  private SqlException createValueError(int index, int field, SqlException cause) {
+    return InputErrors.createValueError(
+        fileName,
+        rowNumbers.getLong(field / layout.fieldCount()),
+        layout.columns().get(index),
+        tokenizer.getText(field),
+        cause);
   }
 
   private static boolean isListed(Column column, List<String> names) {
@@ -155,6 +171,9 @@ final class TextBlockDecoder implements BlockDecoder {
     if (tokenizer.isBlank(field)) {
       builder.appendNull();
       return;
+    }
+    if (ambiguousPointError == null && normalizer.hasAmbiguousPoint(type, block, start, end)) {
+      ambiguousPointError = createValueError(index, field, ValueNormalizer.createSeparatorError());
     }
     if (!normalizedColumns.get(index) && !normalizer.mustNormalize(type, block, start, end)) {
       try {

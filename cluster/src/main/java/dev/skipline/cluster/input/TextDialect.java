@@ -6,6 +6,7 @@ import java.util.List;
  * The syntax of a CSV input or of an input in PostgreSQL's text format.
  *
  * @param terminator LF, which a CR may precede, or CR
+ * @param isPadded whether a space after a delimiter belongs to the delimiter
  * @param forceNullColumns names of columns in which a quoted {@code nullText} is NULL too, or "*"
  * @param forceNotNullColumns names of columns in which {@code nullText} is not NULL, or "*"
  * @param isLenient whether empty rows and the spellings of {@link ValueNormalizer} are accepted
@@ -17,6 +18,7 @@ public record TextDialect(
     byte quote,
     byte escape,
     byte terminator,
+    boolean isPadded,
     String nullText,
     List<String> forceNullColumns,
     List<String> forceNotNullColumns,
@@ -30,13 +32,14 @@ public record TextDialect(
     MDY
   }
 
-  TextDialect withSeparators(byte newDelimiter, byte newTerminator) {
+  TextDialect withSeparators(byte newDelimiter, byte newTerminator, boolean newIsPadded) {
     return new TextDialect(
         isCsv,
         newDelimiter,
         quote,
         escape,
         newTerminator,
+        newIsPadded,
         nullText,
         forceNullColumns,
         forceNotNullColumns,

@@ -35,7 +35,8 @@ record TextHeader(TextDialect dialect, FieldLayout layout, BlockReader.Records s
   /** Reads the header from {@code bytes[0..length)}, the start of the input. */
   static TextHeader read(byte[] bytes, int length, List<Column> columns, InputOptions options) {
     TextDialect dialect = options.dialect();
-    dialect = dialect.withSeparators(dialect.delimiter(), findTerminator(bytes, length, dialect));
+    dialect =
+        dialect.withSeparators(dialect.delimiter(), findTerminator(bytes, length, dialect), false);
     List<String> columnNames = columns.stream().map(Column::name).toList();
     checkColumnNames(dialect.forceNullColumns(), columnNames);
     checkColumnNames(dialect.forceNotNullColumns(), columnNames);
@@ -70,7 +71,7 @@ record TextHeader(TextDialect dialect, FieldLayout layout, BlockReader.Records s
     Row firstRow = null;
     for (byte delimiter :
         options.isDelimiterExplicit() ? new byte[] {dialect.delimiter()} : DELIMITERS) {
-      TextDialect candidate = dialect.withSeparators(delimiter, dialect.terminator());
+      TextDialect candidate = dialect.withSeparators(delimiter, dialect.terminator(), false);
       long maxValueCount = 0;
       for (Row row : readRows(bytes, length, candidate, MAX_TITLE_ROWS)) {
         long valueCount = row.countValues();
@@ -102,8 +103,14 @@ record TextHeader(TextDialect dialect, FieldLayout layout, BlockReader.Records s
       while (names.getLast().isBlank()) {
         names.removeLast();
       }
+      boolean isPadded =
+          names.size() > 1
+              && !names.getFirst().startsWith(" ")
+              && names.stream().skip(1).allMatch(name -> name.startsWith(" "));
       return new TextHeader(
-          header.dialect, FieldLayout.matchByName(names, columns, options), header.end);
+          dialect.withSeparators(header.dialect.delimiter(), dialect.terminator(), isPadded),
+          FieldLayout.matchByName(names, columns, options),
+          header.end);
     }
     // A header with other names fails to parse as data, unless every column is text.
     boolean isAllText = columns.stream().allMatch(column -> column.type().kind() == TypeKind.TEXT);

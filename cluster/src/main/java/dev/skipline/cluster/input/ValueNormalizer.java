@@ -1,5 +1,7 @@
 package dev.skipline.cluster.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.type.DataType;
@@ -40,6 +42,7 @@ final class ValueNormalizer {
       Pattern.compile("(\\d{1,2})(:[\\d:.]+)(?: ?([AaPp])\\.?[Mm]\\.?)?((?:[ Z+-].*)?)");
 
   private final TextDialect dialect;
+  private boolean hasSeenDecimalComma;
 
   ValueNormalizer(TextDialect dialect) {
     this.dialect = dialect;
@@ -55,6 +58,28 @@ final class ValueNormalizer {
     return type.kind().isNumeric() && dialect.decimalSeparator().equals(",");
   }
 
+  /** Returns whether some number has shown that the input's decimal separator is a comma. */
+  boolean hasSeenDecimalComma() {
+    return hasSeenDecimalComma;
+  }
+
+  /** Returns whether the value is a number such as 1.234, whose point may group digits instead. */
+  boolean hasAmbiguousPoint(DataType type, byte[] bytes, int start, int end) {
+    return end - start > 4
+        && end - start <= 8
+        && bytes[end - 4] == '.'
+        && bytes[start] != '0'
+        && type.kind().isNumeric()
+        && dialect.decimalSeparator().isEmpty()
+        && ONE_GROUP.matcher(new String(bytes, start, end - start, UTF_8).strip()).matches();
+  }
+
+  static SqlException createSeparatorError() {
+    return new SqlException(
+        SqlState.INVALID_TEXT_REPRESENTATION,
+        "the number could have a fraction or grouped digits; use --decimal-separator");
+  }
+
   /** Returns {@code text} in PostgreSQL's syntax if its spelling is known, otherwise trimmed. */
   String normalizeValue(DataType type, String text) {
     String value = SPACES.matcher(text).replaceAll(" ").strip();
@@ -66,9 +91,9 @@ final class ValueNormalizer {
 
   private static Pattern compileNumber(String groupSeparator, String decimalSeparator) {
     return Pattern.compile(
-        "(?<whole>[+-]?(?:[1-9]\\d{0,2}(?:"
+        "(?<whole>[+-]?(?:[1-9]\\d{0,2}(?<group>"
             + groupSeparator
-            + "\\d{3}){1,12}|\\d*))(?:"
+            + ")\\d{3}(?:\\k<group>\\d{3}){0,11}|\\d*))(?:"
             + decimalSeparator
             + "(?<fraction>\\d*))?(?<exponent>(?:[eE][+-]?\\d+)?)");
   }
@@ -83,10 +108,9 @@ final class ValueNormalizer {
     String withComma = allowsComma ? readNumber(DECIMAL_COMMA, type, value) : null;
 
     if (separator.isEmpty() && allowsComma && ONE_GROUP.matcher(value).matches()) {
-      throw new SqlException(
-          SqlState.INVALID_TEXT_REPRESENTATION,
-          "the number could have a fraction or grouped digits; use --decimal-separator");
+      throw createSeparatorError();
     }
+    hasSeenDecimalComma |= withPoint == null && withComma != null;
     if (withComma == null && separator.equals(",") && value.contains(".")) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION, "not a number with the decimal separator \",\"");

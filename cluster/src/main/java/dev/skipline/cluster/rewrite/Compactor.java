@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 final class Compactor {
   private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(2);
-  private static final int NODES_PER_JOB = 12;
+  private static final int NODES_PER_JOB = 4;
   private static final int MIN_JOB_COUNT = 2;
 
   private record DayKey(long tableId, int projectionId, int day) {}

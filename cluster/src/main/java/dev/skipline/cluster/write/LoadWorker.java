@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,7 +55,10 @@ public final class LoadWorker implements AutoCloseable {
   private final RpcClient client;
   private final FileClient files;
   private final Map<Long, WorkerSession> sessions = new ConcurrentHashMap<>();
-  private final WorkExecutor workers = new WorkExecutor("write-worker", THREAD_COUNT, MEMORY_BYTES);
+
+  /** The extra thread keeps a single core busy while a build waits for its fetches. */
+  private final WorkExecutor workers =
+      new WorkExecutor("write-worker", THREAD_COUNT + 1, MEMORY_BYTES);
 
   /** Separate from {@code workers}, whose tasks wait for fetches on other nodes. */
   private final WorkExecutor fetchers = new WorkExecutor("write-fetcher", THREAD_COUNT, 0);
@@ -80,24 +84,29 @@ public final class LoadWorker implements AutoCloseable {
         request ->
             workers.submitTask(
                 PieceSorter.estimateMemoryBytes(request),
-                () -> new PieceSorter(getSession(request.writeId()), store, request).sortPiece()));
+                bindTask(
+                    request.writeId(),
+                    session -> new PieceSorter(session, store, request).sortPiece())));
     server.register(
         WriteProtocol.BUILD,
         request ->
             workers
-                .submitTask(2 * request.weight(), () -> buildSegments(request))
+                .submitTask(
+                    2 * request.weight(),
+                    bindTask(request.writeId(), session -> buildSegments(session, request)))
                 .thenApplyAsync(result -> replicateSegments(request, result), transfers));
-    server.register(
-        WriteProtocol.FETCH, request -> fetchers.submitTask(0, () -> copySlices(request)));
+    server.register(WriteProtocol.FETCH, this::startFetch);
     server.register(
         WriteProtocol.VERIFY,
         request ->
             fetchers.submitTask(
                 0,
-                () -> {
-                  request.runIds().forEach(getSession(request.writeId())::verifyRun);
-                  return Empty.INSTANCE;
-                }));
+                bindTask(
+                    request.writeId(),
+                    session -> {
+                      request.runIds().forEach(session::verifyRun);
+                      return Empty.INSTANCE;
+                    })));
     var _ = cleaner.scheduleWithFixedDelay(this::closeExpiredSessions, 5, 5, TimeUnit.SECONDS);
   }
 
@@ -150,8 +159,16 @@ public final class LoadWorker implements AutoCloseable {
     return Empty.INSTANCE;
   }
 
-  private FetchResult copySlices(FetchRequest request) {
-    WorkerSession session = getSession(request.writeId());
+  private <T> Callable<T> bindTask(long writeId, WorkerSession.Task<T> task) {
+    return () -> getSession(writeId).runTask(task);
+  }
+
+  private CompletableFuture<FetchResult> startFetch(FetchRequest request) {
+    return fetchers.submitTask(
+        0, bindTask(request.writeId(), session -> copySlices(session, request)));
+  }
+
+  private static FetchResult copySlices(WorkerSession session, FetchRequest request) {
     BitOutput output = FETCH_BUFFERS.get();
     List<PackedRows> slices = new ArrayList<>();
     for (long byteCount = 0;
@@ -168,8 +185,8 @@ public final class LoadWorker implements AutoCloseable {
     return new FetchResult(slices);
   }
 
-  private BuildResult buildSegments(BuildRequest request) throws IOException {
-    WorkerSession session = getSession(request.writeId());
+  private BuildResult buildSegments(WorkerSession session, BuildRequest request)
+      throws IOException {
     List<PackedRows> slices = fetchSlices(request);
     return new BuildResult(
         slices.stream().mapToLong(PackedRows::rowCount).sum(),
@@ -216,7 +233,7 @@ public final class LoadWorker implements AutoCloseable {
               request.writeId(), runIds.subList(index, runIds.size()), request.selection());
       FetchResult result =
           node.equals(address)
-              ? fetchers.submitTask(0, () -> copySlices(fetch)).join()
+              ? startFetch(fetch).join()
               : WriteProtocol.readRuns(client, node, WriteProtocol.FETCH, fetch);
       for (PackedRows slice : result.slices()) {
         slicesByRun.put(runIds.get(index++), slice);

@@ -61,6 +61,21 @@ final class WorkerSession implements AutoCloseable {
     }
   }
 
+  /** Work on a session's files. */
+  interface Task<T> {
+    T run(WorkerSession session) throws IOException;
+  }
+
+  /** Runs {@code task}. If the session closes meanwhile, its unmapped runs are not a bug. */
+  <T> T runTask(Task<T> task) throws IOException {
+    try {
+      return task.run(this);
+    } catch (IllegalStateException | IOException failure) {
+      checkOpen();
+      throw failure;
+    }
+  }
+
   Path resolvePath(String kind, long id) {
     return directory.resolve(kind + "-" + id);
   }

@@ -201,7 +201,7 @@ public final class WriteJob implements AutoCloseable {
     if (capacity == null) {
       return 1;
     }
-    return isBackground ? Math.ceilDiv(capacity.threadCount(), 2) : capacity.threadCount() + 1;
+    return isBackground ? Math.ceilDiv(capacity.threadCount(), 2) + 1 : capacity.threadCount() + 1;
   }
 
   synchronized void releaseNode(StorageNodeInfo node) {

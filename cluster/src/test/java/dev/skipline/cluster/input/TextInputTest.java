@@ -120,6 +120,7 @@ class TextInputTest {
   @ValueSource(
       strings = {
         "a,b\n1,x\n2,é\n",
+        "a, b\n1, x\n2, é\n",
         "1,x\n2,é",
         "\ufeffA;B\r\n1;x\r\n2;é\r\n",
         "b\ta\rx\t1\ré\t2\r",
@@ -144,6 +145,9 @@ class TextInputTest {
             decodeRows(
                 Arrays.copyOf(compressed.toByteArray(), compressed.size() - 9), COLUMNS, DETECT))
         .hasMessage("input: the file is truncated");
+    compressed.write(0x1f);
+    assertThatThrownBy(() -> decodeRows(compressed.toByteArray(), COLUMNS, DETECT))
+        .hasMessageStartingWith("input: ");
     byte[] latin1 = "a,b\n1,é\n".getBytes(StandardCharsets.ISO_8859_1);
     assertThat(decodeRows(latin1, COLUMNS, "format=csv", "header=true", "encoding=WIN1252"))
         .containsExactly("1|é");
@@ -153,6 +157,11 @@ class TextInputTest {
 
   @Test
   void refusesToDropOrJoinDataSilently() throws IOException {
+    assertThatThrownBy(() -> decodeRows("", COLUMNS, DETECT))
+        .hasMessageContaining("the file is empty");
+    assertThatThrownBy(() ->
+            decodeRows("a;b\n1.234;0,5\n", createColumns(DataType.DOUBLE, DataType.DOUBLE), DETECT))
+        .hasMessageContainingAll("\"1.234\"", "--decimal-separator");
     assertThatThrownBy(() -> decodeRows("a,b,z\n1,x,2\n", COLUMNS, DETECT))
         .hasMessageContaining("no column \"z\"");
     assertThat(
@@ -172,24 +181,25 @@ class TextInputTest {
       delimiter = '|',
       textBlock =
           """
-          date      | 25/12/2026                | date_order=auto     | 2026-12-25
-          date      | 12/25/2026                | date_order=auto     | 2026-12-25
-          date      | 1.2.2026                  | date_order=auto     | 2026-02-01
-          date      | 01/02/26                  | date_order=dmy      | 2026-02-01
-          date      | 2026/2/1                  | date_order=auto     | 2026-02-01
-          date      | 1-Feb-2026                | date_order=auto     | 2026-02-01
-          date      | February 1, 2026          | date_order=auto     | 2026-02-01
-          timestamp | 20260201130405            | date_order=auto     | 2026-02-01 13:04:05+00
-          timestamp | 2/1/2026 1:04 PM          | date_order=mdy      | 2026-02-01 13:04:00+00
-          timestamp | 2/1/2026 12:04:05 AM      | date_order=mdy      | 2026-02-01 00:04:05+00
-          timestamp | 01.07.2026 13:00:00       | timezone=Europe/Dublin | 2026-07-01 12:00:00+00
-          integer   | 1,234,567                 | date_order=auto     | 1234567
-          integer   | 12.0                      | date_order=auto     | 12
+              date      | 25/12/2026                | date_order=auto     | 2026-12-25
+              date      | 12/25/2026                | date_order=auto     | 2026-12-25
+              date      | 1.2.2026                  | date_order=auto     | 2026-02-01
+              date      | 01/02/26                  | date_order=dmy      | 2026-02-01
+              date      | 2026/2/1                  | date_order=auto     | 2026-02-01
+              date      | 1-Feb-2026                | date_order=auto     | 2026-02-01
+              date      | February 1, 2026          | date_order=auto     | 2026-02-01
+              timestamp | 20260201130405            | date_order=auto     | 2026-02-01 13:04:05+00
+              timestamp | 2/1/2026 1:04 PM          | date_order=mdy      | 2026-02-01 13:04:00+00
+              timestamp | 2/1/2026 12:04:05 AM      | date_order=mdy      | 2026-02-01 00:04:05+00
+              timestamp | 01.07.2026 13:00:00       | timezone=Europe/Dublin | 2026-07-01 12:00:00+00
+              integer   | 1,234,567                 | date_order=auto     | 1234567
+              integer   | 12.0                      | date_order=auto     | 12
+              decimal   | 12 345,678                | date_order=auto     | 12345.678
           decimal   | -12,5                     | date_order=auto     | -12.500
-          decimal   | 1.234,5                   | date_order=auto     | 1234.500
-          decimal   | 1,234.5                   | date_order=auto     | 1234.500
-          decimal   | 1.234                     | decimal_separator=, | 1234.000
-          decimal   | 1,234                     | decimal_separator=, | 1.234
+              decimal   | 1.234,5                   | date_order=auto     | 1234.500
+              decimal   | 1,234.5                   | date_order=auto     | 1234.500
+              decimal   | 1.234                     | decimal_separator=, | 1234.000
+              decimal   | 1,234                     | decimal_separator=, | 1.234
           """)
   void normalizesSpellings(String type, String value, String option, String expected)
       throws IOException {
