@@ -74,6 +74,10 @@ final class ScanShapes {
                 List.of(new SortKey(0, true, false), new SortKey(1, true, false)),
                 50)),
         new Shape("group_host", all, createGroups("service_host", duration, COUNT)),
+        new Shape(
+            "group_host_doubles",
+            all,
+            createGroups("service_host", loss, createAggregate("min", "jitter_ms"))),
         new Shape("group_subscriber", all, createGroups("subscriber_id", duration, COUNT)),
         new Shape("group_callee", all, createGroups("callee_number", duration, COUNT)),
         new Shape("group_tower_handset", all, createGroups("tower_id handset_model", COUNT)));

@@ -16,12 +16,13 @@ final class LongSumSlots extends SlotAccumulator {
 
   private long[] packedSums = {};
   private long[] highSums = {};
+  private boolean hasHighSums;
 
   @Override
   void resetSlots(int count) {
     super.resetSlots(count);
     packedSums = fillSlots(packedSums, count, 0);
-    highSums = fillSlots(highSums, count, 0);
+    hasHighSums = false;
   }
 
   /** Returns each slot's row count times 2^{@link #COUNT_SHIFT}, plus a smaller signed number. */
@@ -38,6 +39,10 @@ final class LongSumSlots extends SlotAccumulator {
       DenseKernels.addLongs(slots, values, count, 1L << COUNT_SHIFT, packedSums);
       return;
     }
+    if (!hasHighSums) {
+      highSums = fillSlots(highSums, packedSums.length, 0);
+      hasHighSums = true;
+    }
     DenseKernels.addFields(
         slots, values, count, 0, (1L << NARROW_BITS) - 1, 1L << COUNT_SHIFT, packedSums);
     DenseKernels.addFields(slots, values, count, NARROW_BITS, -1, 0, highSums);
@@ -50,6 +55,10 @@ final class LongSumSlots extends SlotAccumulator {
     for (int i = 0; i < lows.length; i++) {
       long narrowSum =
           (occupied.sumSlots(packedSums, i) << (64 - COUNT_SHIFT)) >> (64 - COUNT_SHIFT);
+      if (!hasHighSums) {
+        lows[i] = narrowSum;
+        continue;
+      }
       long upperBits = occupied.sumSlots(highSums, i) + (narrowSum >> NARROW_BITS);
       lows[i] = (upperBits << NARROW_BITS) | (narrowSum & ((1L << NARROW_BITS) - 1));
       highs[i] = (upperBits >> (64 - NARROW_BITS)) + (lows[i] >>> 63);

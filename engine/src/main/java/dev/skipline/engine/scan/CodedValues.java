@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.ColumnChunk;
@@ -50,9 +51,16 @@ interface CodedValues {
     @Override
     public Object getDictionaryKey() {
       int id = column.accessPages(0).getDictionaryId();
-      return id == ColumnChunk.NO_SHARED_DICTIONARY
-          ? new Object()
-          : List.of(column.getSegment(), id, getCodeCount());
+      if (id != ColumnChunk.NO_SHARED_DICTIONARY) {
+        return List.of(column.getSegment(), id, getCodeCount());
+      }
+      // Codes ascend with the values, so the ends identify a dictionary of consecutive integers.
+      int lastCode = getCodeCount() - (column.accessPages(0).getNullCount() > 0 ? 2 : 1);
+      return lastCode >= 0
+              && decodeCodes(new int[] {0, lastCode}, 2) instanceof LongVector ends
+              && ends.values()[1] - ends.values()[0] == lastCode
+          ? List.of(ends.values()[0], lastCode, getCodeCount())
+          : new Object();
     }
 
     @Override

@@ -59,7 +59,8 @@ final class ColumnReader {
     ColumnChunk source = accessPages(block.getPages());
     int count = block.getCount();
     long[] bitmap = block.findBitmap();
-    if (bitmap != null && Vectors.hasSortKeys(column.type())) {
+    // A read by bitmap leaves a page of unused capacity in the result.
+    if (bitmap != null && count >= ColumnChunk.PAGE_ROWS && Vectors.hasSortKeys(column.type())) {
       return readNumbers(source, block, bitmap, new Buffers());
     }
     int from = Long.numberOfTrailingZeros(block.getPages()) * ColumnChunk.PAGE_ROWS;

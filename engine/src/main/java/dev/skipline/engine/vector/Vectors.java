@@ -36,9 +36,7 @@ public final class Vectors {
     }
     double[] values = ((DoubleVector) vector).values();
     long[] keys = new long[vector.size()];
-    for (int row = 0; row < keys.length; row++) {
-      keys[row] = SortKeys.fromDouble(values[row]);
-    }
+    DenseKernels.convertToSortKeys(values, keys.length, keys);
     return keys;
   }
 

@@ -1,0 +1,50 @@
+# Aggregating a chunk
+
+With caches off, long-range and ad-hoc aggregates over a few hundred groups took half of the CPU of the reference mix, so the cost per row of filter, decode and aggregate decides the mix.
+
+Unless stated otherwise, figures are CPU nanoseconds per scanned row from `ScanStudy`: 6.3 million generated rows of 40 columns in a warm page cache, six scans and one merge, median of five rounds. The 32-vCPU EPYC machine was shared (load average 12 to 150), and the same code varied by up to 2x between runs. Columns marked "side by side" ran at the same time; only large differences mean anything elsewhere.
+
+## Group IDs per row against slots per code
+
+**A (commit `6f7982d`).** Each row's dictionary code is mapped to a query-wide group ID, and each aggregate makes its own pass, with a NULL test and an overflow check. Selected rows are listed, then gathered per column. I estimated 1.5 ns for a count and a sum, and measured 6.4.
+
+A calibration loop showed why. One scalar pass costs 0.4 ns here, and 0.76 ns when four groups make consecutive rows wait for each other's stores. A had six such passes.
+
+**B (commit `dfd669d`, kept).** A chunk is aggregated into arrays indexed by code, and only the used codes are mapped to groups. A chunk has at most 2^16 rows, so count and sum share one addition and cannot overflow. A code has up to eight slots that rows use in turn. With one group, the slots are SIMD lanes. Columns are read through the row bitmap with SIMD compression; that went in with B and was not measured apart, but it affects only the filtered shapes.
+
+| Shape | A | B (side by side) |
+|---|---|---|
+| Count by 4 values | 3.18 | 0.87 |
+| Count and sum by handset (thousands of values) | 6.36 | 4.77 |
+| Two double aggregates, no groups | 5.30 | 2.78 |
+| The same on a filtered half | 11.13 | 4.24 |
+| Three aggregates by tower | 12.72 | 5.96 |
+| Three aggregates by 5-minute bucket | 11.92 | 6.36 |
+| Two integer sums, no groups | 3.44 | 3.44 |
+| Count and sum of the dropped calls only | 2.50 | 2.86 |
+
+The last two are bound by decoding.
+
+## Later changes, each by itself
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| A column with over a third NULLs gets its own pass over the other rows (doubles by region) | 9.45 | 6.05 | Yes |
+| Top-N bound on the second sort key too, when the first has many ties | 19.0 | 1.64 | Yes |
+| Loading slots, offsets and bytes of 128 strings in separate loops before probing (60,000 text groups) | 37.5 | 33.2 | Yes; within noise |
+| Time bucket by integer multiplication instead of doubles | 6.61 | 6.80 | Yes, as its exactness is easier to prove; no gain |
+| Branch-free NULL handling in the general accumulators (side by side) | 56.4 | 54.7 | No |
+
+The ties were found by timing each query of the mix on a cluster: one top-50 took 935 ms where its neighbours took 13.
+
+Keeping a decoded dictionary across the chunks that share it went to the cluster together with larger G1 regions, so its own gain is known only from the profile: decoding fell from about 30% to 11% of the samples, and a grouping by host name over 71 million rows from 6.7 to 3.7 s.
+
+## Tried only as loops
+
+For compensated double sums, in ns per row on cached data: scalar two-sum into slots 1.15; values split beforehand into two plain sums 0.9; one masked SIMD pass per group 0.2 for each group. The split saves little and loses accuracy in groups of small values. Masked passes win only below five groups. Neither was built.
+
+## Wrong guesses
+
+- The first profiles blamed trivial SIMD loops such as `zeroNulls`. Samples of the scalar loop inlined after a Vector API call appear to be attributed to that call.
+- Process CPU time included 25 to 50% JIT compilation for the first 20 s. The study now warms up for 40 s and leaves out the compiler threads.
+- I took the fifth of scan time spent copying pages from the mapping for latency that prefetching would hide. Touching ahead made scans slower: it is memory bandwidth.
