@@ -195,13 +195,13 @@ class AccessPathTest {
     createTable("growing");
     String sql =
         "SELECT kind, sum(amount) FROM growing WHERE ts >= '2026-03-01 %s' GROUP BY 1 ORDER BY 1";
-    for (int day = 0; day < 5; day++) {
+    for (int day = 0; day < 20; day += 4) {
       loadDay("growing", day, 5000);
     }
     try (Connection connection = cluster.connect()) {
       assertThat(explainQuery(connection, sql.formatted("10:00")).get("rows_read").asLong())
           .isGreaterThan(20_000);
-      loadDay("growing", 5, 5000);
+      loadDay("growing", 20, 5000);
       assertThat(explainQuery(connection, sql.formatted("11:00")).get("rows_read").asLong())
           .isBetween(5000L, 10_000L);
     }

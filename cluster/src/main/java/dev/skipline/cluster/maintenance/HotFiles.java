@@ -18,6 +18,9 @@ final class HotFiles {
 
   private static final double MIN_UTILIZATION_OVER_MEAN = 1.3;
 
+  /** One long scan overloads a small node for a second or two, which copies cannot prevent. */
+  private static final double MIN_OVERLOAD_SECONDS = 5;
+
   /** The share of an overloaded node's CPU time that makes a segment hot. */
   private static final double MIN_FILE_SHARE = 0.1;
 
@@ -29,6 +32,7 @@ final class HotFiles {
   private record HotFile(int extraReplicaCount, long grownNanos, long usedNanos) {}
 
   private final Map<FileId, HotFile> hotFiles = new HashMap<>();
+  private final Map<Integer, Double> overloadSeconds = new HashMap<>();
   private final long createdNanos;
   private long nowNanos;
 
@@ -41,13 +45,21 @@ final class HotFiles {
    * Doubles the replicas of hot segments and forgets idle ones. Returns whether a count changed.
    */
   boolean updateCounts(Collection<Heartbeat> heartbeats, int replicaCount, long nowNanos) {
+    double elapsedSeconds = (nowNanos - this.nowNanos) / 1e9;
     this.nowNanos = nowNanos;
     boolean changed =
         hotFiles.values().removeIf(file -> nowNanos - file.usedNanos() > RETENTION_NANOS);
     double mean = heartbeats.stream().mapToDouble(HotFiles::getUtilization).average().orElse(0);
     for (Heartbeat heartbeat : heartbeats) {
       boolean overloaded =
-          getUtilization(heartbeat) > Math.max(MIN_UTILIZATION, MIN_UTILIZATION_OVER_MEAN * mean);
+          overloadSeconds.merge(
+                  heartbeat.nodeId(),
+                  getUtilization(heartbeat)
+                          > Math.max(MIN_UTILIZATION, MIN_UTILIZATION_OVER_MEAN * mean)
+                      ? elapsedSeconds
+                      : 0,
+                  (sum, added) -> added > 0 ? sum + added : 0)
+              >= MIN_OVERLOAD_SECONDS;
       for (Map.Entry<FileId, Double> scanned : heartbeat.scanShares().entrySet()) {
         HotFile known = hotFiles.get(scanned.getKey());
         boolean canGrow =

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * them; other nodes each fetch and merge one hash partition and return its final groups.
  */
 final class DistributedMerge implements Dispatcher.Protocol<Integer> {
-  private static final long BYTES_PER_PARTITION = 6 << 20;
+  private static final long BYTES_PER_PARTITION = 24 << 20;
   private static final int MAX_PARTITION_COUNT = 256;
   private static final int MAX_ATTEMPT_COUNT = 4;
 

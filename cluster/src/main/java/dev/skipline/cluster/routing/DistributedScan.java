@@ -45,7 +45,12 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   private static final int EXPORT_REQUEST_COUNT = 4;
 
   /** Partial aggregates expected to exceed this size in all are merged on storage nodes. */
-  private static final long MAX_LOCAL_MERGE_BYTES = 24 << 20;
+  private static final long MAX_LOCAL_MERGE_BYTES = 48 << 20;
+
+  /**
+   * Smaller partials have few groups, which every node repeats and a broker can merge and cache.
+   */
+  private static final long MIN_WIDE_PARTIAL_BYTES = 1 << 20;
 
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
 
@@ -102,10 +107,17 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
 
   @Override
   public boolean acceptsReference(List<ScanTask> tasks, ReadProtocol.Held held) {
-    return remoteMergeAllowed
-        && (hasRemotePartials()
-            || (double) held.byteCount() * rowCount / ScanTask.sumRows(tasks)
-                > MAX_LOCAL_MERGE_BYTES);
+    return remoteMergeAllowed && (hasRemotePartials() || isWide(tasks, held.byteCount()));
+  }
+
+  /**
+   * Whether a node's result of {@code byteCount} bytes for {@code tasks} predicts too many groups
+   * for a broker.
+   */
+  private boolean isWide(List<ScanTask> tasks, long byteCount) {
+    long groupCount = tasks.stream().mapToInt(ScanTask::resultGroup).distinct().count();
+    return byteCount / groupCount > MIN_WIDE_PARTIAL_BYTES
+        && (double) byteCount * rowCount / ScanTask.sumRows(tasks) > MAX_LOCAL_MERGE_BYTES;
   }
 
   @Override

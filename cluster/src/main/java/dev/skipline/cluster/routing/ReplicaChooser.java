@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaChooser {
   private static final double AWAY_FROM_HOME_FACTOR = 1.1;
-  private static final double NEW_NODE_FACTOR = 1.3;
+  private static final double NEW_NODE_FACTOR = 1.8;
   private static final double AVOIDED_NODE_FACTOR = 1e4;
 
   /** Rows per core that one query can assign to a node before the node's cost has doubled. */
-  private static final double DOUBLING_ROWS = 1 << 21;
+  private static final double DOUBLING_ROWS = 1 << 23;
 
   private static final class Candidate {
     final RoutedNode node;

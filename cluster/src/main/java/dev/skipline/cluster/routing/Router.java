@@ -35,7 +35,7 @@ public final class Router {
   private final AdmissionQueue shortScans = new AdmissionQueue(64, Duration.ofSeconds(2));
   private final AdmissionQueue mediumScans = new AdmissionQueue(24, Duration.ofSeconds(2));
   private final AdmissionQueue longScans = new AdmissionQueue(8, Duration.ofSeconds(5));
-  private final AdmissionQueue wideScans = new AdmissionQueue(3, Duration.ofSeconds(10));
+  private final AdmissionQueue wideScans = new AdmissionQueue(6, Duration.ofSeconds(10));
 
   /**
    * The groupings that have needed a distributed merge, whose memory use limits their concurrency.

@@ -110,9 +110,10 @@ class ReplicaPlanningTest {
     List<Heartbeat> incident = List.of(createHeartbeat(0.9, hot), createHeartbeat(0.3, busy));
     HotFiles files = new HotFiles(0);
 
-    for (int second = 1; second <= 7; second++) {
+    for (int second = 1; second <= 11; second++) {
       files.updateCounts(incident, 3, TimeUnit.SECONDS.toNanos(second));
-      assertThat(files.getExtraReplicaCount(hot, 3)).isEqualTo(second < 7 ? 3 : 9);
+      assertThat(files.getExtraReplicaCount(hot, 3))
+          .isEqualTo(second < 5 ? 0 : second < 11 ? 3 : 9);
     }
     assertThat(files.getExtraReplicaCount(busy, 3)).isZero();
     files.updateCounts(List.of(createHeartbeat(0.1, hot)), 3, TimeUnit.MINUTES.toNanos(2));

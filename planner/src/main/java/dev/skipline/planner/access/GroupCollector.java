@@ -1,18 +1,16 @@
 package dev.skipline.planner.access;
 
-import dev.skipline.core.filter.Filter;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.QueryContext;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Merges the partial aggregates of one query from scans and from the per-part cache. */
+/** Merges the partial aggregates of one query from scans and from the cache. */
 final class GroupCollector implements AutoCloseable {
   private final PartPruner pruner;
   private final QueryContext context;
@@ -76,21 +74,19 @@ final class GroupCollector implements AutoCloseable {
 
   /** Returns the reads that another query was computing and gave up. */
   private List<PartRead> addThroughCache(List<PartRead> reads, ScanOutput output) {
-    List<ResultCache.Entry> entries = new ArrayList<>(reads.size());
+    List<CacheUnit> units = CacheUnit.divideReads(cache, reads, output);
+    List<ResultCache.Entry> entries = new ArrayList<>(units.size());
     try {
-      Map<Filter, ResultCache.Plan> plans = new HashMap<>();
-      List<PartRead> ownedReads = new ArrayList<>();
-      for (PartRead read : reads) {
-        ResultCache.Plan plan =
-            plans.computeIfAbsent(read.filter(), filter -> cache.createPartialPlan(filter, output));
-        entries.add(cache.acquireEntry(new ResultCache.Key(plan, List.of(read.part().getId()))));
+      List<CacheUnit> ownedUnits = new ArrayList<>();
+      for (CacheUnit unit : units) {
+        entries.add(cache.acquireEntry(unit.key()));
         if (entries.getLast().isOwned()) {
-          ownedReads.add(read);
+          ownedUnits.add(unit);
         }
       }
-      if (!ownedReads.isEmpty()) {
+      if (!ownedUnits.isEmpty()) {
         computeEntries(
-            ownedReads,
+            ownedUnits,
             entries.stream().filter(ResultCache.Entry::isOwned).map(EntryBuilder::new).toList(),
             output);
       }
@@ -98,11 +94,11 @@ final class GroupCollector implements AutoCloseable {
       entries.forEach(ResultCache.Entry::abandon);
     }
     List<PartRead> uncached = new ArrayList<>();
-    for (int i = 0; i < reads.size(); i++) {
+    for (int i = 0; i < units.size(); i++) {
       List<Batch> partials =
           entries.get(i).isOwned() ? List.of() : entries.get(i).awaitResult(context);
       if (partials == null) {
-        uncached.add(reads.get(i));
+        uncached.addAll(units.get(i).reads());
       } else {
         partials.forEach(merger::addPartial);
       }
@@ -111,10 +107,20 @@ final class GroupCollector implements AutoCloseable {
   }
 
   private void computeEntries(
-      List<PartRead> reads, List<EntryBuilder> builders, ScanOutput output) {
+      List<CacheUnit> units, List<EntryBuilder> builders, ScanOutput output) {
+    List<PartRead> reads = new ArrayList<>();
+    IntArrayList resultGroups = new IntArrayList();
+    for (int i = 0; i < units.size(); i++) {
+      for (PartRead read : units.get(i).reads()) {
+        reads.add(read);
+        resultGroups.add(i);
+      }
+    }
     boolean receivedAll =
         drainStream(
-            pruner.storage().startScan(pruner.planTasks(reads, true), output, context),
+            pruner
+                .storage()
+                .startScan(pruner.planTasks(reads, resultGroups::getInt), output, context),
             partial -> builders.get(partial.resultGroup()).addPartial(partial));
     for (EntryBuilder builder : builders) {
       builder.complete &= receivedAll;
@@ -122,13 +128,13 @@ final class GroupCollector implements AutoCloseable {
     }
   }
 
-  /** Holds the partials of one part until all have arrived. */
+  /** Holds the partials of one cache unit until all have arrived. */
   private final class EntryBuilder {
     final ResultCache.Entry entry;
     List<Batch> partials = new ArrayList<>();
     long byteCount;
 
-    /** Whether {@code partials} holds everything received for the part. */
+    /** Whether {@code partials} holds everything received for the unit. */
     boolean complete = true;
 
     EntryBuilder(ResultCache.Entry entry) {
@@ -139,21 +145,34 @@ final class GroupCollector implements AutoCloseable {
       partials.add(partial.batch());
       byteCount += partial.batch().estimateBytes();
       cacheableBytes -= partial.batch().estimateBytes();
-      complete &= cacheableBytes >= 0 && byteCount <= cache.getMaxEntryBytes();
+      if (complete && (cacheableBytes < 0 || byteCount > cache.getMaxEntryBytes())) {
+        // Partials of different nodes mostly repeat the same groups; if not, the result is too
+        // large.
+        long unmergedBytes = byteCount;
+        mergePartials();
+        complete = 2 * byteCount <= unmergedBytes;
+      }
       if (partial.last() || !complete) {
         flushPartials();
       }
     }
 
+    private void mergePartials() {
+      if (partials.size() > 1) {
+        try (PartialMerger unitMerger = new PartialMerger(groups, context.getMemory())) {
+          partials.forEach(unitMerger::addPartial);
+          partials = new ArrayList<>(unitMerger.buildPartialBatches());
+        }
+        long mergedBytes = partials.stream().mapToLong(Batch::estimateBytes).sum();
+        cacheableBytes += byteCount - mergedBytes;
+        byteCount = mergedBytes;
+      }
+    }
+
     /** Passes the partials to the query, and to the cache if they are complete. */
     void flushPartials() {
-      if (complete && partials.size() > 1) {
-        try (PartialMerger partMerger = new PartialMerger(groups, context.getMemory())) {
-          partials.forEach(partMerger::addPartial);
-          partials = partMerger.buildPartialBatches();
-        }
-      }
       if (complete) {
+        mergePartials();
         entry.publishResult(partials);
       }
       partials.forEach(merger::addPartial);

@@ -228,7 +228,7 @@ record IndexPlanner(PartPruner pruner) {
 
   /** Returns the locator columns of all hits, or null if they exceed {@code hitLimit}. */
   private @Nullable Batch collectHits(List<Probe> probes, List<Expression> columns, int hitLimit) {
-    List<ScanTask> tasks = pruner.planTasks(selectParts(probes), false);
+    List<ScanTask> tasks = pruner.planTasks(selectParts(probes), _ -> 0);
     if (ScanTask.sumRows(tasks.stream().filter(task -> task.filter().equals(Filter.ALL)).toList())
         > hitLimit) {
       return null;

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,19 +110,19 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
   /**
    * Returns the chunks of {@code reads} that may match, and records the pruning figures.
    *
-   * @param groupPerPart whether a task's result group is the index of its read, rather than 0
+   * @param resultGroups gives the ascending result group for the index of each read
    */
-  List<ScanTask> planTasks(List<PartRead> reads, boolean groupPerPart) {
-    return pruneParts(reads, groupPerPart, context.getStatistics());
+  List<ScanTask> planTasks(List<PartRead> reads, IntUnaryOperator resultGroups) {
+    return pruneParts(reads, resultGroups, context.getStatistics());
   }
 
   /** Returns the rows in the chunks of {@code reads} that may match. */
   long estimateRows(List<PartRead> reads) {
-    return ScanTask.sumRows(pruneParts(reads, false, new QueryStatistics()));
+    return ScanTask.sumRows(pruneParts(reads, _ -> 0, new QueryStatistics()));
   }
 
   List<ScanTask> pruneParts(
-      List<PartRead> reads, boolean groupPerPart, QueryStatistics statistics) {
+      List<PartRead> reads, IntUnaryOperator resultGroups, QueryStatistics statistics) {
     long startNanos = System.nanoTime();
     Set<Integer> columnIds = new HashSet<>();
     List<Part> parts = new ArrayList<>(reads.size());
@@ -133,7 +134,7 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
     List<ScanTask> tasks = new ArrayList<>();
     for (int i = 0; i < reads.size(); i++) {
       context.checkCancellation();
-      prunePart(reads.get(i), synopses.get(i), groupPerPart ? i : 0, tasks, statistics);
+      prunePart(reads.get(i), synopses.get(i), resultGroups.applyAsInt(i), tasks, statistics);
     }
     statistics.addCount(Counter.PLANNING_NANOS, System.nanoTime() - startNanos);
     return tasks;
@@ -180,6 +181,6 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
 
   /** Prunes and scans {@code reads} as one result group. */
   ScanStream startScan(List<PartRead> reads, ScanOutput output) {
-    return storage.startScan(planTasks(reads, false), output, context);
+    return storage.startScan(planTasks(reads, _ -> 0), output, context);
   }
 }

@@ -1,6 +1,7 @@
 package dev.skipline.planner.access;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultCache {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
+  private static final long MAX_BLOCK_KEY_BYTES = 32 << 20;
 
   private record PlanDefinition(
       Filter filter,
@@ -62,9 +65,19 @@ public final class ResultCache {
 
   record Key(Plan plan, List<FileId> partIds) {}
 
+  record Block(Plan plan, int index) {}
+
   private final Interner<Plan> plans = Interners.newWeakInterner();
   private final AsyncCache<Key, Optional<List<Batch>>> entries;
   private final long maxEntryBytes;
+
+  /** The key under which a plan's parts in a block of days were last cached together. */
+  private final Cache<Block, Key> blockKeys =
+      Caffeine.newBuilder()
+          .maximumWeight(MAX_BLOCK_KEY_BYTES)
+          .executor(Runnable::run)
+          .<Block, Key>weigher((_, key) -> weighEntry(key, Optional.empty()))
+          .build();
 
   public ResultCache(long capacityBytes) {
     maxEntryBytes = Math.min(capacityBytes / 32, 16 << 20);
@@ -82,6 +95,21 @@ public final class ResultCache {
       byteCount += batch.estimateBytes();
     }
     return Math.clamp(byteCount, 0, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Returns the block's earlier key if {@code partIds} has all of its parts, otherwise a key for
+   * {@code partIds}.
+   */
+  Key chooseBlockKey(Block block, Set<FileId> partIds) {
+    return blockKeys
+        .asMap()
+        .compute(
+            block,
+            (_, earlier) ->
+                earlier != null && partIds.containsAll(earlier.partIds)
+                    ? earlier
+                    : new Key(block.plan, List.copyOf(partIds)));
   }
 
   long getMaxEntryBytes() {

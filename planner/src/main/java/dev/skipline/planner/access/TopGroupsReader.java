@@ -62,7 +62,7 @@ record TopGroupsReader(PartPruner pruner, List<PartRead> reads, GroupQuery query
   }
 
   private @Nullable List<Batch> readGroups(Expression.ColumnReference key, Expression weight) {
-    List<ScanTask> tasks = pruner.pruneParts(reads, false, new QueryStatistics());
+    List<ScanTask> tasks = pruner.pruneParts(reads, _ -> 0, new QueryStatistics());
     if (ScanTask.sumRows(tasks) < MIN_ROWS) {
       return null;
     }
@@ -74,7 +74,7 @@ record TopGroupsReader(PartPruner pruner, List<PartRead> reads, GroupQuery query
     }
     try (PartialMerger merger = new PartialMerger(query.groups(), pruner.context().getMemory())) {
       scanTasks(
-          pruner.planTasks(reads, false),
+          pruner.planTasks(reads, _ -> 0),
           new ScanOutput.CandidateGroups(query.groups(), key, selection.bitmap()),
           merger::addPartial);
       List<Batch> candidates = query.buildFinalBatches(merger, pruner.context());
@@ -170,7 +170,7 @@ record TopGroupsReader(PartPruner pruner, List<PartRead> reads, GroupQuery query
             .max(Comparator.comparingLong(Part::rowCount))
             .orElseThrow();
     List<ScanTask> tasks =
-        pruner.pruneParts(List.of(new PartRead(part, Filter.ALL)), false, new QueryStatistics());
+        pruner.pruneParts(List.of(new PartRead(part, Filter.ALL)), _ -> 0, new QueryStatistics());
     try (GroupTable values = new GroupTable(List.of(column.type()), pruner.context().getMemory())) {
       scanTasks(
           tasks.subList(0, 1),

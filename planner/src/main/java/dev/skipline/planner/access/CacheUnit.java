@@ -1,0 +1,63 @@
+package dev.skipline.planner.access;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.filter.Filter;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.storage.part.FileId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Parts whose merged partial aggregate is one cache entry. Storage nodes return a partial per unit,
+ * so a long window uses few large units for its settled days, and single parts for the rest.
+ */
+record CacheUnit(ResultCache.Key key, List<PartRead> reads) {
+  private static final int BLOCK_DAYS = 32;
+  private static final int MIN_BLOCKED_WINDOW_DAYS = 14;
+
+  /** Late rows and compaction still change the parts of a window's last days. */
+  private static final int UNSETTLED_DAYS = 3;
+
+  /** Divides {@code reads}, which are in ascending order of day, into units. */
+  static List<CacheUnit> divideReads(ResultCache cache, List<PartRead> reads, ScanOutput output) {
+    List<CacheUnit> units = new ArrayList<>();
+    if (reads.isEmpty()) {
+      return units;
+    }
+    long lastDay = reads.getLast().part().day();
+    boolean usesBlocks = lastDay - reads.getFirst().part().day() >= MIN_BLOCKED_WINDOW_DAYS;
+    Map<Filter, ResultCache.Plan> plans = new HashMap<>();
+    Map<ResultCache.Block, Map<FileId, PartRead>> blocks = new LinkedHashMap<>();
+    for (PartRead read : reads) {
+      ResultCache.Plan plan =
+          plans.computeIfAbsent(read.filter(), filter -> cache.createPartialPlan(filter, output));
+      int day = read.part().day();
+      if (usesBlocks && day <= lastDay - UNSETTLED_DAYS) {
+        blocks
+            .computeIfAbsent(
+                new ResultCache.Block(plan, Math.floorDiv(day, BLOCK_DAYS)),
+                _ -> new LinkedHashMap<>())
+            .put(read.part().getId(), read);
+      } else {
+        units.add(ofPart(plan, read));
+      }
+    }
+    blocks.forEach((block, remaining) -> {
+      ResultCache.Key key = cache.chooseBlockKey(block, remaining.keySet());
+      units.add(
+          new CacheUnit(
+              key,
+              key.partIds().stream().map(id -> requireNonNull(remaining.remove(id))).toList()));
+      remaining.values().forEach(read -> units.add(ofPart(block.plan(), read)));
+    });
+    return units;
+  }
+
+  private static CacheUnit ofPart(ResultCache.Plan plan, PartRead read) {
+    return new CacheUnit(new ResultCache.Key(plan, List.of(read.part().getId())), List.of(read));
+  }
+}
