@@ -28,6 +28,8 @@ Page filters open more chunks (8.5% against 5.1% for `imei`), because any of 64 
 | 40 columns, loads of 23,000 | 419 | 359 | 93 |
 | 250 columns, loads of 416,000 | 1,596 | 1,498 | 268 |
 
+On the cluster with 72 loads, the live segments took 54.5 bytes per row for the base and its filters, 8.6 for the subscriber index and 0.2 for four rollups: 1.23 times Parquet's 51.6. With 240 small loads they took 55.1, 8.6 and 2.6: 1.26 times 52.4. Manifests are not included.
+
 Columns are selected by their values alone, and the test errs toward building a filter: `service_host` gets one, although it is a category with a long tail.
 
 ## Against an index and a copy
@@ -41,4 +43,4 @@ Columns are selected by their values alone, and the test errs toward building a 
 | Thin index, with the page filter | 6.1 more | 24 more | 2.1 | 49 | 88, 589, 6.0 |
 | Second copy | 45.8 | 315 | 1.0 | 28 | 76, 450, 5.6 |
 
-The copy is 1.7 times as fast as the index warm and about equal cold, but it doubles the bytes, which the size limit of 1.4 times Parquet rules out. Filters alone come close on eight segments, but they probe every segment in the window: by extrapolation, 330,000 segments for 90 days of 80-million-row loads, where an index probes one place per part. Filters are therefore the automatic fallback, and a thin index serves the identifiers that are looked up often.
+The copy is 1.7 times as fast as the index warm and about equal cold, but it doubles the bytes, which the size limit of 1.4 times Parquet rules out. Filters alone come close on eight segments, but they probe every segment in the window: by extrapolation, 330,000 segments for 90 days of 80-million-row loads, where an index probes one page per part. Filters are therefore the automatic fallback, and a thin index serves the identifiers that are looked up often.
