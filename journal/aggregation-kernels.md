@@ -48,3 +48,16 @@ For compensated double sums, in ns per row on cached data: scalar two-sum into s
 - The first profiles blamed trivial SIMD loops such as `zeroNulls`. Samples of the scalar loop inlined after a Vector API call appear to be attributed to that call.
 - Process CPU time included 25 to 50% JIT compilation for the first 20 s. The study now warms up for 40 s and leaves out the compiler threads.
 - I took the fifth of scan time spent copying pages from the mapping for latency that prefetching would hide. Touching ahead made scans slower: it is memory bandwidth.
+
+## Distance from the ceilings
+
+`ScanBenchmark` through the executor on one core, beside bare loops over 16-bit off-heap arrays run at the same time (load average 76), in billion rows per second:
+
+| | Engine, mean (range of 12) | Bare loop then | Bare loop on the idle machine |
+|---|---|---|---|
+| Range filter | 2.3 (1.8 to 3.5) | 2.5 to 3.1 | 7.4 |
+| Count and sum over 2,048 groups | 0.33 (0.27 to 0.46) | 0.52 to 0.67 | 1.2 |
+
+An earlier pair of runs gave 1.6 against 1.7 to 3.0, and 0.35 against 0.8 to 1.0. The engine reads 11 bits per value where the bare loops read 16.
+
+In the grouped sum, the addition loop is 22% of the samples, copying and unpacking 32%, and folding each chunk's 2,048 slots into the query's groups about 28%. Reusing the map from integer codes to groups across chunks removes half of the folding by that profile, but side by side only the best iteration improved (2.71 to 2.19 ns) and not the mean (3.06 and 3.03). The next step would be to fold once per segment, which needs a wider count in the packed sum.
