@@ -54,6 +54,8 @@ public final class CatalogBenchmark implements Callable<Integer> {
     checkArgument(
         nodeCount >= 3 && Math.min(loadCount, Math.min(segmentsPerLoad, chunksPerSegment)) >= 1,
         "--storage-nodes must be at least 3, and the other sizes positive");
+    // The default allocator keeps a pool for each of the simulated nodes' thousands of event loops.
+    System.setProperty("io.netty.allocator.type", "pooled");
     Path directory = Files.createTempDirectory("skipline-catalog-");
     LocalCluster cluster =
         LocalCluster.configure(

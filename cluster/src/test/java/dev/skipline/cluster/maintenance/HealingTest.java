@@ -148,7 +148,11 @@ class HealingTest {
     OpenWrite write = client.beginWrite(tableId);
     Part part =
         TestCatalog.createPart(
-            Projection.BASE_ID, 0, 1, List.of(write.writeId()), uploadFiles(write, fileCount));
+            Projection.BASE_ID,
+            (int) write.writeId(),
+            1,
+            List.of(write.writeId()),
+            uploadFiles(write, fileCount));
     client.commitWrite(
         Commit.of(write.writeId(), write.schema(), List.of(), List.of(part))
             .withLoad("load-" + write.writeId(), "digest"));
