@@ -165,7 +165,7 @@ public final class SqlCommand implements Callable<Integer> {
         if (jdbcStatement.execute(statement.text())) {
           printResult(jdbcStatement.getResultSet());
         } else if (format == OutputFormat.TABLE && !statement.keywords().isEmpty()) {
-          output.write("OK\n");
+          System.err.println("OK");
         }
       } finally {
         if (beginsTransaction && !connection.isClosed()) {

@@ -10,9 +10,12 @@ import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 
 /** Divides one machine's memory and cores among the JVMs of a local cluster. */
 public final class JvmOptions {
+  private static final int MAX_INITIAL_HEAP_MEBIBYTES = 3072;
+
   private JvmOptions() {}
 
   /** Returns the flags of {@code node}. The user's come last and so override the others. */
@@ -41,6 +44,12 @@ public final class JvmOptions {
 
     List<String> options = new ArrayList<>(readCommonOptions());
     options.add("-Xmx" + heapMebibytes + "m");
+    // A heap that starts small collects more often. Unlike -Xms, this yields to a smaller -Xmx.
+    double initialPercentage =
+        100.0 * Math.min(heapMebibytes, MAX_INITIAL_HEAP_MEBIBYTES) / memoryMebibytes;
+    options.add(
+        String.format(
+            Locale.ROOT, "-XX:InitialRAMPercentage=%.4f", Math.min(initialPercentage, 100)));
     options.add("-XX:ActiveProcessorCount=" + Math.min(Math.max(processorCount, 2), coreCount));
     options.addAll(ClusterLayout.selectOptions(layout.jvmOptions(), node));
     return options;

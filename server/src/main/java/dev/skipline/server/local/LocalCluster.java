@@ -74,6 +74,9 @@ public final class LocalCluster {
   /** Creates a cluster directory, or applies {@code options} to an existing one. Starts nothing. */
   public static synchronized LocalCluster configure(Path directory, ClusterOptions options)
       throws IOException {
+    if (Files.isRegularFile(directory)) {
+      throw new IOException(directory + " is a file, not a directory");
+    }
     for (String name : List.of("nodes", "logs", "run")) {
       Files.createDirectories(
           Files.createDirectories(directory).resolve(name),

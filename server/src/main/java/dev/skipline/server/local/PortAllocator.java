@@ -20,7 +20,7 @@ final class PortAllocator {
   /** With a {@code firstPort} of 0, starts at random below the kernel's ephemeral range. */
   PortAllocator(int firstPort, List<LocalNode> nodes) {
     this.firstPort =
-        firstPort != 0 ? firstPort : ThreadLocalRandom.current().nextInt(15_000, 29_000);
+        firstPort != 0 ? firstPort : ThreadLocalRandom.current().nextInt(21_000, 31_000);
     for (LocalNode node : nodes) {
       IntStream.range(0, PORTS_PER_NODE).forEach(offset -> reservePort(node.rpcPort() + offset));
       reservePort(node.sqlPort());

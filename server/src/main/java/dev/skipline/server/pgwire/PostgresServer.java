@@ -137,12 +137,11 @@ public final class PostgresServer implements AutoCloseable {
     }
     connections.add(connection);
     try {
-      // Virtual threads are an experiment that saves stack memory; see journal/client-protocol.md.
-      Thread.Builder threads =
-          Boolean.getBoolean("skipline.virtualSessions")
-              ? Thread.ofVirtual()
-              : Thread.ofPlatform().daemon().stackSize(BrokerServices.SESSION_STACK_BYTES);
-      threads.name("pgwire-session").start(() -> runConnection(connection));
+      Thread.ofPlatform()
+          .daemon()
+          .stackSize(BrokerServices.SESSION_STACK_BYTES)
+          .name("pgwire-session")
+          .start(() -> runConnection(connection));
     } catch (OutOfMemoryError failure) {
       connections.remove(connection);
       connection.closeSocket();
