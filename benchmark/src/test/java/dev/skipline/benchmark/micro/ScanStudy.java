@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  * that selects shapes.
  */
 public final class ScanStudy {
-  private static final int NODE_COUNT = 6;
+  private static final int SCAN_COUNT = 6;
   private static final int SEGMENT_COUNT = 12;
   private static final int SEGMENT_CHUNKS = 8;
   private static final int ROW_COUNT = SEGMENT_COUNT * SEGMENT_CHUNKS * ColumnChunk.MAX_ROWS;
@@ -144,9 +144,9 @@ public final class ScanStudy {
     Filter filter = FilterTranslator.translate(shape.predicate());
     MemoryBudget memory = new MemoryBudget("study", Long.MAX_VALUE, null);
     List<Batch> partials = new ArrayList<>();
-    for (int node = 0; node < NODE_COUNT; node++) {
+    for (int node = 0; node < SCAN_COUNT; node++) {
       List<SegmentScan> scans = new ArrayList<>();
-      for (int index = node; index < SEGMENT_COUNT; index += NODE_COUNT) {
+      for (int index = node; index < SEGMENT_COUNT; index += SCAN_COUNT) {
         scans.add(
             new SegmentScan(
                 new FileId(0, index), Vectors.createSequence(0, SEGMENT_CHUNKS), filter));
