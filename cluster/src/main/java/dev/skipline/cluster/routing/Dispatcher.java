@@ -43,6 +43,7 @@ final class Dispatcher<T> implements AutoCloseable {
   static final Duration REQUEST_TIMEOUT = Duration.ofDays(1);
 
   private static final long POLL_MILLIS = 15;
+  private static final long REHEDGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
   /** A generous cost of scanning one row; a request within it is not slow. */
@@ -100,6 +101,7 @@ final class Dispatcher<T> implements AutoCloseable {
     long fetchBytes;
     long startNanos;
     long rowCount;
+    long hedgeNanos;
     boolean hedged;
     boolean accepted;
 
@@ -371,19 +373,29 @@ final class Dispatcher<T> implements AutoCloseable {
             MIN_HEDGE_DELAY_NANOS,
             Math.max(2 * slowestAcceptedNanos, 10 * router.getTypicalLatencyNanos()));
     for (Attempt attempt : List.copyOf(running)) {
-      if (attempt.hedged || requireNonNull(attempt.reply).isDone()) {
+      if (requireNonNull(attempt.reply).isDone()) {
         continue;
       }
       if (attempt.fetchBytes > 0) {
         // A fetch runs on the bulk connection, and silence is measured on the other one.
         attempt.node.sendProbe();
       }
-      long rowCount = attempt.rowCount;
+
       boolean slow =
           attempt.fetchBytes == 0
               && nowNanos - attempt.startNanos
-                  > delayNanos + estimateScanNanos(rowCount, attempt.node);
-      if (attempt.node.isUnresponsive() || (slow && router.tryAcquireHedge())) {
+                  > delayNanos + estimateScanNanos(attempt.rowCount, attempt.node);
+      if (attempt.hedged) {
+        if (attempt.node.isUnresponsive()
+            && nowNanos - attempt.hedgeNanos > REHEDGE_INTERVAL_NANOS) {
+          // A replica that refused a task earlier may now be the only one that answers.
+          List<Task> stalled = attempt.tasks.stream().filter(this::isStalled).toList();
+          stalled.forEach(task -> task.failedNodeIds.clear());
+          attempt.hedgeNanos = nowNanos;
+          resendTasks(stalled, Counter.HEDGES);
+        }
+      } else if (attempt.node.isUnresponsive() || (slow && router.tryAcquireHedge())) {
+        attempt.hedgeNanos = nowNanos;
         attempt.hedged = true;
         resendTasks(attempt.tasks, Counter.HEDGES);
       }
@@ -401,6 +413,14 @@ final class Dispatcher<T> implements AutoCloseable {
         : EXPECTED_NANOS_PER_ROW
             * Math.max(0, rowCount - largestAcceptedRows)
             / node.getCoreCount();
+  }
+
+  /** Whether every request for {@code task} waits on an unresponsive node. */
+  private boolean isStalled(Task task) {
+    return task.activeNodeIds
+        .intStream()
+        .mapToObj(router::findNode)
+        .allMatch(node -> node == null || node.isUnresponsive());
   }
 
   private void endAttempt(Attempt attempt) {

@@ -60,6 +60,11 @@ public final class RemotePartStorage implements PartStorage {
   }
 
   @Override
+  public boolean expectsRemoteMerge(ScanOutput.Groups groups, long rowCount) {
+    return rowCount >= Router.MIN_WIDE_SCAN_ROWS && router.isWideGrouping(groups);
+  }
+
+  @Override
   public ScanStream startScan(List<ScanTask> tasks, ScanOutput output, QueryContext context) {
     return new DistributedScan(router, tasks, output, context);
   }

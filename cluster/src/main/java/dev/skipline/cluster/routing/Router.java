@@ -29,7 +29,7 @@ public final class Router {
 
   private static final double MAX_HEDGE_BURST = 100;
 
-  private static final long MIN_WIDE_SCAN_ROWS = 1 << 23;
+  static final long MIN_WIDE_SCAN_ROWS = 1 << 23;
 
   private final RpcClient client;
   private final AdmissionQueue shortScans = new AdmissionQueue(64, Duration.ofSeconds(2));
@@ -41,7 +41,7 @@ public final class Router {
    * The groupings that have needed a distributed merge, whose memory use limits their concurrency.
    */
   private final Cache<List<Expression>, Boolean> wideGroupings =
-      Caffeine.newBuilder().maximumSize(1000).build();
+      Caffeine.newBuilder().maximumSize(1000).expireAfterWrite(Duration.ofMinutes(10)).build();
 
   private volatile CatalogState state = CatalogState.EMPTY;
   private volatile Map<Integer, RoutedNode> nodes = Map.of();
@@ -81,11 +81,15 @@ public final class Router {
   AdmissionQueue getAdmissionQueue(long rowCount, ScanOutput output) {
     if (rowCount >= MIN_WIDE_SCAN_ROWS
         && output instanceof ScanOutput.Groups groups
-        && wideGroupings.getIfPresent(listGroupingValues(groups)) != null) {
+        && isWideGrouping(groups)) {
       return wideScans;
     }
     long rowsPerNode = rowCount / Math.max(1, nodes.size());
     return rowsPerNode < 1 << 20 ? shortScans : rowsPerNode < 1 << 26 ? mediumScans : longScans;
+  }
+
+  boolean isWideGrouping(ScanOutput.Groups groups) {
+    return wideGroupings.getIfPresent(listGroupingValues(groups)) != null;
   }
 
   void recordWideGrouping(ScanOutput.Groups groups) {

@@ -41,7 +41,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -203,6 +205,20 @@ class DistributedScanTest {
       long startNanos = System.nanoTime();
       assertEachChunkIsReadOnce(
           List.of(List.of(0, 1, 2), List.of(3, 0, 1), List.of(1, 4, 0), List.of(0, 5, 1)));
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(8));
+    }
+  }
+
+  @Test
+  void retriesOverloadedReplicaWhileOthersAreSilent() throws IOException {
+    try (ServerSocket silentNode = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      behaviors.put(1, Behavior.OVERLOADED);
+      addresses.set(0, new NodeAddress("127.0.0.1", silentNode.getLocalPort()));
+      publishNodes();
+      CompletableFuture.delayedExecutor(1500, TimeUnit.MILLISECONDS).execute(behaviors::clear);
+      long startNanos = System.nanoTime();
+      assertEachChunkIsReadOnce(List.of(List.of(0, 1)));
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .isLessThan(Duration.ofSeconds(8));
     }

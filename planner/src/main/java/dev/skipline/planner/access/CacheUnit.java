@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.part.FileId;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,10 +14,10 @@ import java.util.Map;
 
 /**
  * Parts whose merged partial aggregate is one cache entry. Storage nodes return a partial per unit,
- * so a long window uses few large units for its settled days, and single parts for the rest.
+ * so a long window uses one unit per month for its settled days, and single parts for the rest.
  */
 record CacheUnit(ResultCache.Key key, List<PartRead> reads) {
-  private static final int BLOCK_DAYS = 32;
+
   private static final int MIN_BLOCKED_WINDOW_DAYS = 14;
 
   /** Late rows and compaction still change the parts of a window's last days. */
@@ -39,7 +40,7 @@ record CacheUnit(ResultCache.Key key, List<PartRead> reads) {
       if (usesBlocks && day <= lastDay - UNSETTLED_DAYS) {
         blocks
             .computeIfAbsent(
-                new ResultCache.Block(plan, Math.floorDiv(day, BLOCK_DAYS)),
+                new ResultCache.Block(plan, LocalDate.ofEpochDay(day).withDayOfMonth(1)),
                 _ -> new LinkedHashMap<>())
             .put(read.part().getId(), read);
       } else {

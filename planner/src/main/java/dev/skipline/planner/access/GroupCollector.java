@@ -42,7 +42,10 @@ final class GroupCollector implements AutoCloseable {
     List<PartRead> unanswered =
         SynopsisAggregates.answerReads(pruner, reads, output, merger::addPartial);
     List<PartRead> uncached =
-        context.isCacheEnabled() ? addThroughCache(unanswered, output) : unanswered;
+        context.isCacheEnabled()
+                && !pruner.storage().expectsRemoteMerge(groups, PartRead.sumRows(unanswered))
+            ? addThroughCache(unanswered, output)
+            : unanswered;
     if (!uncached.isEmpty()) {
       drainStream(
           pruner.startScan(uncached, output), partial -> merger.addPartial(partial.batch()));

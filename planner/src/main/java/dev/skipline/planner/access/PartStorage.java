@@ -13,6 +13,14 @@ public interface PartStorage {
   /** Returns the synopses of {@code columnIds} for each of {@code parts}, in order. */
   List<PartSynopses> loadSynopses(List<Part> parts, Set<Integer> columnIds, QueryContext context);
 
+  /**
+   * Whether earlier queries suggest that the partials of {@code groups} will not come to the
+   * broker.
+   */
+  default boolean expectsRemoteMerge(ScanOutput.Groups groups, long rowCount) {
+    return false;
+  }
+
   /** Starts {@code tasks}, which are in ascending order of result group. */
   ScanStream startScan(List<ScanTask> tasks, ScanOutput output, QueryContext context);
 }

@@ -16,6 +16,7 @@ import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.storage.part.FileId;
 import java.nio.ByteBuffer;
+import java.time.LocalDate;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -65,13 +66,13 @@ public final class ResultCache {
 
   record Key(Plan plan, List<FileId> partIds) {}
 
-  record Block(Plan plan, int index) {}
+  record Block(Plan plan, LocalDate month) {}
 
   private final Interner<Plan> plans = Interners.newWeakInterner();
   private final AsyncCache<Key, Optional<List<Batch>>> entries;
   private final long maxEntryBytes;
 
-  /** The key under which a plan's parts in a block of days were last cached together. */
+  /** The key under which a plan's parts in one month were last cached together. */
   private final Cache<Block, Key> blockKeys =
       Caffeine.newBuilder()
           .maximumWeight(MAX_BLOCK_KEY_BYTES)
