@@ -1,5 +1,6 @@
 package dev.skipline.cluster.store;
 
+import dev.skipline.storage.io.Corruption;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.StoredFile;
 import java.io.IOException;
@@ -8,7 +9,6 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,9 +24,9 @@ public record LocalFile(FileId id, long byteCount, int checksum) {
   }
 
   public static LocalFile of(FileId id, byte[] content) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(content);
-    return new LocalFile(id, content.length, (int) checksum.getValue());
+
+    return new LocalFile(
+        id, content.length, Corruption.computeChecksum(content, 0, content.length));
   }
 
   /** Returns {@code writeId-index.checksum}, so that a scrub needs nothing but the directory. */

@@ -54,7 +54,7 @@ import java.util.stream.LongStream;
  * table holds the values 0 to {@code rowsPerPart - 1} in column {@link #VALUE}, on three nodes.
  */
 final class ReadCluster implements AutoCloseable {
-  static final int NODE_COUNT = 6;
+  static final int SERVER_COUNT = 6;
   static final Column VALUE = new Column(1, "value", DataType.BIGINT);
   private static final int ROWS_PER_CHUNK = 65_536;
   private static final ClusterSecret SECRET = new ClusterSecret("0123456789abcdef0123456789abcdef");
@@ -70,7 +70,7 @@ final class ReadCluster implements AutoCloseable {
   ReadCluster(Path directory, int partCount, int rowsPerPart, Duration heldResultTimeout)
       throws IOException {
     List<StorageNodeInfo> nodes = new ArrayList<>();
-    for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+    for (int nodeId = 0; nodeId < SERVER_COUNT; nodeId++) {
       int scanningNodeId = nodeId;
       FileStore store = new FileStore(directory.resolve("storage-" + nodeId));
       RpcServer server = new RpcServer(SECRET);
@@ -120,7 +120,7 @@ final class ReadCluster implements AutoCloseable {
     LocalFile file = LocalFile.of(id, content);
     List<Integer> replicas =
         IntStream.range(0, 3)
-            .mapToObj(offset -> Math.floorMod(id.writeId() + offset, NODE_COUNT))
+            .mapToObj(offset -> Math.floorMod(id.writeId() + offset, SERVER_COUNT))
             .toList();
     for (int nodeId : replicas) {
       FileStore store = stores.get(nodeId);

@@ -27,6 +27,7 @@ import java.util.Objects;
 final class CastBinder {
   private final Constant zoneName;
   private final Constant now;
+  private boolean hasReadCurrentTime;
   private final TextFormat format;
 
   CastBinder(ZoneId zone, long nowMicros) {
@@ -53,7 +54,12 @@ final class CastBinder {
   }
 
   Constant getNow() {
+    hasReadCurrentTime = true;
     return now;
+  }
+
+  boolean hasReadCurrentTime() {
+    return hasReadCurrentTime;
   }
 
   Expression createCast(Expression operand, DataType target) {
@@ -142,11 +148,12 @@ final class CastBinder {
       if (dayIndex >= 0) {
         return foldCall(
             "+",
-            List.of(createCast(now, DataType.DATE), new Constant(dayIndex - 1L, DataType.INTEGER)),
+            List.of(
+                createCast(getNow(), DataType.DATE), new Constant(dayIndex - 1L, DataType.INTEGER)),
             DataType.DATE);
       }
       if (word.equals("now")) {
-        return now;
+        return getNow();
       }
     }
     return new Constant(format.parseValue(type, text), type);

@@ -68,6 +68,11 @@ public final class ExpressionFactory {
     operators = new OperatorBinder(casts);
   }
 
+  /** Whether any expression created so far has the current time folded into it. */
+  public boolean hasReadCurrentTime() {
+    return casts.hasReadCurrentTime();
+  }
+
   public Expression createCall(String name, Expression... arguments) {
     return createCall(name, List.of(arguments));
   }

@@ -111,7 +111,7 @@ public record TextDomain(byte[][] bounds, boolean includesNull) implements Domai
   }
 
   /** Returns the number of bounds that are at most {@code bytes[start..end)}. */
-  private int countBoundsUpTo(byte[] bytes, int start, int end) {
+  public int countBoundsUpTo(byte[] bytes, int start, int end) {
     int low = 0;
     int high = bounds.length;
     while (low < high) {

@@ -21,8 +21,6 @@ import dev.skipline.core.type.SortKeys;
 import dev.skipline.core.type.ValueOrder;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
-import dev.skipline.core.vector.ObjectVector;
-import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -97,33 +95,11 @@ final class ComparisonKernels {
     boolean[] nulls = mergeNulls(arguments, rowCount);
     for (int row = 0; row < rowCount; row++) {
       if (isPresent(nulls, row)) {
-        int order = compareRow(arguments[0], arguments[1], row);
+        int order = ValueOrder.compareRows(arguments[0], row, arguments[1], row);
         output[row] = order < 0 ? ifLess : order == 0 ? ifEqual : ifGreater;
       }
     }
     return output;
-  }
-
-  private static int compareRow(Vector left, Vector right, int row) {
-    return switch (left) {
-      case LongVector longs -> Long.compare(longs.values()[row], getLongs(right)[row]);
-      case DoubleVector doubles ->
-          Long.compare(
-              SortKeys.fromDouble(doubles.values()[row]),
-              SortKeys.fromDouble(getDoubles(right)[row]));
-      case TextVector text -> {
-        TextVector other = (TextVector) right;
-        yield Arrays.compareUnsigned(
-            text.bytes(),
-            text.starts()[row],
-            text.ends()[row],
-            other.bytes(),
-            other.starts()[row],
-            other.ends()[row]);
-      }
-      case ObjectVector objects ->
-          ValueOrder.compare(objects.values()[row], ((ObjectVector) right).values()[row]);
-    };
   }
 
   private static long[] getSortKeys(Vector vector, int rowCount) {
@@ -201,7 +177,8 @@ final class ComparisonKernels {
         for (int i = 1; i < arguments.length; i++) {
           if (best.isNull(row)
               || (!arguments[i].isNull(row)
-                  && Integer.signum(compareRow(arguments[i], best, row)) == direction)) {
+                  && Integer.signum(ValueOrder.compareRows(arguments[i], row, best, row))
+                      == direction)) {
             best = arguments[i];
           }
         }

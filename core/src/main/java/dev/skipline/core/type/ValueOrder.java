@@ -2,6 +2,11 @@ package dev.skipline.core.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skipline.core.vector.DoubleVector;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ObjectVector;
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +42,30 @@ public final class ValueOrder {
               .map(element -> Optional.ofNullable(element).map(ValueOrder::normalize))
               .toList();
       default -> value;
+    };
+  }
+
+  /** Compares two values that are not NULL. */
+  public static int compareRows(Vector left, int leftRow, Vector right, int rightRow) {
+    return switch (left) {
+      case LongVector longs ->
+          Long.compare(longs.values()[leftRow], ((LongVector) right).values()[rightRow]);
+      case DoubleVector doubles ->
+          Long.compare(
+              SortKeys.fromDouble(doubles.values()[leftRow]),
+              SortKeys.fromDouble(((DoubleVector) right).values()[rightRow]));
+      case TextVector text -> {
+        TextVector other = (TextVector) right;
+        yield Arrays.compareUnsigned(
+            text.bytes(),
+            text.starts()[leftRow],
+            text.ends()[leftRow],
+            other.bytes(),
+            other.starts()[rightRow],
+            other.ends()[rightRow]);
+      }
+      case ObjectVector objects ->
+          compare(objects.values()[leftRow], ((ObjectVector) right).values()[rightRow]);
     };
   }
 

@@ -2,11 +2,11 @@ package dev.skipline.engine.aggregate;
 
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.ValueOrder;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.memory.MemoryReservation;
-import dev.skipline.engine.sort.RowComparator;
 import java.util.List;
 
 /** The minimum or maximum of TEXT or OBJECT values. State: the value, or NULL. */
@@ -45,7 +45,7 @@ final class VariableWidthExtremeAccumulator implements Accumulator {
   }
 
   private boolean exceedsExtreme(Vector values, int row, Vector extreme) {
-    int comparison = RowComparator.compareValues(values, row, extreme, 0);
+    int comparison = ValueOrder.compareRows(values, row, extreme, 0);
     return isMaximum ? comparison > 0 : comparison < 0;
   }
 

@@ -120,11 +120,6 @@ final class RowSelection {
     }
   }
 
-  /** Returns all rows as one block of any size. */
-  RowBlock toSingleBlock() {
-    return new RowBlock(bitmap, pages, countRows());
-  }
-
   private int countPageRows(int page) {
     int count = 0;
     for (int word = 0; word < PAGE_WORDS; word++) {

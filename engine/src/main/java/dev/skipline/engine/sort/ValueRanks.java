@@ -1,5 +1,6 @@
 package dev.skipline.engine.sort;
 
+import dev.skipline.core.type.ValueOrder;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
@@ -67,10 +68,10 @@ final class ValueRanks {
   static long[] rankObjects(ObjectVector objects) {
     int[] rows = IntStream.range(0, objects.size()).filter(row -> !objects.isNull(row)).toArray();
     IntArrays.mergeSort(
-        rows, (left, right) -> RowComparator.compareValues(objects, left, objects, right));
+        rows, (left, right) -> ValueOrder.compareRows(objects, left, objects, right));
     long[] ranks = new long[objects.size()];
     for (int i = 1; i < rows.length; i++) {
-      boolean isTie = RowComparator.compareValues(objects, rows[i - 1], objects, rows[i]) == 0;
+      boolean isTie = ValueOrder.compareRows(objects, rows[i - 1], objects, rows[i]) == 0;
       ranks[rows[i]] = isTie ? ranks[rows[i - 1]] : i;
     }
     return ranks;

@@ -84,6 +84,8 @@ class StatementTest extends SqlTestBase {
         "CREATE INDEX ON r (abs(n))",
         "ALTER TABLE r DROP COLUMN n",
         "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM r WHERE n > 0",
+        "CREATE MATERIALIZED VIEW v AS SELECT n > extract(year FROM now()), count(*) FROM r GROUP BY 1",
+        "CREATE MATERIALIZED VIEW v AS SELECT max(date 'today' - n) FROM r",
         "CREATE MATERIALIZED VIEW v AS SELECT count(DISTINCT n) FROM r",
         "CREATE MATERIALIZED VIEW v AS SELECT sum(n + (SELECT 1)) FROM r",
         "CREATE MATERIALIZED VIEW v AS SELECT n FROM r GROUP BY n LIMIT 1",

@@ -61,7 +61,7 @@ final class AggregateBinder {
   static SqlException createNotAggregateError(Node.FunctionCall call) {
     return SqlException.of(
         SqlState.WRONG_OBJECT_TYPE,
-        "DISTINCT, ORDER BY or FILTER specified, but %s is not an aggregate function",
+        "DISTINCT, ORDER BY or FILTER specified, but %s is not a supported aggregate function",
         call.name());
   }
 

@@ -25,6 +25,7 @@ import dev.skipline.planner.sql.SqlParser;
 import dev.skipline.planner.sql.SqlStatement;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /** Converts between the query of a materialized view and its rollup. */
@@ -51,11 +52,18 @@ public final class RollupBinder {
       throw SqlErrors.createUnsupportedError(
           "a subquery or session function in a materialized view");
     }
+    if (context.factory.hasReadCurrentTime()) {
+      throw SqlErrors.createUnsupportedError("the current date or time in a materialized view");
+    }
     ScanOutput.Groups groups = shiftColumnIds(aggregate.groups(), -scan.idOffset());
     for (AggregateCall call : groups.aggregates()) {
       if (!AggregateStates.isStorable(call)) {
         throw SqlErrors.createUnsupportedError(
-            call.function() + (call.distinct() ? " DISTINCT" : "") + " in a materialized view");
+            "%s(%s%s) in a materialized view"
+                .formatted(
+                    call.function().name().toLowerCase(Locale.ROOT),
+                    call.distinct() ? "DISTINCT " : "",
+                    call.arguments().getFirst().type()));
       }
     }
     for (Expression key : groups.keys()) {

@@ -12,7 +12,6 @@ import dev.skipline.planner.pgcatalog.ComputedTable;
 import dev.skipline.planner.pgcatalog.InformationSchemaTables;
 import dev.skipline.planner.pgcatalog.PgCatalogTables;
 import dev.skipline.planner.sql.RelationName;
-import dev.skipline.planner.sql.SqlLimits;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The sessions of one broker and what they share. Thread-safe. */
 public final class SessionManager implements AutoCloseable {
-  /** The greatest length of a request's SQL text, in characters. */
-  public static final int MAX_SQL_LENGTH = SqlLimits.MAX_LENGTH;
 
   /** The heap that all running statements together may use; one may use half of it. */
   private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 2;

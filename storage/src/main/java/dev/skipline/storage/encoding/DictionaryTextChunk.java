@@ -48,7 +48,7 @@ final class DictionaryTextChunk extends CodedChunk {
     int code = (int) codes.minCode();
     while (code < endCode) {
       byte[] entry = getEntry(code);
-      int position = DomainSearch.findPosition(textDomain, entry, 0, entry.length);
+      int position = textDomain.countBoundsUpTo(entry, 0, entry.length);
       int nextCode =
           position == bounds.length
               ? endCode

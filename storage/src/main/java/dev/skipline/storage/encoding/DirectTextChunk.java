@@ -83,7 +83,7 @@ final class DirectTextChunk extends CodedChunk {
     TextVector text = strings.gatherStrings(rows, count);
     for (int i = 0; i < count; i++) {
       if (!DomainSearch.isInside(
-          DomainSearch.findPosition(domain, text.bytes(), text.starts()[i], text.ends()[i]))) {
+          domain.countBoundsUpTo(text.bytes(), text.starts()[i], text.ends()[i]))) {
         bitmap[rows[i] / Long.SIZE] ^= 1L << rows[i];
         selectedCount--;
       }

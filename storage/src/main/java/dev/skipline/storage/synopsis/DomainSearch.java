@@ -1,8 +1,6 @@
 package dev.skipline.storage.synopsis;
 
 import dev.skipline.core.filter.LongDomain;
-import dev.skipline.core.filter.TextDomain;
-import java.util.Arrays;
 
 /**
  * Binary searches in domains. The <i>position</i> of a value is the number of range boundaries
@@ -33,21 +31,6 @@ public final class DomainSearch {
     long[] bounds = domain.bounds();
     int position = 2 * findRange(bounds, bounds.length / 2, key);
     return position < bounds.length && bounds[position] <= key ? position + 1 : position;
-  }
-
-  public static int findPosition(TextDomain domain, byte[] text, int start, int end) {
-    byte[][] bounds = domain.bounds();
-    int low = 0;
-    int high = bounds.length;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (Arrays.compareUnsigned(bounds[middle], 0, bounds[middle].length, text, start, end) <= 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
   }
 
   public static boolean isInside(int position) {

@@ -209,8 +209,8 @@ public final class SynopsisTable implements Synopses {
   private int findPosition(Domain domain, long key) {
     return domain instanceof LongDomain numbers
         ? DomainSearch.findPosition(numbers, key)
-        : DomainSearch.findPosition(
-            (TextDomain) domain, bytes, getStringStart(key), getStringStart(key + 1));
+        : ((TextDomain) domain)
+            .countBoundsUpTo(bytes, getStringStart(key), getStringStart(key + 1));
   }
 
   /** Returns whether the position of {@code key} in {@code domain} exceeds {@code position}. */
