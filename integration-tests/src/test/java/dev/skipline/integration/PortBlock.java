@@ -16,6 +16,7 @@ public final class PortBlock implements AutoCloseable {
   public static final int SIZE = 100;
 
   private static final int FIRST_PORT = 10_000;
+  private static final int FIXED_PORT = FIRST_PORT - SIZE;
   private static final int END_PORT = 15_000;
 
   /** Closing any channel of a file releases this process's lock, so each is opened at most once. */
@@ -29,19 +30,27 @@ public final class PortBlock implements AutoCloseable {
     this.lockFile = lockFile;
   }
 
-  public static PortBlock reserve() throws IOException {
+  private static FileChannel openLockFile(int port) throws IOException {
     Path directory =
         Files.createDirectories(
             Path.of(
                 System.getProperty("java.io.tmpdir"),
                 "skipline-ports-" + System.getProperty("user.name")));
+    return FileChannel.open(
+        directory.resolve(port + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  }
+
+  /** Waits for the one block whose ports never change, for data that stores node addresses. */
+  static PortBlock reserveFixed() throws IOException {
+    FileChannel lockFile = openLockFile(FIXED_PORT);
+    lockFile.lock();
+    return new PortBlock(FIXED_PORT, lockFile);
+  }
+
+  public static PortBlock reserve() throws IOException {
     for (int port = FIRST_PORT; port < END_PORT; port += SIZE) {
       if (RESERVED.add(port)) {
-        FileChannel lockFile =
-            FileChannel.open(
-                directory.resolve(port + ".lock"),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE);
+        FileChannel lockFile = openLockFile(port);
         if (lockFile.tryLock() != null) {
           return new PortBlock(port, lockFile);
         }
@@ -49,7 +58,7 @@ public final class PortBlock implements AutoCloseable {
         RESERVED.remove(port);
       }
     }
-    throw new IOException("every port block in " + directory + " is reserved");
+    throw new IOException("every port block below " + END_PORT + " is reserved");
   }
 
   public int getFirstPort() {

@@ -71,7 +71,16 @@ public final class TestCluster implements AutoCloseable {
   public static TestCluster configure(
       int storageNodeCount, int brokerCount, List<String> jvmOptions, List<String> serverOptions)
       throws IOException {
-    PortBlock ports = PortBlock.reserve();
+    return configure(PortBlock.reserve(), storageNodeCount, brokerCount, jvmOptions, serverOptions);
+  }
+
+  static TestCluster configure(
+      PortBlock ports,
+      int storageNodeCount,
+      int brokerCount,
+      List<String> jvmOptions,
+      List<String> serverOptions)
+      throws IOException {
     ClusterOptions options =
         new ClusterOptions(
             storageNodeCount,
