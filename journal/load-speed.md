@@ -1,0 +1,45 @@
+# Load speed
+
+## Problem
+
+The target is twice ClickHouse's rows per core-second. The first version needed 25.7 CPU seconds for
+2.2 million rows of 250 columns, and ClickHouse 30 to 36. The target is not met: the ratio is now 1.6
+at 250 columns and 1.3 at 40. [Performance](../docs/performance.md#loads) has the runs.
+
+All figures here come from a shared 32-core EPYC machine at a load average of 12 to 150, with one
+storage node and a warm JIT. Single runs vary by about 15%, so profile shares are given where they say
+more.
+
+## Changes
+
+| Change | Before | After |
+|---|---|---|
+| Assign a run's text dictionary IDs in source order and gather 2-byte IDs. Before, each row in sorted order made three dependent cache misses. | `packText` 14.7% of samples; storage 23.0 s | 7.6%; 19.1 s |
+| Move sparse values by iterating over bitmap words instead of testing each row | Scatter and validity 12.9% | 10.2% |
+| CSV: find separators with vector masks, and parse 2,048 fields at a time while they are in L1 (made together) | 7.5 to 7.8 s for 200,000 rows of 250 columns | 5.6 to 5.8 s |
+| Larger G1 regions. With 1 MiB regions every column array is humongous and starts concurrent marking. | Marking 26% on a node with a 1.6 GB heap | Not measured again on that heap. On a 3 GB heap, 16 MiB regions changed nothing (23.3 and 23.0 s). |
+
+## What did not help
+
+- **Smaller runs**, cut at 100,000 rows instead of 524,288 so that gathers stay in L2: 20.8 s against
+  19.1 s at 250 columns, and 18.1 against 16.6 at 40. The machine was busier during the first of each
+  pair, so this shows no gain rather than a loss.
+- **Reusing the fetch buffer** lowered buffer growth only from 3.4% to 2.7% of samples.
+
+## What is left
+
+The profile is flat. At 250 columns: segment encoding 27%, Parquet 19% (zstd 8%), packing runs 17%,
+unpacking and gathering them 18%, transfers and temporary files about 13%. The shuffle is thus nearly
+half of the cost, and ClickHouse does not pay it at insert: it leaves 21 to 30 separately sorted parts,
+and merging them took it another 56 s at 250 columns and 38 s at 40 (one run each). Two untried steps:
+keep sparse columns in dense form from page to encoder, and skip the run format when a load is a single
+piece.
+
+A new JVM spends more on compilation than on a small load: the first load on four fresh nodes took 127
+CPU seconds, the second 41.
+
+## Queries during a load
+
+Write threads run at nice 10. With the storage node confined to two cores and loading, an uncached
+tower search had a p99 of 25 ms without a load, 34 and 34 ms at nice 10, and 51 and 53 ms at nice 0
+(380 to 690 queries per run).
