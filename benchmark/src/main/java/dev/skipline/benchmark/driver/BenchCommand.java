@@ -32,6 +32,7 @@ import picocli.CommandLine.Option;
     name = "bench",
     description = "Runs the reference or incident mix against generated call records.",
     subcommands = {
+      AccessCommand.class,
       CatalogBenchmark.class,
       CompareCommand.class,
       FaultsCommand.class,
