@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,34 +41,51 @@ final class AccessCommand implements Callable<Integer> {
   @Mixin private BrokerOptions brokers;
   @Mixin private DatasetOptions datasetOptions;
 
-  @Option(names = "--first-load", paramLabel = "N", defaultValue = "0",
+  @Option(
+      names = "--first-load",
+      paramLabel = "N",
+      defaultValue = "0",
       description = "The index of the table's first load.")
   private int firstLoad;
 
-  @Option(names = "--loads", paramLabel = "N", required = true,
+  @Option(
+      names = "--loads",
+      paramLabel = "N",
+      required = true,
       description = "The number of loads in the table.")
   private int loadCount;
 
-  @Option(names = "--path", paramLabel = "PREFIX", defaultValue = "",
+  @Option(
+      names = "--path",
+      paramLabel = "PREFIX",
+      defaultValue = "",
       description = "Measures only the paths whose name has this prefix.")
   private String pathPrefix;
 
-  @Option(names = "--duration", paramLabel = "SECONDS", defaultValue = "5",
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      defaultValue = "5",
       description = "The length of each path's warm-up, and of its measurement.")
   private int durationSeconds;
 
-  @Option(names = "--verify", paramLabel = "N", defaultValue = "5",
+  @Option(
+      names = "--verify",
+      paramLabel = "N",
+      defaultValue = "5",
       description = "Answers per path to compare with a scan that has pruning off.")
   private int verifyCount;
 
-  @Option(names = "--append",
+  @Option(
+      names = "--append",
       description = "Finally adds the next load to the table, to measure the cache across it.")
   private boolean appendsLoad;
 
   private int verifiedCount;
   private int wrongCount;
 
-  private record Sample(Query query, int resultRows, double latencyMillis, long rowsRead, long baselineRows) {
+  private record Sample(
+      Query query, int resultRows, double latencyMillis, long rowsRead, long baselineRows) {
     double getRatio() {
       return (double) rowsRead / (double) Math.max(1, baselineRows);
     }
@@ -94,7 +110,10 @@ final class AccessCommand implements Callable<Integer> {
           List<Sample> smallSamples =
               samples.stream().filter(sample -> sample.resultRows() <= SMALL_RESULT_ROWS).toList();
           if (!smallSamples.isEmpty() && smallSamples.size() < samples.size()) {
-            printSamples("... with at most %,d matches".formatted(SMALL_RESULT_ROWS), path.baseline(), smallSamples);
+            printSamples(
+                "... with at most %,d matches".formatted(SMALL_RESULT_ROWS),
+                path.baseline(),
+                smallSamples);
           }
           verifySamples(connection, samples);
         }
@@ -119,7 +138,8 @@ final class AccessCommand implements Callable<Integer> {
       samples.add(
           new Sample(
               query,
- resultRows, latencyMillis,
+              resultRows,
+              latencyMillis,
               countRowsRead(connection, query),
               countBaselineRows(connection, query, path.baseline())));
     } while (System.nanoTime() - deadlineNanos < 0);

@@ -153,6 +153,7 @@ final class PartBuilder {
                 projectionId,
                 selection,
                 group.taskWeight(),
+                group.selections().size(),
                 runs.findRuns(group.days().getFirst(), group.days().getLast()),
                 job.allocateFileIndexes(group.days().size()),
                 replicas);

@@ -11,6 +11,7 @@ import dev.skipline.cluster.write.WriteProtocol.BuiltSegment;
 import dev.skipline.cluster.write.WriteProtocol.DayRange;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
@@ -52,7 +53,11 @@ final class SegmentBuilder {
   }
 
   List<BuiltSegment> buildSegments() throws IOException {
-    TimeBuckets buckets = TimeBuckets.assign((LongVector) source.copyColumn(TimeSlots.COLUMN));
+    TimeBuckets buckets =
+        TimeBuckets.assign(
+            (LongVector) source.copyColumn(TimeSlots.COLUMN),
+            request.partSegmentCount(),
+            allowsHourSplit() ? this::readTimes : null);
     int[] order = layout.sortRows(buckets.bucketByRow(), source);
     List<TimeBuckets.Day> days = buckets.days();
     try (Closer closer = Closer.create()) {
@@ -93,6 +98,20 @@ final class SegmentBuilder {
         && (layout.keys().isEmpty() || columnId != layout.keys().getFirst().id());
   }
 
+  /** Without cluster keys the rows are in time order already. */
+  private boolean allowsHourSplit() {
+    Integer timeColumnId = request.schema().timeColumnId();
+    return layout.id() == Projection.BASE_ID
+        && !request.schema().clusterColumnIds().isEmpty()
+        && timeColumnId != null
+        && request.schema().getColumn(timeColumnId).type().kind() != TypeKind.DATE;
+  }
+
+  private long[] readTimes() {
+    Column column = request.schema().getColumn(requireNonNull(request.schema().timeColumnId()));
+    return ((LongVector) readColumn(column)).values();
+  }
+
   private Vector readColumn(Column column) {
     return requireNonNull(source.readColumn(column, columnBuffer));
   }
@@ -100,10 +119,7 @@ final class SegmentBuilder {
   private List<BuiltSegment> finishSegments(
       List<SegmentWriter> writers, List<TimeBuckets.Day> days, int[] order) throws IOException {
     Integer timeColumnId = request.schema().timeColumnId();
-    long[] times =
-        timeColumnId == null || layout.rollup() != null
-            ? null
-            : ((LongVector) readColumn(request.schema().getColumn(timeColumnId))).values();
+    long[] times = timeColumnId == null || layout.rollup() != null ? null : readTimes();
     List<Integer> replicaIds = request.replicas().stream().map(StorageNodeInfo::id).toList();
     List<BuiltSegment> segments = new ArrayList<>();
     for (int i = 0; i < days.size(); i++) {

@@ -139,6 +139,7 @@ public final class WriteProtocol {
       int projectionId,
       Selection selection,
       long weight,
+      int partSegmentCount,
       Map<NodeAddress, List<Long>> runIdsByNode,
       int firstFileIndex,
       List<StorageNodeInfo> replicas) {}
