@@ -29,19 +29,22 @@ record CacheUnit(ResultCache.Key key, List<PartRead> reads) {
     if (reads.isEmpty()) {
       return units;
     }
+    long firstDay = reads.getFirst().part().day();
     long lastDay = reads.getLast().part().day();
-    boolean usesBlocks = lastDay - reads.getFirst().part().day() >= MIN_BLOCKED_WINDOW_DAYS;
+    boolean usesBlocks = lastDay - firstDay >= MIN_BLOCKED_WINDOW_DAYS;
     Map<Filter, ResultCache.Plan> plans = new HashMap<>();
     Map<ResultCache.Block, Map<FileId, PartRead>> blocks = new LinkedHashMap<>();
     for (PartRead read : reads) {
       ResultCache.Plan plan =
           plans.computeIfAbsent(read.filter(), filter -> cache.createPartialPlan(filter, output));
       int day = read.part().day();
-      if (usesBlocks && day <= lastDay - UNSETTLED_DAYS) {
+      // A sliding window loses a day of its first month daily, which would invalidate that block.
+      if (usesBlocks
+          && day <= lastDay - UNSETTLED_DAYS
+          && getMonthStart(day).toEpochDay() >= firstDay) {
         blocks
             .computeIfAbsent(
-                new ResultCache.Block(plan, LocalDate.ofEpochDay(day).withDayOfMonth(1)),
-                _ -> new LinkedHashMap<>())
+                new ResultCache.Block(plan, getMonthStart(day)), _ -> new LinkedHashMap<>())
             .put(read.part().getId(), read);
       } else {
         units.add(ofPart(plan, read));
@@ -56,6 +59,10 @@ record CacheUnit(ResultCache.Key key, List<PartRead> reads) {
       remaining.values().forEach(read -> units.add(ofPart(block.plan(), read)));
     });
     return units;
+  }
+
+  private static LocalDate getMonthStart(int day) {
+    return LocalDate.ofEpochDay(day).withDayOfMonth(1);
   }
 
   private static CacheUnit ofPart(ResultCache.Plan plan, PartRead read) {
