@@ -38,6 +38,9 @@ may be a paused leader that has counted the forgotten acknowledgement and collec
 | A deposed leader campaigns again | Not for 10 s. | 0.5 s. |
 | A failed snapshot transfer backs off | It retries at once, also if the leader's file is damaged. | The transport waits, and writes a new snapshot. |
 | Heartbeats continue during an append | Not with the default appender, so a slow fsync would depose the leader. | Answered pings count as responses. |
+| A torn last append is forgiven | Only at the end of the file; in the preallocated tail it is a checksum error. | The log is cut there, which the floor treats as a rollback. |
+| Any majority can elect | A candidate ignores voters with empty logs, so two wiped members block the third. | The transport omits the voter's last entry; the markers check the result. |
+| Stepping down is quick | It waits up to 5 s for the appenders while holding the server's lock. | `DetachedAppender`; see [catalog scale](catalog-scale.md). |
 
 ## Commit markers
 

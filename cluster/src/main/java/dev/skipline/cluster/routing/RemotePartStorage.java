@@ -18,7 +18,6 @@ import dev.skipline.storage.manifest.Manifest;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RemotePartStorage implements PartStorage {
   private static final int ENTRY_OVERHEAD_BYTES = 200;
+  private static final int MIN_PARALLEL_PARTS = 1024;
 
   /** The column ID under which a manifest's header is cached. */
   private static final int HEADER = -1;
@@ -73,15 +74,16 @@ public final class RemotePartStorage implements PartStorage {
   public List<PartSynopses> loadSynopses(
       List<Part> parts, Set<Integer> columnIds, QueryContext context) {
     PartSynopses[] synopses = new PartSynopses[parts.size()];
-    List<Integer> missingIndexes = new ArrayList<>();
-    for (int i = 0; i < synopses.length; i++) {
-      PartSynopses cached = findCachedSynopses(parts.get(i).getId(), columnIds);
-      if (cached == null) {
-        missingIndexes.add(i);
-      } else {
-        synopses[i] = cached;
-      }
-    }
+    IntStream indexes = IntStream.range(0, synopses.length);
+    (synopses.length < MIN_PARALLEL_PARTS ? indexes : indexes.parallel())
+        .forEach(i -> {
+          PartSynopses cached = findCachedSynopses(parts.get(i).getId(), columnIds);
+          if (cached != null) {
+            synopses[i] = cached;
+          }
+        });
+    List<Integer> missingIndexes =
+        IntStream.range(0, synopses.length).filter(i -> synopses[i] == null).boxed().toList();
     if (!missingIndexes.isEmpty()) {
       try (Dispatcher<Integer> dispatcher =
           new Dispatcher<>(

@@ -17,12 +17,16 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rules out parts by the catalog's time bounds, then parts, segments and chunks by their manifests.
  */
 record PartPruner(Table table, PartStorage storage, QueryContext context) {
+  /** Pruning a part is mostly cache misses, so long ranges are pruned on several cores. */
+  private static final int PARTS_PER_SLICE = 1024;
+
   /** Returns the parts of a projection whose time bounds admit {@code filter}, oldest day first. */
   List<PartRead> selectParts(int projectionId, Filter filter) {
     List<PartRead> reads = new ArrayList<>();
@@ -132,11 +136,39 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
     }
     List<PartSynopses> synopses = storage.loadSynopses(parts, columnIds, context);
     List<ScanTask> tasks = new ArrayList<>();
-    for (int i = 0; i < reads.size(); i++) {
-      context.checkCancellation();
-      prunePart(reads.get(i), synopses.get(i), resultGroups.applyAsInt(i), tasks, statistics);
+    if (reads.size() <= PARTS_PER_SLICE) {
+      tasks = pruneSlice(reads, synopses, 0, resultGroups, statistics);
+    } else {
+      IntStream.range(0, Math.ceilDiv(reads.size(), PARTS_PER_SLICE))
+          .parallel()
+          .mapToObj(slice ->
+              pruneSlice(reads, synopses, slice * PARTS_PER_SLICE, resultGroups, statistics))
+          .toList()
+          .forEach(tasks::addAll);
     }
     statistics.addCount(Counter.PLANNING_NANOS, System.nanoTime() - startNanos);
+    return tasks;
+  }
+
+  private List<ScanTask> pruneSlice(
+      List<PartRead> reads,
+      List<PartSynopses> synopses,
+      int from,
+      IntUnaryOperator resultGroups,
+      QueryStatistics statistics) {
+    List<ScanTask> tasks = new ArrayList<>();
+    QueryStatistics sliceStatistics = new QueryStatistics();
+    for (int i = from; i < Math.min(reads.size(), from + PARTS_PER_SLICE); i++) {
+      context.checkCancellation();
+      prunePart(reads.get(i), synopses.get(i), resultGroups.applyAsInt(i), tasks, sliceStatistics);
+    }
+    for (Counter counter :
+        List.of(
+            Counter.CHUNKS_AFTER_PART_PRUNING,
+            Counter.CHUNKS_AFTER_SEGMENT_PRUNING,
+            Counter.CHUNKS_AFTER_CHUNK_PRUNING)) {
+      statistics.addCount(counter, sliceStatistics.getCount(counter));
+    }
     return tasks;
   }
 

@@ -69,7 +69,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
       new RpcMethod<>("raft.installSnapshot", Envelope.class, Reply.class);
 
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
-  private static final long LIVENESS_CHECK_MILLIS = 100;
+  private static final long LIVENESS_CHECK_MILLIS = 25;
+  private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final RpcClient rpc;
   private final NodeAddress self;
@@ -220,10 +221,14 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
           fences.checkReply(term, reply.fenceTokens());
           return reply.message();
         } catch (TimeoutException _) {
+          boolean responsive = rpc.getSilenceNanos(peer) < MAX_SILENCE_NANOS;
+          // While Ratis waits for a paused voter, it also withholds its vote from other candidates.
+          if (!responsive && method.equals(REQUEST_VOTE)) {
+            throw new IOException("catalog member " + peer + " does not answer pings");
+          }
           // Ratis sends no heartbeat during an append, so a slow fsync would depose the leader.
           FollowerInfo follower = findFollower(header);
-          if (follower != null
-              && rpc.getSilenceNanos(peer) < TimeUnit.MILLISECONDS.toNanos(LIVENESS_CHECK_MILLIS)) {
+          if (follower != null && responsive) {
             follower.updateLastRpcResponseTime();
           }
         }
@@ -273,7 +278,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState state, FollowerInfo follower) {
     followers.put(follower.getId(), follower);
-    return LogAppender.newLogAppenderDefault(division, state, follower);
+    return DetachedAppender.wrapAppender(
+        LogAppender.newLogAppenderDefault(division, state, follower));
   }
 
   @Override
