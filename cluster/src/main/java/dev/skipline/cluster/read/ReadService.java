@@ -74,7 +74,8 @@ public final class ReadService implements AutoCloseable {
     this.scanListener = scanListener;
     this.store = store;
     this.scrubber = scrubber;
-    store.addChangeListener(segments::invalidate);
+    // Unlike invalidate(), the map's remove() is specified to be atomic with a running open.
+    store.addChangeListener(segments.asMap()::remove);
     server.register(ReadProtocol.SCAN, this::startScan);
     server.registerBlocking(
         ReadProtocol.READ_MANIFESTS, request -> createReply(readManifests(request)));
