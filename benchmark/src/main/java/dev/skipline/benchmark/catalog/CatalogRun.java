@@ -151,16 +151,22 @@ final class CatalogRun implements AutoCloseable {
   private void measureSearches(PlanningBroker broker, int hourCount, int queryCount)
       throws IOException {
     List<Double> millis = new ArrayList<>();
+    List<Double> afterCommitMillis = new ArrayList<>();
     for (int query = 0; query < 2 * queryCount; query++) {
-      if (query % 50 == 0) {
+      boolean followsCommit = query % 50 == 0;
+      if (followsCommit) {
         commitLoad();
       }
-      millis.add(broker.planSearch(hourCount));
+      double elapsedMillis = broker.planSearch(hourCount);
+      if (query >= queryCount) {
+        (followsCommit ? afterCommitMillis : millis).add(elapsedMillis);
+      }
     }
     System.out.printf(
-        "Planning %d hours: %s; the last plan has %d chunks%n",
+        "Planning %d hours: %s; first after a commit %s; the last plan has %d chunks%n",
         hourCount,
-        formatLatencies(millis.subList(queryCount, millis.size())),
+        formatLatencies(millis),
+        formatLatencies(afterCommitMillis),
         broker.getPlannedChunkCount());
   }
 

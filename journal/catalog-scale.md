@@ -1,0 +1,48 @@
+# The catalog at production size
+
+## Problem
+
+Every statement needs a linearizable catalog read, while the leader stays under 30% of a core and fails
+over within a second. The catalog holds 9,500 loads and 1.4 million files. All figures are from
+`bench catalog`, one run each, on a shared machine whose load average varied from 10 to 110. They show large
+effects only.
+
+## Reads
+
+Ratis's read index has the leader send heartbeats and then answer: two round trips, and at least two calls
+on the leader. Here the broker asks the leader and one follower at once, and checks that the follower knows no
+later term. That is one round trip and one call on the leader. Leader leases would save the second call but
+depend on clocks. Only the chosen design was built.
+
+## What went wrong at first
+
+| Symptom | Cause | Change | Before | After |
+|---|---|---|---|---|
+| Over 30 elections with no fault | Three objects per file gave G1 pauses of 0.6 to 1.3 s. The leader also held a second copy for compaction. | Segment lists are packed into arrays, and the copy shares the leader's state. | New broker 12.8 s; empty member 31 s | 3.2 s; 5.8 s |
+| Leader at 39% of a core at any read rate | Besides collection, each inventory check read the whole catalog, for as little as one node. | The above, and checks in rounds of 64 nodes. | 39.5% at 600/s | 27.5% |
+| The compaction poll took 5.5% | It summed every segment's size each second. | A part keeps its total. | 27.5% | 14 to 23% |
+| Failover after a pause took up to 5.4 s | See below. | `DetachedAppender` | 2 of 12 over 2 s | 0 of 12; longest 0.46 s |
+
+Two guesses about the slow failovers were wrong. TLS handshakes from 300 nodes do stall the event loop, but moving
+them off it and connecting in advance left stalls of 2.6 and 4.7 s. Failing a vote request as soon as the peer misses
+a ping left 2 of 12 over 2 s. The election logs then showed that the *previous* leader, just resumed, spent 5 s
+stepping down with its lock held, and could not vote. Both other changes were kept.
+
+## Planning
+
+| Step | 7 days, p50 | 13 months, p50 / p99 |
+|---|---|---|
+| First version | 2.8 ms | 94 / 125 ms |
+| Skip days before the window, share the residual filter, binary-search sorted segment synopses | 0.6 to 1.3 ms | 84 / 133 ms |
+| Look up and prune slices of 1,024 parts on 8 cores, on a quieter machine | Not used | 16 / 40 ms |
+
+The binary search was expected to fix long ranges and hardly mattered. A profile put 40% of the time in the
+synopsis cache's lookups and spread the rest over first touches of small objects. A part costs 4.6 µs when 450 are
+planned and 8.5 µs when 9,900 are, so the limit is memory latency. Parallel pruning cuts the wait but not the CPU
+time. One flat array of segment bounds per day and column would cut both; it was not built.
+
+## Next bottleneck
+
+The leader spends about 0.1 ms per call. At 1,000 nodes, heartbeats alone are 1,000 calls a second, and the leader
+reaches 41% of a core at 1,800 reads a second. A heartbeat interval that grows with the cluster would trade that for
+slower failure detection.
