@@ -2,8 +2,6 @@ package dev.skipline.cluster.routing;
 
 import dev.skipline.cluster.read.ReadProtocol;
 import dev.skipline.cluster.rpc.NodeAddress;
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialPartitioner;
 import dev.skipline.engine.memory.MemoryReservation;
@@ -17,6 +15,7 @@ import dev.skipline.storage.part.StoredFile;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -30,7 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class DistributedMerge implements Dispatcher.Protocol<Integer> {
   private static final long BYTES_PER_PARTITION = 24 << 20;
   private static final int MAX_PARTITION_COUNT = 256;
-  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  /**
+   * After this many losses all partials go through the broker, which needs no link between nodes.
+   */
+  private static final int MAX_DIRECT_ATTEMPT_COUNT = 3;
 
   /** The nodes among which each partition goes to the least loaded. */
   private static final int CANDIDATE_COUNT = 4;
@@ -69,30 +72,35 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
     int partitionCount =
         Math.clamp(Math.ceilDiv(scan.getHeldBytes(), BYTES_PER_PARTITION), 1, MAX_PARTITION_COUNT);
     context.getStatistics().addCount(QueryStatistics.Counter.MERGE_PARTITIONS, partitionCount);
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      List<Batch> results = new ArrayList<>();
-      UUID lostResultId =
-          new DistributedMerge(
-                  router,
-                  query,
-                  scan.listSources(),
-                  PartialPartitioner.partitionPartials(query.groups(), partials, partitionCount))
-              .collectResults(results, context);
-      if (lostResultId == null) {
-        return PartialPartitioner.combineResults(query.groups(), results, context.getMemory());
-      }
-      // A second loss suggests that the nodes cannot reach each other.
-      scan.repeatScan(lostResultId, attempt > 0);
-      for (ScanStream.Partial partial = scan.readPartial();
-          partial != null;
-          partial = scan.readPartial()) {
-        partials.add(partial.batch());
+    try (MemoryReservation memory = new MemoryReservation(context.getMemory())) {
+      for (int attempt = 1; ; attempt++) {
+        List<ReadProtocol.Source> sources = scan.listSources();
+        List<Batch> results = new ArrayList<>();
+        UUID lostResultId =
+            new DistributedMerge(
+                    router,
+                    query,
+                    sources,
+                    PartialPartitioner.partitionPartials(query.groups(), partials, partitionCount))
+                .collectResults(results, context);
+        if (lostResultId == null) {
+          return PartialPartitioner.combineResults(query.groups(), results, context.getMemory());
+        }
+        // A merge reports one lost source, but a zone outage loses many at once.
+        boolean throughBroker = attempt >= MAX_DIRECT_ATTEMPT_COUNT;
+        Set<NodeAddress> lostNodes = router.listUnhealthyAddresses();
+        sources.stream()
+            .filter(source -> throughBroker || source.resultId().equals(lostResultId))
+            .forEach(source -> lostNodes.add(source.address()));
+        scan.repeatScan(lostNodes::contains, throughBroker);
+        for (ScanStream.Partial partial = scan.readPartial();
+            partial != null;
+            partial = scan.readPartial()) {
+          memory.addBytes(2 * partial.batch().estimateBytes());
+          partials.add(partial.batch());
+        }
       }
     }
-    throw SqlException.of(
-        SqlState.CLUSTER_UNAVAILABLE,
-        "storage nodes could not exchange partial aggregates in %d attempts",
-        MAX_ATTEMPT_COUNT);
   }
 
   /**

@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -233,13 +234,12 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
         .toList();
   }
 
-  /** Scans again the chunks of every result on the node that has lost {@code resultId}. */
-  void repeatScan(UUID resultId, boolean throughBroker) {
-    NodeAddress address = requireNonNull(remoteResults.get(resultId)).address();
+  /** Scans again the chunks of every result that is held on one of the {@code lost} nodes. */
+  void repeatScan(Predicate<NodeAddress> lost, boolean throughBroker) {
     remoteMergeAllowed = !throughBroker;
     for (ReadProtocol.Source source : listSources()) {
-      if (source.address().equals(address)) {
-        router.discardResult(address, source.resultId());
+      if (lost.test(source.address())) {
+        router.discardResult(source.address(), source.resultId());
         dispatcher.addTasks(requireNonNull(remoteResults.remove(source.resultId())).tasks());
       }
     }

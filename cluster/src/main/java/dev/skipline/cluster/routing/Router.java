@@ -15,9 +15,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One broker's view of the storage nodes, shared by its queries. Thread-safe. */
@@ -115,6 +118,13 @@ public final class Router {
     List<Integer> healthy =
         nodes.values().stream().filter(RoutedNode::isHealthy).map(node -> node.id).toList();
     return new ArrayList<>(healthy.isEmpty() ? nodes.keySet() : healthy);
+  }
+
+  Set<NodeAddress> listUnhealthyAddresses() {
+    return nodes.values().stream()
+        .filter(node -> !node.isHealthy())
+        .map(node -> node.address)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** Returns null for a node that has left the cluster. */

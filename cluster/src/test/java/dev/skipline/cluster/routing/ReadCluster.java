@@ -63,7 +63,7 @@ final class ReadCluster implements AutoCloseable {
   final List<Part> parts = new ArrayList<>();
   final RemotePartStorage storage;
   private final Multiset<Integer> scansByNodeId = ConcurrentHashMultiset.create();
-  private final RpcClient client = new RpcClient(SECRET);
+  final RpcClient client = new RpcClient(SECRET);
   private final List<RpcServer> servers = new ArrayList<>();
   private final List<Runnable> closers = new ArrayList<>();
 

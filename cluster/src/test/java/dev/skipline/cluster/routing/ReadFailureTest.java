@@ -88,7 +88,7 @@ class ReadFailureTest {
   @Test
   void repeatsScansOfNodesLostBeforeAndDuringMerge() throws Exception {
     try (ReadCluster cluster =
-            new ReadCluster(directory, 12, LARGE_PART_ROWS, ReadProtocol.HELD_RESULT_TIMEOUT);
+            new ReadCluster(directory, 24, LARGE_PART_ROWS, ReadProtocol.HELD_RESULT_TIMEOUT);
         ScanStream scan = holdPartialsOnNodes(cluster)) {
 
       List<Integer> busiestNodeIds = cluster.listNodeIdsByScanCount();
@@ -103,9 +103,25 @@ class ReadFailureTest {
   }
 
   @Test
+  void mergesAfterEveryNodeHasLostItsPartials() throws Exception {
+    try (ReadCluster cluster =
+            new ReadCluster(directory, 24, LARGE_PART_ROWS, ReadProtocol.HELD_RESULT_TIMEOUT);
+        ScanStream scan = holdPartialsOnNodes(cluster)) {
+      for (ReadProtocol.Source source : ((DistributedScan) scan).listSources()) {
+        cluster.client.callBlocking(
+            source.address(),
+            ReadProtocol.DISCARD_RESULT,
+            source.resultId(),
+            Duration.ofSeconds(30));
+      }
+      cluster.assertCountsByValue(mergePartials(scan));
+    }
+  }
+
+  @Test
   void keepsHeldPartialsWhileQueryRuns() throws Exception {
     Duration timeout = Duration.ofSeconds(3);
-    try (ReadCluster cluster = new ReadCluster(directory, 12, LARGE_PART_ROWS, timeout);
+    try (ReadCluster cluster = new ReadCluster(directory, 24, LARGE_PART_ROWS, timeout);
         ScanStream scan = holdPartialsOnNodes(cluster)) {
       Thread.sleep(timeout.plusSeconds(1));
       cluster.assertCountsByValue(mergePartials(scan));
