@@ -36,3 +36,21 @@ By class on the first table:
 - One replica took 48.6 bytes a row for the base layout (zstd Parquet: 51.6), 8.3 for the subscriber index and 0.4 for the four rollups.
 - The busiest storage node used 1.65 times the mean CPU.
 - `ReferenceMixTest` passed: exact answers with two storage nodes killed, an error with five of six killed, and every load present after SIGKILL of all processes.
+
+## The baseline on an idle machine, and the ratio to it
+
+`bench compare` on 100.8 million rows with one storage node and 24 clients; CPU ms per query, the mean of three runs and the range. The two commits ran on different idle machines of one type and with different query seeds, not alternately. Differences under about 1.3x are therefore not established.
+
+| Caches off unless stated | `baseline` | `342f763` | Ratio |
+|---|---|---|---|
+| Dashboard | 19 (17–21) | 13 (12–14) | 1.5 |
+| Search | 4.5 (3.8–5.3) | 1.9 (1.6–2.2) | 2.4 |
+| Subscriber | 5.3 (5.0–6.0) | 2.0 (1.9–2.1) | 2.6 |
+| Identifier | 6.7 (6.5–6.9) | 2.5 (2.2–2.8) | 2.6 |
+| Long range | 357 (303–413) | 407 (332–486) | 0.9 |
+| Ad hoc | 72 (50–98) | 67 (52–85) | 1.1 |
+| High cardinality | 1,163 (1,016–1,394) | 223 (202–240) | 5.2 |
+| Mix | 61 (55–66) | 57 (52–61) | 1.1 |
+| Mix, caches on | 38 (36–39) | 22 (20–24) | 1.7 |
+
+The baseline's last row has two runs: in the third, a one-day grouping exceeded the 1 GiB limit on a message. Long scans show no gain here, despite the work on their kernels; an alternating run on the same queries should settle whether they have regressed.

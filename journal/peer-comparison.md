@@ -42,3 +42,17 @@ Neither peer is given a thin index with a fetch from the base table. Each gets a
 ## Fixed costs
 
 `SELECT 1` costs about 2.7 ms in DuckDB and 4 ms in ClickHouse through their Node.js bindings; the main Node.js thread accounts for about 1 ms or less of each. `bench compare` prints this row so that a reader can subtract it. It matters only for the subscriber and search classes.
+
+On an idle machine the same statement costs 0.7 and 1.1 ms, so the figures above are inflated by the machine's load.
+
+## A DuckDB optimizer rule
+
+At 100 million rows DuckDB's search class rose from 11 to 72 ms. Late materialization was a wrong guess. The `partitioned_execution` rule turned sorted searches into a union. With it disabled, the same 78 searches cost 13 ms instead of 49, dashboards 125 instead of 117, ad-hoc queries 250 instead of 270, and 12 long-range queries 1,318 instead of 1,119. The comparison disables it.
+
+## Filling the caches
+
+Production sends two million queries between loads, so caches are normally full. The comparison first sends every engine the same earlier traffic. A peer's cache is keyed by SQL text, so it runs only the earlier queries that recur among the measured ones; the result is the same. The published runs used 30,000 queries, 50 s of production traffic, which leaves Skipline's rarer saved reports uncached.
+
+## Why the mix is at 6.5x and not 10x
+
+Uncached, long-range queries are half of Skipline's 57 ms (7% × 407 ms), and that is its weakest class, at 1.9x. Ad-hoc and high-cardinality queries rarely repeat, and cost 10 ms of the mix uncached. A ratio of 10 allows 14 ms in all; the cached mix takes 22.

@@ -1,0 +1,91 @@
+# Checking the guarantees under faults
+
+## Problem
+
+The guarantees are about what clients see, so the check must use only what clients send and receive. The harness and checker were written separately from the server, and compute expected answers with none of its code.
+
+## Design
+
+**What a version contains.** Three options were considered; only the last was built.
+
+- Ask `system.loads`. A catalog that has lost a load would then excuse its own answers.
+- Group every query by load. Each reply explains itself, but no query could use a rollup, which has no load key.
+- Infer it. For each version in order, keep every set of writes that respects real time and explains all of that version's answers. Two writers that retry until acknowledged leave only a few candidates.
+
+**Isolation.** Each node has a network namespace, a tmpfs and a `libfaketime` clock, inside one PID namespace whose exit removes them all. nftables drops packets silently and in one direction, which a TCP proxy cannot. A tmpfs can be shrunk to make it full, but cannot lose unsynced writes.
+
+**Recovery** is read from the disks: three copies with the right CRC32C of every live file, whatever the catalog reports.
+
+`HistoryCheckerTest` plants a stale version, a dropped, a duplicated and a substituted chunk, a half-visible load and replacement, a lost load, a visible abandoned load and a wrongly empty result. The checker catches each.
+
+## Runs
+
+Three catalog members, two brokers and six storage nodes, on a shared 32-vCPU machine at a load average of 40 to over 100.
+
+| Commit | Seeds | Faults | Checked queries | Result |
+|---|---|---|---|---|
+| `5efbbe0` | 1 | 18 | 4,474 | A catalog member with a damaged Raft metadata file exited and stayed down. It now sets the directory aside and catches up. |
+| `7deb560` | 2 | 21 | 9,170 | A wiped storage node accepted an upload before it had an identity, then refused to start. Fixed in `f4ac756`. |
+| `e19a719` | 3, 4 | 158 | 70,042 | The same failure once, before that fix. |
+| `6de2341` | 5, 6, 7 | 352 | 258,080 | No violation. |
+| `dbd266f` | 8, 9 | 76 | 68,420 | No violation. |
+
+No run had a wrong answer or a lost load.
+
+`bench history record` also ran for 175 s at `dea905a` on 36 separate machines (30 storage nodes, three zones). The faults were power loss of all nodes twice during loads and of one storage node, two 10 s zone partitions, a one-way catalog partition and a broker cut off from the catalog. It had 56 acknowledged writes, 5,719 checked and 48 failed queries, and no violation. The longest query took 6.6 s, and the restarts needed no operator.
+
+Seeds 5 to 9, eleven episodes of each scenario. Recovery runs from the end of the faults, and includes JVM starts. Most failures are refused connections to a killed broker.
+
+| Scenario | Answered | Failed | Longest answer, s | Longest recovery, s |
+|---|---|---|---|---|
+| `corrupt_metadata` | 20333 | 0 | 2.1 | 16.2 |
+| `corrupt_storage` | 18235 | 0 | 2.5 | 18.3 |
+| `fill_catalog_disk` | 10293 | 0 | 2.9 | 3.7 |
+| `fill_storage_disks` | 11229 | 0 | 1.2 | 3.0 |
+| `isolate_leader_and_broker` | 3934 | 48 | 7.2 | 6.5 |
+| `isolate_zone` | 13492 | 24 | 6.9 | 7.3 |
+| `kill_all` | 1745 | 51553 | 6.1 | 19.2 |
+| `kill_broker` | 14571 | 12113 | 2.5 | 15.1 |
+| `kill_leader` | 16494 | 0 | 1.7 | 8.1 |
+| `kill_most_storage_nodes` | 3522 | 11841 | 6.4 | 16.9 |
+| `kill_two_storage_nodes` | 19128 | 0 | 1.2 | 7.4 |
+| `lose_storage_node` | 57978 | 0 | 3.1 | 12.3 |
+| `mixed` | 20870 | 2086 | 13.8 | 16.7 |
+| `partition_one_way` | 8666 | 29 | 7.3 | 7.1 |
+| `partition_storage_nodes` | 12550 | 0 | 4.1 | 3.9 |
+| `pause_leader` | 7730 | 0 | 3.2 | 1.4 |
+| `pause_storage_nodes` | 8672 | 0 | 2.7 | 3.1 |
+| `roll_back_catalog_member` | 13262 | 0 | 2.0 | 12.6 |
+| `roll_back_quorum` | 13303 | 148 | 9.9 | 9.9 |
+| `skew_clocks` | 12455 | 0 | 1.4 | 1.1 |
+| `wipe_and_roll_back_storage` | 15639 | 0 | 0.6 | 7.4 |
+| `wipe_catalog_member` | 13025 | 0 | 4.0 | 7.2 |
+
+The goal of no stall over 1 s is missed. Waits for a core probably explain much of it: `skew_clocks`, which stops nothing, also passed 1 s. That was not confirmed on an idle machine. One stall has another cause. With two storage nodes paused or partitioned, a rare query waits until the fault ends (5.0 s at seed 3), so hedging does not always reach the third replica.
+
+## Each promise against the record
+
+Counts are from seeds 5 to 7.
+
+| Promise | Check | Result |
+|---|---|---|
+| P1: an acknowledged load is saved and wholly visible | Every later answer includes it, as does a final full scan on each broker | Held for 425 loads |
+| P2: an answer equals a full scan of one version | Recomputed, through base, index, rollups and filters, with caches and pruning on and off | Held |
+| P3: versions never go back | Across all clients and both brokers, in real time | Held |
+| P4: an error, never a partial answer | Five of six storage nodes killed; exports fetched in batches | 9,070 errors; all 3,073 answers right |
+| A retry adds no rows, and cannot undo a removal | 94 acknowledged or refused repeats, and every retry after a failure | Held |
+| An ID with other content is refused | 51 attempts that reached a verdict | All `23505` |
+| An uncommitted load is invisible | 119 loads abandoned within COPY or before COMMIT | Held |
+| Replacement and removal are atomic | 308 and 307, with compaction running | Held |
+| A projection is unused until complete | 109 CREATE and 106 DROP statements under traffic | Held |
+| Retention removes only expired rows, whole and for good | 341 replies with expired rows and 2,333 without | Held |
+| Queries continue with two storage nodes or the leader down | No failed query in those scenarios | Held |
+| Queries continue on the other zones' brokers | Failures in `isolate_zone` by broker, counted outside the checker | All 12 on the isolated broker |
+| A full disk refuses or redirects loads and serves queries | Two or four of six disks full | No failed query |
+| The cluster heals unattended | Three intact copies within 3 minutes, and no process exit | Held |
+
+## Not covered
+
+- Collection of a failed load's leftover files, draining, adding nodes, and catalog backup and restore.
+- Clock skew beyond the retention period. The skew is at most 30 days and the retention 100; retention deletes by the leader's clock.
+- `DROP LOAD` is not idempotent: a retry after a lost reply gets `42704`. The recording client treats that as a failure, so at seed 7 one of two writers retried one removal for the last 190 s. The check stays valid, with fewer writes.
