@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.net.InetAddresses;
 import dev.skipline.cluster.NodeConfig;
 import dev.skipline.cluster.maintenance.StorageMembership;
 import dev.skipline.cluster.rpc.ClusterSecret;
@@ -40,6 +41,10 @@ public final class InProcessCluster implements AutoCloseable {
   private static final int FIRST_PORT = 15_000;
   private static final int PORT_COUNT = 5_000;
 
+  /** A loopback address per process, because parallel test JVMs may pick the same free port. */
+  private static final InetAddress HOST =
+      InetAddresses.fromInteger(0x7f40_0000 + Math.toIntExact(ProcessHandle.current().pid()));
+
   private final Path directory;
   private final List<NodeAddress> members = new ArrayList<>();
   private final Map<String, NodeAddress> addresses = new HashMap<>();
@@ -72,8 +77,8 @@ public final class InProcessCluster implements AutoCloseable {
     while (!addresses.containsKey(name)) {
       NodeAddress address =
           new NodeAddress(
-              "127.0.0.1", FIRST_PORT + ThreadLocalRandom.current().nextInt(PORT_COUNT));
-      try (var _ = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress())) {
+              HOST.getHostAddress(), FIRST_PORT + ThreadLocalRandom.current().nextInt(PORT_COUNT));
+      try (var _ = new ServerSocket(address.port(), 1, HOST)) {
         if (!addresses.containsValue(address)) {
           addresses.put(name, address);
         }
