@@ -198,6 +198,7 @@ public final class CatalogConnection {
       ReadResponse response = reply.response();
       if (response != null) {
         responses.put(reply.address(), response);
+        knownMembers.addAll(response.peers());
         problems.remove(reply.address());
       } else {
         problems.put(

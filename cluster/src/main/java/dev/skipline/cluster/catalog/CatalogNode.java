@@ -6,6 +6,7 @@ import dev.skipline.cluster.catalog.CatalogProtocol.ReadRequest;
 import dev.skipline.cluster.catalog.CatalogProtocol.ReadResponse;
 import dev.skipline.cluster.catalog.raft.AppliedLog;
 import dev.skipline.cluster.catalog.raft.LeaderTerm;
+import dev.skipline.cluster.catalog.raft.RaftMember;
 import dev.skipline.cluster.catalog.raft.RaftSupervisor;
 import dev.skipline.cluster.catalog.state.CatalogCommand;
 import dev.skipline.cluster.catalog.state.CatalogEntry;
@@ -116,7 +117,12 @@ public final class CatalogNode implements AutoCloseable {
   private ReadResponse readState(ReadRequest request) {
     CatalogLeader current = findLeader();
     if (current == null) {
-      return new ReadResponse(address, raft.getMember().getTerm(), null);
+      RaftMember member = raft.getMember();
+      return new ReadResponse(
+          address,
+          member.getTerm(),
+          member.getVoterSets().stream().flatMap(List::stream).toList(),
+          null);
     }
     LeaderTerm term = current.getTerm();
     CatalogProtocol.ClientLease lease = request.lease();
@@ -135,6 +141,7 @@ public final class CatalogNode implements AutoCloseable {
     return new ReadResponse(
         address,
         term.term(),
+        List.of(),
         new LeaderUpdate(
             term.getVoterSets(), log.state().clusterId(), log.state().position(), entries));
   }

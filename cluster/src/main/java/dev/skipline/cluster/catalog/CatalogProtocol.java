@@ -34,8 +34,13 @@ public final class CatalogProtocol {
   public record ClientLease(
       long clientId, long position, List<Long> openWriteIds, @Nullable NodeReport report) {}
 
-  /** A member's term, with {@code update} set if it is the leader of that term. */
-  public record ReadResponse(NodeAddress member, long term, @Nullable LeaderUpdate update) {}
+  /**
+   * A member's term, with {@code update} set if it is the leader of that term.
+   *
+   * @param peers the voters that a follower knows, among which may be a leader new to the caller
+   */
+  public record ReadResponse(
+      NodeAddress member, long term, List<NodeAddress> peers, @Nullable LeaderUpdate update) {}
 
   /**
    * The leader's answer, valid once a majority of each voter set has reported no later term.

@@ -155,7 +155,7 @@ public final class RaftMember implements AutoCloseable {
         fences.getTokens());
   }
 
-  List<List<NodeAddress>> getVoterSets() {
+  public List<List<NodeAddress>> getVoterSets() {
     RaftConfiguration configuration = division.getRaftConf();
     Voters cached = voters;
     if (cached == null || !cached.configuration().equals(configuration)) {
