@@ -114,6 +114,17 @@ class CatalogGroupTest {
   }
 
   @Test
+  void findsTheLeaderThroughAFollower() throws Exception {
+    try (InProcessCluster cluster = new InProcessCluster(directory, 0)) {
+      String follower = cluster.findLeaderName().equals("catalog-1") ? "catalog-2" : "catalog-1";
+      var connection =
+          new CatalogConnection(
+              cluster.getRpcClient(), List.of(cluster.getAddress(follower)), Duration.ofMillis(25));
+      assertThat(connection.findLeader(Duration.ofSeconds(30)).leader()).isIn(cluster.getMembers());
+    }
+  }
+
+  @Test
   void rollsForwardFromMarkersAfterAllMembersAreRolledBack() throws Exception {
     try (InProcessCluster cluster = new InProcessCluster(directory, 3)) {
       cluster.stopNodes(MEMBERS);
