@@ -89,3 +89,9 @@ Counts are from seeds 5 to 7.
 - Collection of a failed load's leftover files, draining, adding nodes, and catalog backup and restore.
 - Clock skew beyond the retention period. The skew is at most 30 days and the retention 100; retention deletes by the leader's clock.
 - `DROP LOAD` is not idempotent: a retry after a lost reply gets `42704`. The recording client treats that as a failure, so at seed 7 one of two writers retried one removal for the last 190 s. The check stays valid, with fewer writes.
+
+## After the last fixes
+
+Seed 3, which had shown the 5 s stall, ran eight rounds of the three two-node scenarios at 25d29b4: 40 faults, 36,961 checked queries, none failed, and the longest took 522 ms. The stall did not recur, but it was rare, so this does not show that it is gone.
+
+Seed 10 ran every scenario once at 1df67cb with nothing else on the machine: 38 faults, 23,960 checked queries, no violation. `skew_clocks` now peaked at 41 ms, which supports the guess that waits for a core caused most of the earlier stalls. Scenarios that cut off a broker or the catalog quorum still held queries for 3.4 to 9.2 s.
