@@ -76,7 +76,7 @@ class CatalogGroupTest {
       CatalogClient client = cluster.createClient();
       client.changeSchema(TestCatalog.createTable("calls"));
       // Enough entries and bytes for a snapshot, and for a purge of the first log segment.
-      var change = new SchemaChange.AlterUser("admin", "v".repeat(4000), Set.of(), Set.of());
+      var change = new SchemaChange.AlterUser("admin", null, "v".repeat(4000), Set.of(), Set.of());
       try (ExecutorService writers = Executors.newFixedThreadPool(64)) {
         IntStream.range(0, 2500).forEach(_ -> writers.execute(() -> client.changeSchema(change)));
       }

@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 /** Applies commands to a state without any process, and builds the records that commits need. */
 public final class TestCatalog {
   public static final User ADMINISTRATOR =
-      new User("admin", "verifier", Set.of(User.Privilege.ADMIN));
+      new User("admin", 0, "verifier", Set.of(User.Privilege.ADMIN));
   public static final int TODAY = 20_000;
 
   private final List<CatalogEntry> entries = new ArrayList<>();

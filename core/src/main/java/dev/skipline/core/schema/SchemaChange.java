@@ -23,9 +23,14 @@ public sealed interface SchemaChange {
 
   record CreateUser(User user) implements SchemaChange {}
 
-  /** Changes the password unless {@code verifier} is null, and grants and revokes privileges. */
+  /**
+   * Changes the password unless {@code verifier} is null, and grants and revokes privileges.
+   *
+   * @param userId if not null, the change fails unless the user has this ID
+   */
   record AlterUser(
       String name,
+      @Nullable Long userId,
       @Nullable String verifier,
       Set<User.Privilege> granted,
       Set<User.Privilege> revoked)

@@ -5,9 +5,11 @@ import java.util.Set;
 /**
  * A login.
  *
+ * @param id distinguishes the user from dropped users of the same name; 0 for the first
+ *     administrator and for users that were stored without an ID
  * @param verifier PostgreSQL's {@code SCRAM-SHA-256$iterations:salt$storedKey:serverKey}
  */
-public record User(String name, String verifier, Set<Privilege> privileges) {
+public record User(String name, long id, String verifier, Set<Privilege> privileges) {
   /** A cluster-wide right. ADMIN implies the others. */
   public enum Privilege {
     READ,
@@ -17,6 +19,11 @@ public record User(String name, String verifier, Set<Privilege> privileges) {
 
   public boolean hasPrivilege(Privilege privilege) {
     return privileges.contains(privilege) || privileges.contains(Privilege.ADMIN);
+  }
+
+  /** Returns whether {@code other} is this user, possibly with another password or privileges. */
+  public boolean hasSameIdentity(User other) {
+    return id == other.id && name.equals(other.name);
   }
 
   /** Omits the verifier, which must stay out of logs. */

@@ -1,15 +1,22 @@
 package dev.skipline.integration.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.integration.TestCluster;
+import dev.skipline.server.local.LocalCluster;
 import java.io.StringWriter;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -201,6 +208,63 @@ class StatementTest extends SqlTestBase {
       assertFails(ann, "42501", "TABLE private");
       executeSql("DROP USER ann");
       assertFails(ann, "28000", "SELECT 1");
+    }
+  }
+
+  @Test
+  void sessionsOfDroppedUserGainNothingFromNewUserWithSameName() throws Exception {
+    executeSql(
+        "CREATE TABLE guarded (n int); CREATE USER kim PASSWORD 'old'; GRANT READ, LOAD TO kim");
+    try (Connection reading = connectAs("kim", "old");
+        Connection loading = connectAs("kim", "old");
+        Connection altering = connectAs("kim", "old")) {
+      String processId = TestCluster.queryRows(reading, "SELECT pg_backend_pid()").getFirst();
+      TestCluster.executeSql(loading, "BEGIN");
+      TestCluster.copyCsv(loading, "guarded", "1\n");
+      TestCluster.executeSql(altering, "BEGIN; ALTER USER kim PASSWORD 'pending'");
+      assertThat(queryOverHttp("kim:old")).isEqualTo(200);
+
+      executeSql("DROP USER kim; CREATE USER kim PASSWORD 'new'; GRANT READ, LOAD TO kim");
+
+      assertFails(
+          reading,
+          "28000",
+          "TABLE guarded",
+          "TABLE system.queries",
+          "COPY guarded FROM STDIN",
+          "ALTER USER kim PASSWORD 'x'");
+      assertFails(loading, "28000", "COMMIT");
+      assertFails(altering, "28000", "COMMIT");
+      assertThat(queryOverHttp("kim:old")).isEqualTo(401);
+      assertThat(queryOverHttp("kim:new")).isEqualTo(200);
+      try (Connection successor = connectAs("kim", "new")) {
+        assertThat(TestCluster.queryRows(successor, "TABLE guarded")).isEmpty();
+        assertThat(
+                TestCluster.queryRows(
+                    successor, "SELECT query FROM system.queries WHERE pid = " + processId))
+            .isEmpty();
+        assertFails(successor, "42501", "SELECT pg_cancel_backend(" + processId + ")");
+      }
+    }
+  }
+
+  /** Returns the HTTP status of a query with the Basic {@code credentials}. */
+  private static int queryOverHttp(String credentials) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(
+                    "http://%s:%d/v1/query"
+                        .formatted(
+                            LocalCluster.HOST,
+                            cluster.getLocalCluster().getNode("broker-1").httpPort())))
+            .header(
+                "Authorization",
+                "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString("{\"sql\": \"TABLE guarded\"}"))
+            .build();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
     }
   }
 

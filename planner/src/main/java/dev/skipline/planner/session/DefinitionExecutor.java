@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -43,7 +44,7 @@ final class DefinitionExecutor {
 
   /** Checks the statement, collects its changes and returns its command tag. */
   String resolveDefinition(SqlStatement.Definition definition) {
-    String userName = statement.session.userName;
+    String userName = statement.getUser().name();
     if (!(definition instanceof SqlStatement.AlterPassword alter
         && (alter.name() == null || userName.equals(alter.name())))) {
       statement.checkPrivilege(User.Privilege.ADMIN);
@@ -85,25 +86,28 @@ final class DefinitionExecutor {
         yield "ALTER TABLE";
       }
       case SqlStatement.CreateUser(String name, String password) -> {
-        addChange(new SchemaChange.CreateUser(new User(name, createVerifier(password), Set.of())));
+        long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        addChange(
+            new SchemaChange.CreateUser(new User(name, id, createVerifier(password), Set.of())));
         yield "CREATE ROLE";
       }
       case SqlStatement.AlterPassword alter -> {
+        User user = resolveUser(Objects.requireNonNullElse(alter.name(), userName));
         addChange(
             new SchemaChange.AlterUser(
-                Objects.requireNonNullElse(alter.name(), userName),
-                createVerifier(alter.password()),
-                Set.of(),
-                Set.of()));
+                user.name(), user.id(), createVerifier(alter.password()), Set.of(), Set.of()));
         yield "ALTER ROLE";
       }
       case SqlStatement.AlterPrivileges(var names, var granted, var revoked) -> {
         resolveUsers(names, false)
-            .forEach(name -> addChange(new SchemaChange.AlterUser(name, null, granted, revoked)));
+            .forEach(user ->
+                addChange(
+                    new SchemaChange.AlterUser(user.name(), user.id(), null, granted, revoked)));
         yield granted.isEmpty() ? "REVOKE" : "GRANT";
       }
       case SqlStatement.DropUsers(boolean ifExists, var names) -> {
-        resolveUsers(names, ifExists).forEach(name -> addChange(new SchemaChange.DropUser(name)));
+        resolveUsers(names, ifExists)
+            .forEach(user -> addChange(new SchemaChange.DropUser(user.name())));
         yield "DROP ROLE";
       }
     };
@@ -180,16 +184,20 @@ final class DefinitionExecutor {
     }
   }
 
-  private Set<String> resolveUsers(List<String> names, boolean skipsMissing) {
-    Set<String> existing = new LinkedHashSet<>();
-    for (String name : names) {
-      if (processor.getSnapshot().getUsers().containsKey(name)) {
-        existing.add(name);
-      } else if (!skipsMissing) {
-        throw SqlException.of(SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist", name);
-      }
+  private List<User> resolveUsers(List<String> names, boolean skipsMissing) {
+    return names.stream()
+        .distinct()
+        .filter(name -> !skipsMissing || processor.getSnapshot().getUsers().containsKey(name))
+        .map(this::resolveUser)
+        .toList();
+  }
+
+  private User resolveUser(String name) {
+    User user = processor.getSnapshot().getUsers().get(name);
+    if (user == null) {
+      throw SqlException.of(SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist", name);
     }
-    return existing;
+    return user;
   }
 
   /** As in PostgreSQL, a client may send the verifier instead of the password; psql does. */

@@ -60,7 +60,7 @@ final class QueryHistory {
                     IntStream.range(0, CAPACITY).mapToObj(finished::get).filter(Objects::nonNull))
                 .filter(record ->
                     session.getUser().hasPrivilege(User.Privilege.ADMIN)
-                        || session.getUser().name().equals(record.userName()))
+                        || session.getUser().hasSameIdentity(record.user()))
                 .map(QueryHistory::describeRecord));
   }
 
@@ -76,7 +76,7 @@ final class QueryHistory {
         ChronoUnit.MICROS.between(Instant.EPOCH, record.startTime()),
         record.getElapsedMillis(),
         record.processId(),
-        record.userName(),
+        record.user().name(),
         record.applicationName(),
         state,
         record.sqlState(),

@@ -48,7 +48,7 @@ final class QueryLog implements AutoCloseable {
   void appendRecord(QueryRecord record) {
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     fields.put("start_time", record.startTime().toString());
-    fields.put("user_name", record.userName());
+    fields.put("user_name", record.user().name());
     fields.put("application_name", record.applicationName());
     fields.put("pid", record.processId());
     fields.put("query", record.text());

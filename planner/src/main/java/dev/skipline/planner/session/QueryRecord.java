@@ -1,6 +1,7 @@
 package dev.skipline.planner.session;
 
 import com.google.common.base.Ascii;
+import dev.skipline.core.schema.User;
 import dev.skipline.planner.database.QueryStatistics;
 import java.time.Instant;
 import java.util.List;
@@ -16,7 +17,7 @@ record QueryRecord(
     Instant startTime,
     long elapsedNanos,
     int processId,
-    String userName,
+    User user,
     String applicationName,
     String text,
     List<@Nullable String> parameters,
@@ -36,7 +37,7 @@ record QueryRecord(
         startTime,
         elapsedNanos,
         processId,
-        userName,
+        user,
         applicationName,
         Ascii.truncate(text, maxTextLength, "..."),
         List.of(),

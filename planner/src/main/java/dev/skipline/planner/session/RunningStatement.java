@@ -71,12 +71,12 @@ final class RunningStatement implements AutoCloseable {
 
   /** Returns the user as of this statement, so that a revoked right ends at once. */
   User getUser() {
-    User user = getSnapshot().getUsers().get(session.userName);
-    if (user == null) {
+    User user = getSnapshot().getUsers().get(session.loginUser.name());
+    if (user == null || !user.hasSameIdentity(session.loginUser)) {
       throw SqlException.of(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-          "role \"%s\" does not exist",
-          session.userName);
+          "role \"%s\" was dropped after this session logged in",
+          session.loginUser.name());
     }
     return user;
   }
@@ -86,7 +86,7 @@ final class RunningStatement implements AutoCloseable {
       throw SqlException.of(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: user \"%s\" lacks the %s privilege",
-          session.userName,
+          session.loginUser.name(),
           privilege);
     }
   }
@@ -156,7 +156,7 @@ final class RunningStatement implements AutoCloseable {
         startTime,
         getElapsedNanos(),
         session.getProcessId(),
-        session.userName,
+        session.loginUser,
         settings.getValue(Setting.APPLICATION_NAME),
         text,
         parameterTexts,

@@ -27,7 +27,7 @@ final class SessionFunctions {
       case "version" ->
           BrokerFunction.of(TEXT, _ -> "PostgreSQL " + Setting.SERVER_VERSION.defaultValue);
       case "current_user", "current_role", "session_user", "user" ->
-          BrokerFunction.of(TEXT, _ -> statement.session.userName);
+          BrokerFunction.of(TEXT, _ -> statement.session.loginUser.name());
       case "current_database", "current_catalog" ->
           BrokerFunction.of(TEXT, _ -> RelationName.DATABASE);
       case "current_schema" -> BrokerFunction.of(TEXT, _ -> RelationName.PUBLIC_SCHEMA);
@@ -75,7 +75,7 @@ final class SessionFunctions {
     if (target == null) {
       return false;
     }
-    if (!target.userName.equals(caller.session.userName)) {
+    if (!target.loginUser.hasSameIdentity(caller.session.loginUser)) {
       caller.checkPrivilege(User.Privilege.ADMIN);
     }
     target.cancelStatement();

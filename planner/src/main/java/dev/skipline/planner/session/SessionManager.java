@@ -63,13 +63,13 @@ public final class SessionManager implements AutoCloseable {
    *
    * @param startupParameters the startup message's parameters, {@code options} included
    */
-  public Session openSession(String userName, Map<String, String> startupParameters) {
+  public Session openSession(User user, Map<String, String> startupParameters) {
     Settings settings = Settings.ofStartupParameters(startupParameters);
     while (true) {
       // IDs are random, so that one taken from another broker is unlikely to denote a session here.
       SqlSession session =
           new SqlSession(
-              this, ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE), userName, settings);
+              this, ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE), user, settings);
       if (sessions.putIfAbsent(session.getProcessId(), session) == null) {
         return session;
       }

@@ -5,6 +5,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.User;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -26,17 +27,19 @@ import org.jspecify.annotations.Nullable;
 /** Dispatches one client's statements. */
 final class SqlSession implements Session {
   final SessionManager manager;
-  final String userName;
+
+  /** The user as of the login. {@link RunningStatement#getUser} has the current privileges. */
+  final User loginUser;
 
   private final int processId;
   private final Transaction transaction;
   private final Set<RunningStatement> openStatements = ConcurrentHashMap.newKeySet();
   private @Nullable RunningStatement lastStatement;
 
-  SqlSession(SessionManager manager, int processId, String userName, Settings settings) {
+  SqlSession(SessionManager manager, int processId, User loginUser, Settings settings) {
     this.manager = manager;
     this.processId = processId;
-    this.userName = userName;
+    this.loginUser = loginUser;
     this.transaction = new Transaction(settings);
   }
 
@@ -197,6 +200,11 @@ final class SqlSession implements Session {
     try {
       if (transaction.hasPendingChange()) {
         try (RunningStatement statement = startStatement("COMMIT", List.of())) {
+          if (transaction.getStatus() == TransactionStatus.IN_BLOCK) {
+            // A block may stay open past the removal of its user.
+            var _ = statement.runStep(statement::getUser);
+            statement.releaseSnapshot();
+          }
           statement
               .runStep(() -> transaction.commitChange(statement.context))
               .ifPresent(statement::setLoadVersion);

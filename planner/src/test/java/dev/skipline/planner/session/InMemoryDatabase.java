@@ -46,7 +46,7 @@ import java.util.stream.IntStream;
 
 /** A database in this process that scans every row and records the table queries it receives. */
 final class InMemoryDatabase implements Database {
-  static final String ADMIN = "admin";
+  static final User ADMIN = new User("admin", 0, "", Set.of(User.Privilege.ADMIN));
 
   final List<TableQuery> queries = new CopyOnWriteArrayList<>();
   final List<String> committedLoadIds = new ArrayList<>();
@@ -71,7 +71,7 @@ final class InMemoryDatabase implements Database {
 
       @Override
       public Map<String, User> getUsers() {
-        return Map.of(ADMIN, new User(ADMIN, "", Set.of(User.Privilege.ADMIN)));
+        return Map.of(ADMIN.name(), ADMIN);
       }
 
       @Override

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.User;
 import dev.skipline.server.session.Authenticator;
 import java.security.MessageDigest;
 import java.util.Base64;
@@ -13,8 +14,8 @@ import java.util.Base64;
 final class HttpCredentials {
   private HttpCredentials() {}
 
-  /** Returns the name of the user that Basic authentication proves, or throws. */
-  static String authenticateUser(HttpExchange exchange, Authenticator authenticator) {
+  /** Returns the user that Basic authentication proves, or throws. */
+  static User authenticateUser(HttpExchange exchange, Authenticator authenticator) {
     String credentials;
     try {
       credentials =
@@ -26,11 +27,8 @@ final class HttpCredentials {
     if (separator < 0) {
       throw createMissingCredentialsError();
     }
-    String userName = credentials.substring(0, separator);
-    if (!authenticator.matchesPassword(userName, credentials.substring(separator + 1))) {
-      throw Authenticator.createLoginFailure(userName);
-    }
-    return userName;
+    return authenticator.authenticateUser(
+        credentials.substring(0, separator), credentials.substring(separator + 1));
   }
 
   /** An empty {@code token} matches nothing. */

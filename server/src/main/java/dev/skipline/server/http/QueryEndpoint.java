@@ -8,6 +8,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.User;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.TypeKind;
@@ -39,9 +40,9 @@ public final class QueryEndpoint {
 
   private void handleRequest(HttpExchange exchange) throws IOException {
     try {
-      String userName = HttpCredentials.authenticateUser(exchange, services.authenticator());
+      User user = HttpCredentials.authenticateUser(exchange, services.authenticator());
       QueryRequest request = QueryRequest.read(exchange);
-      try (Session session = services.sessions().openSession(userName, request.getSettings())) {
+      try (Session session = services.sessions().openSession(user, request.getSettings())) {
         DeferredResponse response = new DeferredResponse(exchange);
         // Closed only on success, because closing a generator completes the open JSON structures.
         JsonGenerator json = JsonMapper.shared().createGenerator(response);

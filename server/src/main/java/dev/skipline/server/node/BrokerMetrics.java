@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gauges of a broker's sessions and, from the system tables, of the whole cluster. */
 record BrokerMetrics(Broker broker, PostgresServer postgres) implements MultiCollector {
-  private static final User READER = new User("metrics", "", Set.of(User.Privilege.READ));
+  private static final User READER = new User("metrics", 0, "", Set.of(User.Privilege.READ));
 
   @Override
   public MetricSnapshots collect() {

@@ -191,6 +191,7 @@ final class ServerOptions {
         "a catalog member needs --admin-password-file or SKIPLINE_ADMIN_PASSWORD");
     return new User(
         ServerCommand.ADMIN_USER,
+        0,
         ScramVerifier.create(password).format(),
         Set.of(User.Privilege.ADMIN));
   }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.User;
 import dev.skipline.planner.session.Session;
+import dev.skipline.server.session.Authenticator;
 import dev.skipline.server.session.BrokerServices;
 import java.io.IOException;
 import java.net.Socket;
@@ -191,7 +193,7 @@ final class ClientConnection implements Runnable {
     return parameters;
   }
 
-  private String authenticateUser(Map<String, String> parameters) throws IOException {
+  private User authenticateUser(Map<String, String> parameters) throws IOException {
     if (server.getTlsContext() != null && !isEncrypted) {
       throw new SqlException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this broker requires TLS");
@@ -201,8 +203,8 @@ final class ClientConnection implements Runnable {
       throw new SqlException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name in the startup message");
     }
-    ScramExchange.authenticate(
-        reader, writer, userName, services.authenticator().getVerifier(userName));
+    Authenticator.Account account = services.authenticator().readAccount(userName);
+    ScramExchange.authenticate(reader, writer, userName, account.verifier());
     // Clients that are given no database name send the user name instead.
     String database = parameters.getOrDefault("database", "");
     if (!database.isEmpty() && !database.equals(DATABASE_NAME) && !database.equals(userName)) {
@@ -212,11 +214,11 @@ final class ClientConnection implements Runnable {
           database,
           DATABASE_NAME);
     }
-    return userName;
+    return requireNonNull(account.user());
   }
 
-  private void serveSession(String userName, Map<String, String> parameters) throws IOException {
-    try (Session opened = services.sessions().openSession(userName, parameters);
+  private void serveSession(User user, Map<String, String> parameters) throws IOException {
+    try (Session opened = services.sessions().openSession(user, parameters);
         QueryProtocol protocol =
             new QueryProtocol(opened, reader, writer, services.metrics(), stalls)) {
       int secretKey = server.registerSession(opened);

@@ -1,6 +1,7 @@
 package dev.skipline.server.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Looks up the credentials of users in the catalog. */
 public final class Authenticator {
@@ -28,29 +30,34 @@ public final class Authenticator {
     this.database = database;
   }
 
-  /** Returns the current verifier; for an unknown user, one that no password matches. */
-  public ScramVerifier getVerifier(String userName) {
+  /** A user and its verifier from one catalog state. No password matches an unknown user's. */
+  public record Account(@Nullable User user, ScramVerifier verifier) {}
+
+  public Account readAccount(String userName) {
     try (Snapshot snapshot = openSnapshot(database)) {
       User user = snapshot.getUsers().get(userName);
       // Any stored verifier is a secret that all brokers share and no client knows.
       String secret =
           Collections.min(snapshot.getUsers().values(), Comparator.comparing(User::name))
               .verifier();
-      return user != null
-          ? ScramVerifier.parse(user.verifier())
-          : ScramVerifier.createUnmatchable(userName, secret);
+      return new Account(
+          user,
+          user != null
+              ? ScramVerifier.parse(user.verifier())
+              : ScramVerifier.createUnmatchable(userName, secret));
     }
   }
 
   /** HTTP clients send the password with every request, so a repeat skips the key derivation. */
-  public boolean matchesPassword(String userName, String password) {
-    ScramVerifier verifier = getVerifier(userName);
+  public User authenticateUser(String userName, String password) {
+    Account account = readAccount(userName);
+    ScramVerifier verifier = account.verifier();
     HashCode digest = Hashing.sha256().hashString(verifier.format() + password, UTF_8);
     if (digest.equals(acceptedDigests.get(userName)) || verifier.matchesPassword(password)) {
       acceptedDigests.put(userName, digest);
-      return true;
+      return requireNonNull(account.user());
     }
-    return false;
+    throw createLoginFailure(userName);
   }
 
   /** Opens a snapshot outside any statement. */

@@ -133,12 +133,17 @@ final class SchemaEditor {
 
   private void alterUser(SchemaChange.AlterUser change) {
     User user = getUser(change.name());
+    if (change.userId() != null && change.userId() != user.id()) {
+      throw SqlException.of(
+          SqlState.UNDEFINED_OBJECT, "role \"%s\" was concurrently dropped", user.name());
+    }
     Set<User.Privilege> privileges = new HashSet<>(user.privileges());
     privileges.addAll(change.granted());
     privileges.removeAll(change.revoked());
     String verifier = Objects.requireNonNullElse(change.verifier(), user.verifier());
     editor.users =
-        editor.users.plus(user.name(), new User(user.name(), verifier, Set.copyOf(privileges)));
+        editor.users.plus(
+            user.name(), new User(user.name(), user.id(), verifier, Set.copyOf(privileges)));
     checkAdministratorRemains();
   }
 
