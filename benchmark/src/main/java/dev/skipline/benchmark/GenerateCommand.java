@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.DatasetOptions;
+import dev.skipline.benchmark.data.LoadFile;
 import dev.skipline.benchmark.data.LoadFileFormat;
 import dev.skipline.benchmark.driver.BrokerOptions;
 import dev.skipline.benchmark.driver.DatasetLoader;
@@ -15,8 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -25,7 +28,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "generate",
-    description = "Generates hourly loads of synthetic call records, one file each.")
+    description =
+        "Generates hourly loads of synthetic call records: one file each, or many if --rows-per-load exceeds 10 million.")
 final class GenerateCommand implements Callable<Integer> {
   @Mixin private DatasetOptions datasetOptions;
 
@@ -58,10 +62,17 @@ final class GenerateCommand implements Callable<Integer> {
   private int shardCount;
 
   @Option(
+      names = "--split-loads",
+      description =
+          "Makes the --shards machines divide the files of every load, instead of the loads.")
+  private boolean splitsLoads;
+
+  @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "The number of loads in progress at once.")
-  private int threadCount = Math.min(8, Runtime.getRuntime().availableProcessors());
+      description =
+          "The number of files in progress at once. Default: one per core, at most 8 for single-file loads.")
+  private @Nullable Integer requestedThreadCount;
 
   @Option(names = "--format", defaultValue = "parquet", description = "parquet (zstd) or csv.")
   private LoadFileFormat format;
@@ -124,19 +135,37 @@ final class GenerateCommand implements Callable<Integer> {
     }
     int[] loadIndexes =
         IntStream.range(firstLoad, firstLoad + loadCount)
-            .filter(index -> index % shardCount == shardIndex)
+            .filter(index -> splitsLoads || index % shardCount == shardIndex)
             .toArray();
+    int fileShardIndex = splitsLoads ? shardIndex : 0;
+    int fileShardCount = splitsLoads ? shardCount : 1;
+    boolean hasManyFiles =
+        LoadFile.listFiles(dataset, firstLoad, fileShardIndex, fileShardCount).size() > 1;
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int threadCount =
+        Objects.requireNonNullElse(
+            requestedThreadCount, hasManyFiles ? coreCount : Math.min(8, coreCount));
+    // A second large load keeps the cores busy while the cluster builds the first one's segments.
+    int concurrentLoadCount =
+        hasManyFiles ? Math.min(threadCount, loadsFiles ? 2 : 1) : threadCount;
     long startNanos = System.nanoTime();
     AtomicInteger completedCount = new AtomicInteger();
+    AtomicLong rowCount = new AtomicLong();
     Workers.runTasks(
-        threadCount,
+        concurrentLoadCount,
         loadIndexes.length,
         index -> {
+          List<LoadFile> files =
+              LoadFile.listFiles(dataset, loadIndexes[index], fileShardIndex, fileShardCount);
           if (loadsFiles) {
-            loader.generateAndLoad(loadIndexes[index]);
+            loader.generateAndLoad(loadIndexes[index], fileShardIndex, fileShardCount, threadCount);
           } else {
-            loader.generateFile(loadIndexes[index]);
+            Workers.runTasks(
+                Math.min(threadCount, files.size()),
+                files.size(),
+                file -> format.writeFile(files.get(file), loader.table(), loader.directory()));
           }
+          files.forEach(file -> rowCount.addAndGet(file.countRows()));
           int completed = completedCount.incrementAndGet();
           if (completed % Math.ceilDiv(loadIndexes.length, 10) == 0) {
             System.err.printf("%d of %d loads%n", completed, loadIndexes.length);
@@ -145,7 +174,7 @@ final class GenerateCommand implements Callable<Integer> {
     System.out.printf(
         "%s %,d rows in %d loads in %.1f s%n",
         loadsFiles ? "Loaded" : "Generated",
-        IntStream.of(loadIndexes).mapToLong(dataset::getRowCount).sum(),
+        rowCount.get(),
         loadIndexes.length,
         (System.nanoTime() - startNanos) / 1e9);
   }

@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -19,6 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -43,7 +47,7 @@ class LoadTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    cluster = TestCluster.start(4, 1);
+    cluster = TestCluster.start(4, 2);
   }
 
   @AfterAll
@@ -180,6 +184,118 @@ class LoadTest {
     assertThat(runLoad("large", "--load-id", "a", second).errors())
         .contains("already used with different content");
     assertContent("large", calls);
+  }
+
+  /** Returns an open transaction that has copied {@code calls} with the COPY {@code options}. */
+  private static Connection openStream(int broker, String table, String options, List<Call> calls)
+      throws Exception {
+    Connection connection = cluster.connect("broker-" + broker);
+    connection.setAutoCommit(false);
+    TestCluster.executeSql(connection, "SET skipline.load_id = 'a'");
+    connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn(
+            "COPY " + table + " FROM STDIN (FORMAT csv, " + options + ")",
+            new ByteArrayInputStream(formatCsv(calls).getBytes(UTF_8)));
+    return connection;
+  }
+
+  /** Returns the SQLSTATE with which the COMMIT of {@code connection} ends. */
+  private static CompletableFuture<String> startCommit(Connection connection) {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              try (connection) {
+                connection.commit();
+                return "00000";
+              } catch (SQLException failure) {
+                return failure.getSQLState();
+              }
+            },
+            Thread::startVirtualThread)
+        .orTimeout(2, TimeUnit.MINUTES);
+  }
+
+  @Test
+  void commitsStreamsOfSeveralBrokersOnlyWhenAllHaveArrived() throws Exception {
+    createTable("streamed");
+    createProjections("streamed");
+    List<List<Call>> inputs =
+        IntStream.range(0, 3).mapToObj(hour -> generateCalls(hour, 4000)).toList();
+    List<CompletableFuture<String>> commits = new ArrayList<>();
+    commits.add(startCommit(openStream(1, "streamed", "SHARD '0/2'", inputs.get(0))));
+    commits.add(
+        startCommit(
+            openStream(
+                2, "streamed", "SHARD '1/2', STREAM '0/2', STREAM_GROUP 'x'", inputs.get(1))));
+
+    // Neither an aborted stream nor one of another attempt completes the shard.
+    openStream(1, "streamed", "SHARD '1/2', STREAM '1/2', STREAM_GROUP 'x'", inputs.get(0)).close();
+    Connection otherAttempt =
+        openStream(1, "streamed", "SHARD '1/2', STREAM '1/2', STREAM_GROUP 'y'", inputs.get(0));
+    TestCluster.executeSql(otherAttempt, "SET statement_timeout = 500");
+    assertThat(startCommit(otherAttempt).get()).isEqualTo("57014");
+    assertThat(commits).noneMatch(CompletableFuture::isDone);
+    assertContent("streamed", List.of());
+
+    commits.add(
+        startCommit(
+            openStream(
+                1, "streamed", "SHARD '1/2', STREAM '1/2', STREAM_GROUP 'x'", inputs.get(2))));
+    assertThat(commits.getLast().get()).isEqualTo("00000");
+    assertContent("streamed", concatenate(inputs));
+    assertThat(commits).map(CompletableFuture::join).containsOnly("00000");
+
+    // A shard can repeat the committed load without the others.
+    assertThat(startCommit(openStream(2, "streamed", "SHARD '0/2'", inputs.get(0))).get())
+        .isEqualTo("00000");
+    assertThat(startCommit(openStream(2, "streamed", "SHARD '1/2'", inputs.get(0))).get())
+        .isEqualTo("23505");
+
+    // Removal from merged parts shows that the rows of all streams have one load number.
+    List<Call> kept = generateCalls(3, 4000);
+    copyCalls("streamed", "b", kept);
+    waitUntilResult(
+        "SELECT pending_merges FROM system.compaction WHERE table_name = 'streamed'", "0");
+    cluster.executeSql("ALTER TABLE streamed DROP LOAD 'b'");
+    assertContent("streamed", concatenate(inputs));
+  }
+
+  @Test
+  void failsAllStreamsWhenTheirRunsHaveDifferentProjections() throws Exception {
+    createTable("altered");
+    List<Call> calls = generateCalls(0, 100);
+    Connection first = openStream(1, "altered", "STREAM '1/2', STREAM_GROUP 'x'", calls);
+    createProjections("altered");
+    Connection second = openStream(2, "altered", "STREAM '0/2', STREAM_GROUP 'x'", calls);
+    assertThat(List.of(startCommit(first), startCommit(second)))
+        .map(CompletableFuture::join)
+        .containsOnly("40001");
+    assertContent("altered", List.of());
+    for (String options : List.of("STREAM '0/2'", "SHARD '2/2'", "SHARD '0/257'", "SHARD 'x'")) {
+      assertThatThrownBy(() -> openStream(1, "altered", options, calls))
+          .isInstanceOfSatisfying(
+              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("22023"));
+    }
+  }
+
+  @Test
+  void combinesShardsOfSeparateCommands() throws Exception {
+    createTable("sharded");
+    List<Call> calls = generateCalls(0, 3000);
+    String first = writeCsv("first.csv", calls.subList(0, 1000));
+    String second = writeCsv("second.csv", calls.subList(1000, 2000));
+    String third = writeCsv("third.csv", calls.subList(2000, 3000));
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var otherShard =
+          threads.submit(
+              () -> runLoad("sharded", "--load-id=a", "--shards=2", "--shard=1", first, second));
+      runLoad("sharded", "--load-id=a", "--shards=2", "--local-sort", third).assertSuccess();
+      otherShard.get().assertSuccess();
+    }
+    runLoad("sharded", "--load-id=a", "--shards=2", "--shard=1", "--parallel=1", second, first)
+        .assertSuccess();
+    assertContent("sharded", calls);
   }
 
   @Test

@@ -19,22 +19,30 @@ public enum LoadFileFormat {
   /** Writes one load to a file in {@code directory} that is named after its load ID. */
   public Path writeLoad(Dataset dataset, String table, int loadIndex, Path directory)
       throws IOException {
-    Path file =
-        directory.resolve(
-            dataset.getLoadId(table, loadIndex) + "." + name().toLowerCase(Locale.ROOT));
+    return writeFile(new LoadFile(dataset, loadIndex, 0, 1), table, directory);
+  }
+
+  public Path resolvePath(LoadFile content, String table, Path directory) {
+    return directory.resolve(content.getName(table) + "." + name().toLowerCase(Locale.ROOT));
+  }
+
+  /** Writes {@code content} to {@link #resolvePath} and returns that path. */
+  public Path writeFile(LoadFile content, String table, Path directory) throws IOException {
+    Path file = resolvePath(content, table, directory);
     switch (this) {
-      case PARQUET -> new ParquetLoadWriter().writeLoad(dataset, loadIndex, file);
-      case CSV -> writeCsv(dataset, loadIndex, file);
+      case PARQUET -> new ParquetLoadWriter().writeFile(content, file);
+      case CSV -> writeCsv(content, file);
     }
     return file;
   }
 
-  private static void writeCsv(Dataset dataset, int loadIndex, Path file) throws IOException {
+  private static void writeCsv(LoadFile content, Path file) throws IOException {
+    Dataset dataset = content.dataset();
     List<Field> fields = dataset.getFields();
     try (Writer writer = Files.newBufferedWriter(file)) {
       writer.write(fields.stream().map(Field::name).collect(Collectors.joining(",", "", "\n")));
-      for (int blockIndex = 0; blockIndex < dataset.getBlockCount(loadIndex); blockIndex++) {
-        RowBlock block = dataset.createBlock(loadIndex, blockIndex);
+      for (int blockIndex = 0; blockIndex < content.getBlockCount(); blockIndex++) {
+        RowBlock block = content.createBlock(blockIndex);
         long[][] columns = fields.stream().map(block::getCodes).toArray(long[][]::new);
         StringBuilder lines = new StringBuilder();
         for (int row = 0; row < block.rowCount(); row++) {

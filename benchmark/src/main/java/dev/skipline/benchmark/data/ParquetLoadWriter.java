@@ -32,17 +32,17 @@ import org.apache.parquet.schema.Types;
  * column-level API, which needs no Hadoop classes.
  */
 final class ParquetLoadWriter {
-  private static final int BLOCKS_PER_ROW_GROUP = 128;
+  static final int BLOCKS_PER_ROW_GROUP = 128;
   private static final ParquetProperties PROPERTIES =
       ParquetProperties.builder().withSizeStatisticsEnabled(false).build();
 
   private final Map<Field, Long2ObjectOpenHashMap<Binary>> dimensionTexts = new HashMap<>();
 
-  void writeLoad(Dataset dataset, int loadIndex, Path file) throws IOException {
-    List<Field> fields = dataset.getFields();
+  void writeFile(LoadFile content, Path file) throws IOException {
+    List<Field> fields = content.dataset().getFields();
     MessageType schema =
         new MessageType("calls", fields.stream().map(ParquetLoadWriter::toParquetType).toList());
-    int blockCount = dataset.getBlockCount(loadIndex);
+    int blockCount = content.getBlockCount();
     try (ParquetFileWriter writer =
         new ParquetFileWriter(
             new LocalOutputFile(file),
@@ -67,7 +67,7 @@ final class ParquetLoadWriter {
           int endBlock = Math.min(blockCount, firstBlock + BLOCKS_PER_ROW_GROUP);
           long rowCount = 0;
           for (int blockIndex = firstBlock; blockIndex < endBlock; blockIndex++) {
-            RowBlock block = dataset.createBlock(loadIndex, blockIndex);
+            RowBlock block = content.createBlock(blockIndex);
             for (int index = 0; index < fields.size(); index++) {
               writeColumn(fields.get(index), block, columnWriters.get(index));
             }

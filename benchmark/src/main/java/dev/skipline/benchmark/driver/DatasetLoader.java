@@ -1,15 +1,20 @@
 package dev.skipline.benchmark.driver;
 
 import dev.skipline.benchmark.data.Dataset;
+import dev.skipline.benchmark.data.LoadFile;
 import dev.skipline.benchmark.data.LoadFileFormat;
 import dev.skipline.benchmark.query.CallSchema;
 import dev.skipline.server.client.ConnectionUrl;
 import dev.skipline.server.load.LoadClient;
+import dev.skipline.server.load.LoadRequest;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Creates the call table on a cluster and loads generated files into it. Thread-safe. */
@@ -35,19 +40,49 @@ public record DatasetLoader(
   /** Loads {@code file} under the load's ID. Consecutive loads use different brokers. */
   public void loadFile(int loadIndex, Path file)
       throws IOException, SQLException, InterruptedException {
-    new LoadClient(urls.get(loadIndex % urls.size()))
-        .loadFiles(table, dataset.getLoadId(table, loadIndex), List.of(file));
+    createClient(loadIndex)
+        .loadFiles(LoadRequest.of(table, dataset.getLoadId(table, loadIndex), file));
   }
 
-  /** Generates a load's file, loads it and deletes it. */
+  private LoadClient createClient(int loadIndex) {
+    List<ConnectionUrl> rotated = new ArrayList<>(urls);
+    Collections.rotate(rotated, -loadIndex);
+    return new LoadClient(rotated);
+  }
+
+  /** Generates a load's files, loads them and deletes them. */
   public void generateAndLoad(int loadIndex)
       throws IOException, SQLException, InterruptedException {
-    Path file = generateFile(loadIndex);
-    try {
-      loadFile(loadIndex, file);
-    } finally {
-      Files.delete(file);
-    }
+    generateAndLoad(loadIndex, 0, 1, Runtime.getRuntime().availableProcessors());
+  }
+
+  /**
+   * Does the same for one shard of a load. Each of {@code connectionCount} threads generates a
+   * file, sends it and deletes it, so that only this many files exist at a time.
+   */
+  public void generateAndLoad(int loadIndex, int shardIndex, int shardCount, int connectionCount)
+      throws IOException, SQLException, InterruptedException {
+    List<LoadRequest.InputFile> files =
+        LoadFile.listFiles(dataset, loadIndex, shardIndex, shardCount).stream()
+            .map(file ->
+                new LoadRequest.InputFile(
+                    format.resolvePath(file, table, directory),
+                    _ ->
+                        FileChannel.open(
+                            format.writeFile(file, table, directory),
+                            StandardOpenOption.READ,
+                            StandardOpenOption.DELETE_ON_CLOSE)))
+            .toList();
+    createClient(loadIndex)
+        .loadFiles(
+            new LoadRequest(
+                table,
+                dataset.getLoadId(table, loadIndex),
+                null,
+                files,
+                connectionCount,
+                shardIndex,
+                shardCount));
   }
 
   /** Returns once background compaction has nothing left to merge in the table. */

@@ -35,7 +35,9 @@ public final class Broker implements Database, AutoCloseable {
     catalog.addStateListener(router::updateState);
     storage = new RemotePartStorage(router, heapBytes / 4);
     resultCache = new ResultCache(heapBytes / 6);
-    loads = new LoadCoordinator(catalog, client, config.dataDirectory().resolve("temporary"));
+    loads =
+        new LoadCoordinator(
+            catalog, client, config.address().host(), config.dataDirectory().resolve("temporary"));
   }
 
   /** Returns at once; statements fail until the catalog is reachable. */

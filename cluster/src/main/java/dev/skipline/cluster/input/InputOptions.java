@@ -136,7 +136,7 @@ public record InputOptions(
     return removeBoolean(options, "header") ? Header.SKIP : Header.ABSENT;
   }
 
-  private static String removeText(Map<String, String> options, String name, String defaultValue) {
+  public static String removeText(Map<String, String> options, String name, String defaultValue) {
     return Objects.requireNonNullElse(options.remove(name), defaultValue);
   }
 
@@ -145,7 +145,7 @@ public record InputOptions(
     return value == null ? List.of() : List.of(value.split(",", -1));
   }
 
-  private static boolean removeBoolean(Map<String, String> options, String name) {
+  public static boolean removeBoolean(Map<String, String> options, String name) {
     String value = removeText(options, name, "false");
     return switch (value.toLowerCase(Locale.ROOT)) {
       case "true", "on", "1" -> true;
@@ -184,7 +184,7 @@ public record InputOptions(
     }
   }
 
-  private static SqlException createValueError(String name, String value, String expected) {
+  public static SqlException createValueError(String name, String value, String expected) {
     return SqlException.of(
         SqlState.INVALID_PARAMETER_VALUE,
         "COPY option %s must be %s, not \"%s\"",

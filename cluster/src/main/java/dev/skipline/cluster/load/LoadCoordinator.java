@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,16 +32,23 @@ public final class LoadCoordinator {
 
   private static final int MAX_LOAD_ID_LENGTH = 1024;
 
-  private final CatalogClient catalog;
-  private final RpcClient client;
-  private final Path scratchDirectory;
-  private final Semaphore inputPermits = new Semaphore(MAX_CONCURRENT_INPUTS, true);
+  final CatalogClient catalog;
+  final RpcClient client;
+  final String host;
+  final Path scratchDirectory;
+  final Semaphore inputPermits = new Semaphore(MAX_CONCURRENT_INPUTS, true);
 
-  /** Empties {@code scratchDirectory}, which nothing else may use. */
-  public LoadCoordinator(CatalogClient catalog, RpcClient client, Path scratchDirectory)
+  /**
+   * Empties {@code scratchDirectory}, which nothing else may use.
+   *
+   * @param host the broker's advertised host
+   */
+  public LoadCoordinator(
+      CatalogClient catalog, RpcClient client, String host, Path scratchDirectory)
       throws IOException {
     this.catalog = catalog;
     this.client = client;
+    this.host = host;
     this.scratchDirectory = Files.createDirectories(scratchDirectory);
     MoreFiles.deleteDirectoryContents(scratchDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
   }
@@ -57,13 +63,7 @@ public final class LoadCoordinator {
           MAX_LOAD_ID_LENGTH);
     }
     WriteJob job = new WriteJob(catalog, client, table.id(), false);
-    return new DistributedLoad(
-        catalog,
-        job,
-        loadId != null ? loadId : UUID.randomUUID().toString(),
-        replacedLoadId,
-        scratchDirectory,
-        inputPermits);
+    return new DistributedLoad(this, job, loadId, replacedLoadId);
   }
 
   /** See {@link Database#removeLoad}. */

@@ -15,6 +15,7 @@ import dev.skipline.cluster.write.WriteProtocol.Capacity;
 import dev.skipline.cluster.write.WriteProtocol.FetchRequest;
 import dev.skipline.cluster.write.WriteProtocol.FetchResult;
 import dev.skipline.cluster.write.WriteProtocol.NodeFailure;
+import dev.skipline.cluster.write.WriteProtocol.RunId;
 import dev.skipline.cluster.write.WriteProtocol.Upload;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -86,7 +87,7 @@ public final class LoadWorker implements AutoCloseable {
                 PieceSorter.estimateMemoryBytes(request),
                 bindTask(
                     request.writeId(),
-                    session -> new PieceSorter(session, store, request).sortPiece())));
+                    session -> new PieceSorter(address, session, store, request).sortPiece())));
     server.register(
         WriteProtocol.BUILD,
         request ->
@@ -96,17 +97,10 @@ public final class LoadWorker implements AutoCloseable {
                     bindTask(request.writeId(), session -> buildSegments(session, request)))
                 .thenApplyAsync(result -> replicateSegments(request, result), transfers));
     server.register(WriteProtocol.FETCH, this::startFetch);
+    server.register(WriteProtocol.GATHER, new InputGatherer()::addMember);
     server.register(
         WriteProtocol.VERIFY,
-        request ->
-            fetchers.submitTask(
-                0,
-                bindTask(
-                    request.writeId(),
-                    session -> {
-                      request.runIds().forEach(session::verifyRun);
-                      return Empty.INSTANCE;
-                    })));
+        request -> fetchers.submitTask(0, () -> verifyRuns(request.runIds())));
     var _ = cleaner.scheduleWithFixedDelay(this::closeExpiredSessions, 5, 5, TimeUnit.SECONDS);
   }
 
@@ -163,20 +157,31 @@ public final class LoadWorker implements AutoCloseable {
     return () -> getSession(writeId).runTask(task);
   }
 
-  private CompletableFuture<FetchResult> startFetch(FetchRequest request) {
-    return fetchers.submitTask(
-        0, bindTask(request.writeId(), session -> copySlices(session, request)));
+  private Empty verifyRuns(List<RunId> runIds) throws IOException {
+    for (RunId id : runIds) {
+      getSession(id.writeId())
+          .runTask(session -> {
+            session.verifyRun(id.index());
+            return Empty.INSTANCE;
+          });
+    }
+    return Empty.INSTANCE;
   }
 
-  private static FetchResult copySlices(WorkerSession session, FetchRequest request) {
+  private CompletableFuture<FetchResult> startFetch(FetchRequest request) {
+    return fetchers.submitTask(0, () -> copySlices(request));
+  }
+
+  private FetchResult copySlices(FetchRequest request) throws IOException {
     BitOutput output = FETCH_BUFFERS.get();
     List<PackedRows> slices = new ArrayList<>();
     for (long byteCount = 0;
         slices.size() < request.runIds().size() && byteCount < FETCH_RESULT_BYTES; ) {
+      RunId id = request.runIds().get(slices.size());
       slices.add(
-          session
-              .getRun(request.runIds().get(slices.size()))
-              .copyRows(request.selection(), output));
+          getSession(id.writeId())
+              .runTask(
+                  session -> session.getRun(id.index()).copyRows(request.selection(), output)));
       byteCount += slices.getLast().bytes().length;
     }
     if (output.getBytes().length > MAX_RETAINED_BUFFER_BYTES) {
@@ -199,7 +204,7 @@ public final class LoadWorker implements AutoCloseable {
    * coordinator that no other builder would succeed.
    */
   private List<PackedRows> fetchSlices(BuildRequest request) {
-    Map<Long, PackedRows> slicesByRun = Collections.synchronizedMap(new TreeMap<>());
+    Map<RunId, PackedRows> slicesByRun = Collections.synchronizedMap(new TreeMap<>());
     Map<NodeAddress, CompletableFuture<Void>> fetches = new HashMap<>();
     request
         .runIdsByNode()
@@ -225,12 +230,11 @@ public final class LoadWorker implements AutoCloseable {
   private void fetchFromNode(
       BuildRequest request,
       NodeAddress node,
-      List<Long> runIds,
-      Map<Long, PackedRows> slicesByRun) {
+      List<RunId> runIds,
+      Map<RunId, PackedRows> slicesByRun) {
     for (int index = 0; index < runIds.size(); ) {
       FetchRequest fetch =
-          new FetchRequest(
-              request.writeId(), runIds.subList(index, runIds.size()), request.selection());
+          new FetchRequest(runIds.subList(index, runIds.size()), request.selection());
       FetchResult result =
           node.equals(address)
               ? startFetch(fetch).join()

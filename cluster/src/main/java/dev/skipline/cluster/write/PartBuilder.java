@@ -38,17 +38,19 @@ final class PartBuilder {
   private final WriteJob job;
   private final TableSchema schema;
   private final Shuffle.LoadNumbers loadNumbers;
+  private final boolean isNewLoad;
   private final Queue<Part> parts = new ConcurrentLinkedQueue<>();
   private final AtomicLong fetchedRowCount = new AtomicLong();
 
-  PartBuilder(WriteJob job, TableSchema schema, Shuffle.LoadNumbers loadNumbers) {
+  PartBuilder(
+      WriteJob job, TableSchema schema, Shuffle.LoadNumbers loadNumbers, boolean isNewLoad) {
+    this.isNewLoad = isNewLoad;
     this.job = job;
     this.schema = schema;
     this.loadNumbers = loadNumbers;
   }
 
-  List<Part> buildParts(
-      Map<Integer, RunSet> runsByProjection, boolean separatesHours, QueryContext context) {
+  List<Part> buildParts(Map<Integer, RunSet> runsByProjection, QueryContext context) {
     int nodeCount = job.getWritableNodes().size();
     TaskGroup builds = new TaskGroup(job.getMaxTaskCount());
     runsByProjection.forEach((projectionId, runs) -> {
@@ -56,7 +58,7 @@ final class PartBuilder {
           BuildPlanner.planGroups(
               runs.getDays().keySet(),
               runs.getSamples(),
-              separatesHours && projectionId == Projection.BASE_ID,
+              isNewLoad && projectionId == Projection.BASE_ID,
               nodeCount,
               job.getWorkerMemoryBytes() / 3);
       for (BuildPlanner.Group group : groups) {
@@ -75,9 +77,9 @@ final class PartBuilder {
   }
 
   private void verifyRuns(Collection<RunSet> runSets, TaskGroup tasks, QueryContext context) {
-    Map<NodeAddress, List<Long>> runIdsByNode = new HashMap<>();
+    Map<NodeAddress, List<WriteProtocol.RunId>> runIdsByNode = new HashMap<>();
     for (RunSet runs : runSets) {
-      runs.findRuns(Integer.MIN_VALUE, Integer.MAX_VALUE)
+      runs.findRuns(Integer.MIN_VALUE, Integer.MAX_VALUE, null, null)
           .forEach((node, runIds) ->
               runIdsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).addAll(runIds));
     }
@@ -89,7 +91,7 @@ final class PartBuilder {
                     job.getClient(),
                     node,
                     WriteProtocol.VERIFY,
-                    new WriteProtocol.VerifyRequest(job.getWriteId(), runIds));
+                    new WriteProtocol.VerifyRequest(runIds));
               } catch (SqlException failure) {
                 throw SqlException.of(
                     SqlState.CLUSTER_UNAVAILABLE,
@@ -154,7 +156,12 @@ final class PartBuilder {
                 selection,
                 group.taskWeight(),
                 group.selections().size(),
-                runs.findRuns(group.days().getFirst(), group.days().getLast()),
+                isNewLoad,
+                runs.findRuns(
+                    group.days().getFirst(),
+                    group.days().getLast(),
+                    selection.lowKey(),
+                    selection.highKey()),
                 job.allocateFileIndexes(group.days().size()),
                 replicas);
         BuildResult result =

@@ -7,6 +7,7 @@ import dev.skipline.cluster.input.Piece;
 import dev.skipline.cluster.input.RecordPiece;
 import dev.skipline.cluster.input.VectorBuffer;
 import dev.skipline.cluster.rpc.Empty;
+import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.store.FileStore;
 import dev.skipline.cluster.write.WriteProtocol.DayRange;
 import dev.skipline.cluster.write.WriteProtocol.InputRows;
@@ -32,7 +33,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -45,6 +45,7 @@ final class PieceSorter {
   /** The arrays of one column in flight, the sort, and a few retained key columns. */
   private static final int BYTES_PER_ROW = 160;
 
+  private final NodeAddress address;
   private final WorkerSession session;
   private final FileStore store;
   private final SortRequest request;
@@ -55,7 +56,8 @@ final class PieceSorter {
   private final List<RunSummary> runs = new ArrayList<>();
   private long rowCount;
 
-  PieceSorter(WorkerSession session, FileStore store, SortRequest request) {
+  PieceSorter(NodeAddress address, WorkerSession session, FileStore store, SortRequest request) {
+    this.address = address;
     this.session = session;
     this.store = store;
     this.request = request;
@@ -108,12 +110,9 @@ final class PieceSorter {
     }
   }
 
+  /** The load numbers stay NULL, since another connection's write may commit the rows. */
   private void sortNewRows(ColumnSource rows) {
-    CachingSource source = new CachingSource(rows);
-    long[] loadNumbers = new long[rows.getRowCount()];
-    Arrays.fill(loadNumbers, request.writeId());
-    source.putColumn(Column.LOAD_NUMBER, LongVector.of(loadNumbers));
-    sortTableRows(source);
+    sortTableRows(new CachingSource(rows));
   }
 
   private void sortSegment(SegmentRows rows, CachingSource source) {
@@ -215,7 +214,13 @@ final class PieceSorter {
               data,
               ranges.stream().mapToLong(CheckedRange::offset).toArray());
       session.addRun(runId, run, () -> CheckedRange.verifyRanges(data, ranges));
-      runs.add(new RunSummary(runId, layout.id(), order.length, days, run.takeSamples()));
+      runs.add(
+          new RunSummary(
+              layout.id(),
+              order.length,
+              List.of(run.createLocation(request.writeId(), address)),
+              days,
+              run.takeSamples()));
     } catch (IOException failure) {
       throw SqlException.from(failure);
     }

@@ -29,6 +29,7 @@ public final class PieceUploader {
   private final Deque<CompletableFuture<Empty>> messages = new ArrayDeque<>();
   private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
   private @Nullable StorageNodeInfo node;
+  private @Nullable String preferredHost;
   private int pieceId;
   private long pieceBytes;
   private long totalBytes;
@@ -38,8 +39,14 @@ public final class PieceUploader {
     this.shuffle = shuffle;
   }
 
-  /** Returns the sink for the input of the statement that {@code context} belongs to. */
-  public PieceSink openSink(QueryContext context) {
+  /**
+   * Returns the sink for the input of the statement that {@code context} belongs to.
+   *
+   * @param streamCount the number of connections that upload as much as this one
+   * @param host the machine whose storage nodes get the pieces, while it has a usable one
+   */
+  public PieceSink openSink(int streamCount, @Nullable String host, QueryContext context) {
+    preferredHost = host;
     return new PieceSink() {
       @Override
       public void appendBytes(byte[] bytes, int start, int end) {
@@ -56,7 +63,7 @@ public final class PieceUploader {
       @Override
       public boolean isPieceFull() {
         return pieceBytes + buffer.size()
-            >= Math.clamp(totalBytes / 32, MIN_PIECE_BYTES, MAX_PIECE_BYTES);
+            >= Math.clamp(totalBytes * streamCount / 32, MIN_PIECE_BYTES, MAX_PIECE_BYTES);
       }
 
       @Override
@@ -93,7 +100,14 @@ public final class PieceUploader {
 
   private StorageNodeInfo startPiece() {
     pieceId = job.allocatePieceId();
-    node = job.acquireNode(job.getWritableNodes());
+    node =
+        job.acquireNode(
+            job.getWritableNodes().stream()
+                .filter(candidate -> candidate.address().host().equals(preferredHost))
+                .toList());
+    if (node == null) {
+      node = job.acquireNode(job.getWritableNodes());
+    }
     if (node == null) {
       throw job.createShortageError("no storage node can take the load");
     }

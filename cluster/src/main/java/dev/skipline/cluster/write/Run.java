@@ -1,6 +1,7 @@
 package dev.skipline.cluster.write;
 
 import com.google.common.primitives.Longs;
+import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.write.WriteProtocol.Sample;
 import dev.skipline.cluster.write.WriteProtocol.Selection;
 import dev.skipline.core.schema.Column;
@@ -12,6 +13,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
@@ -105,14 +108,35 @@ final class Run {
     List<Sample> samples = new ArrayList<>(count);
     for (long i = 0; i < count; i++) {
       int row = (int) ((i * rowCount + start) / count);
-      byte[] key = readKey(row);
       samples.add(
           new Sample(
               slots.readNumber(row),
-              Arrays.copyOf(key, Math.min(key.length, MAX_SAMPLE_KEY_BYTES)),
+              readKeyPrefix(row),
               evenWeight + sumTextBytes.applyAsLong(i + 1) - sumTextBytes.applyAsLong(i)));
     }
     return samples;
+  }
+
+  /** Returns the location of this run of write {@code writeId}, which is on {@code node}. */
+  WriteProtocol.RunLocation createLocation(long writeId, NodeAddress node) {
+    NavigableSet<byte[]> boundKeys = new TreeSet<>(Arrays::compareUnsigned);
+    for (int row = 0; row < rowCount; ) {
+      boundKeys.add(readKeyPrefix(row));
+      row = findSlot(slots.readNumber(row) + 1);
+      boundKeys.add(readKeyPrefix(row - 1));
+    }
+    return new WriteProtocol.RunLocation(
+        new WriteProtocol.RunId(writeId, id),
+        node,
+        TimeSlots.toDay(slots.readNumber(0)),
+        TimeSlots.toDay(slots.readNumber(rowCount - 1)),
+        boundKeys.first(),
+        boundKeys.last().length < MAX_SAMPLE_KEY_BYTES ? boundKeys.last() : null);
+  }
+
+  private byte[] readKeyPrefix(int row) {
+    byte[] key = readKey(row);
+    return Arrays.copyOf(key, Math.min(key.length, MAX_SAMPLE_KEY_BYTES));
   }
 
   PackedRows copyRows(Selection selection, BitOutput output) {

@@ -2,26 +2,28 @@ package dev.skipline.cluster.write;
 
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.write.WriteProtocol.DayRange;
+import dev.skipline.cluster.write.WriteProtocol.RunId;
+import dev.skipline.cluster.write.WriteProtocol.RunLocation;
 import dev.skipline.cluster.write.WriteProtocol.RunSummary;
 import dev.skipline.cluster.write.WriteProtocol.Sample;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What a coordinator knows of one projection's runs: their nodes, days and key samples. */
 final class RunSet {
   private static final int MAX_DAY_COUNT = 20_000;
   private static final int MAX_SAMPLE_COUNT = 1 << 18;
 
-  private record Location(long runId, NodeAddress node, int firstDay, int lastDay) {}
-
-  private final List<Location> locations = new ArrayList<>();
+  private final List<RunLocation> locations = new ArrayList<>();
   private final NavigableMap<Integer, DayRange> days = new TreeMap<>();
   private final List<Sample> samples = new ArrayList<>();
   private long rowCount;
@@ -40,9 +42,12 @@ final class RunSet {
     }
   }
 
-  void addRun(NodeAddress node, RunSummary run) {
-    var dayBounds = run.days().stream().mapToInt(DayRange::day).summaryStatistics();
-    locations.add(new Location(run.runId(), node, dayBounds.getMin(), dayBounds.getMax()));
+  RunSummary createSummary(int projectionId) {
+    return new RunSummary(projectionId, rowCount, locations, List.copyOf(days.values()), samples);
+  }
+
+  void addRuns(RunSummary run) {
+    locations.addAll(run.locations());
     run.days().forEach(range -> days.merge(range.day(), range, DayRange::merge));
     checkDayCount(days.size());
     rowCount += run.rowCount();
@@ -75,12 +80,18 @@ final class RunSet {
     return rowCount;
   }
 
-  /** Returns the runs that may have rows from {@code firstDay} to {@code lastDay}. */
-  Map<NodeAddress, List<Long>> findRuns(int firstDay, int lastDay) {
+  /** Returns the runs that may have rows of these days with keys in {@code [lowKey, highKey)}. */
+  Map<NodeAddress, List<RunId>> findRuns(
+      int firstDay, int lastDay, byte @Nullable [] lowKey, byte @Nullable [] highKey) {
     return locations.stream()
-        .filter(run -> run.firstDay <= lastDay && run.lastDay >= firstDay)
+        .filter(run -> run.firstDay() <= lastDay && run.lastDay() >= firstDay)
+        .filter(run -> highKey == null || Arrays.compareUnsigned(run.minKey(), highKey) < 0)
+        .filter(run ->
+            lowKey == null
+                || run.maxKey() == null
+                || Arrays.compareUnsigned(run.maxKey(), lowKey) >= 0)
         .collect(
             Collectors.groupingBy(
-                Location::node, Collectors.mapping(Location::runId, Collectors.toList())));
+                RunLocation::node, Collectors.mapping(RunLocation::id, Collectors.toList())));
   }
 }

@@ -113,6 +113,11 @@ final class SegmentBuilder {
   }
 
   private Vector readColumn(Column column) {
+    if (request.isNewLoad() && column.equals(Column.LOAD_NUMBER)) {
+      long[] loadNumbers = columnBuffer.getLongs(source.getRowCount());
+      Arrays.fill(loadNumbers, request.writeId());
+      return new LongVector(source.getRowCount(), loadNumbers, null);
+    }
     return requireNonNull(source.readColumn(column, columnBuffer));
   }
 

@@ -188,18 +188,25 @@ public final class Shuffle {
                   WriteProtocol.SORT,
                   new SortRequest(job.getWriteId(), pieceId, schema, projectionIds, source),
                   WriteProtocol.WORK_TIMEOUT);
-      synchronized (runsByProjection) {
-        result
-            .runs()
-            .forEach(run ->
-                runsByProjection
-                    .computeIfAbsent(run.projectionId(), _ -> new RunSet())
-                    .addRun(node.address(), run));
-      }
+      addRuns(result.runs());
       rowCount.addAndGet(result.rowCount());
     } finally {
       job.releaseNode(node);
     }
+  }
+
+  /** Adds runs, which may belong to another open write, to the rows of the new parts. */
+  public synchronized void addRuns(List<WriteProtocol.RunSummary> summaries) {
+    for (WriteProtocol.RunSummary summary : summaries) {
+      runsByProjection.computeIfAbsent(summary.projectionId(), _ -> new RunSet()).addRuns(summary);
+    }
+  }
+
+  /** Returns the runs, which stay readable while the job is open. */
+  public synchronized List<WriteProtocol.RunSummary> listRuns() {
+    return runsByProjection.entrySet().stream()
+        .map(entry -> entry.getValue().createSummary(entry.getKey()))
+        .toList();
   }
 
   /** Waits until every piece so far is sorted, and throws the first error, such as a bad value. */
@@ -208,10 +215,9 @@ public final class Shuffle {
   }
 
   /** Builds and replicates the parts. */
-  public List<Part> buildParts(
-      LoadNumbers loadNumbers, boolean separatesHours, QueryContext context) {
+  public List<Part> buildParts(LoadNumbers loadNumbers, boolean isNewLoad, QueryContext context) {
     awaitSorts(context);
-    return new PartBuilder(job, schema, loadNumbers)
-        .buildParts(runsByProjection, separatesHours, context);
+    return new PartBuilder(job, schema, loadNumbers, isNewLoad)
+        .buildParts(runsByProjection, context);
   }
 }

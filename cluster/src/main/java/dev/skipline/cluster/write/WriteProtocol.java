@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * coordinator -> node  RENEW   opens the write's session on the node, or keeps it open
  * coordinator -> node  UPLOAD  stores the bytes of an input piece
  * coordinator -> node  SORT    decodes a piece into a sorted run per projection; returns key samples
+ * coordinator -> node  GATHER  passes the runs of a load's other connections to its first
  * coordinator -> node  BUILD   merges one key range of all runs into segments, and replicates them
  * node        -> node  FETCH   returns that key range of the callee's runs
  * coordinator -> node  VERIFY  checks that the runs were not corrupted on disk
@@ -36,6 +37,8 @@ public final class WriteProtocol {
       new RpcMethod<>("write.upload", Upload.class, Empty.class).asBulk();
   static final RpcMethod<SortRequest, SortResult> SORT =
       new RpcMethod<>("write.sort", SortRequest.class, SortResult.class).asBulk();
+  public static final RpcMethod<GatherRequest, GatherResult> GATHER =
+      new RpcMethod<>("write.gather", GatherRequest.class, GatherResult.class).asBulk();
   static final RpcMethod<BuildRequest, BuildResult> BUILD =
       new RpcMethod<>("write.build", BuildRequest.class, BuildResult.class).asBulk();
   static final RpcMethod<FetchRequest, FetchResult> FETCH =
@@ -114,9 +117,57 @@ public final class WriteProtocol {
   /** The runs made of {@code rowCount} source rows. */
   public record SortResult(long rowCount, List<RunSummary> runs) {}
 
-  /** A run. Its ID is unique in the write and follows the order of the input. */
+  /** Names a run. Within a write, {@code index} follows the order of the input. */
+  public record RunId(long writeId, long index) implements Comparable<RunId> {
+    @Override
+    public int compareTo(RunId other) {
+      return writeId != other.writeId
+          ? Long.compare(writeId, other.writeId)
+          : Long.compare(index, other.index);
+    }
+  }
+
+  /**
+   * Where a run is, and inclusive bounds of its days and keys.
+   *
+   * @param maxKey null if unbounded
+   */
+  public record RunLocation(
+      RunId id,
+      NodeAddress node,
+      int firstDay,
+      int lastDay,
+      byte[] minKey,
+      byte @Nullable [] maxKey) {}
+
+  /** Some runs of one projection. */
   public record RunSummary(
-      long runId, int projectionId, int rowCount, List<DayRange> days, List<Sample> samples) {}
+      int projectionId,
+      long rowCount,
+      List<RunLocation> locations,
+      List<DayRange> days,
+      List<Sample> samples) {}
+
+  /**
+   * What one stream or shard of a load has uploaded.
+   *
+   * @param writeId the write that stays open until the load has committed or failed
+   * @param schemaIds the column IDs and the projection IDs with which the runs were written
+   */
+  public record SortedInput(
+      long writeId, List<List<Integer>> schemaIds, List<String> digests, List<RunSummary> runs) {
+    SortedInput withoutRuns() {
+      return new SortedInput(writeId, schemaIds, digests, List.of());
+    }
+  }
+
+  /**
+   * Waits until {@code count} requests with the same {@code key} and distinct indexes are pending.
+   */
+  public record GatherRequest(List<String> key, int index, int count, SortedInput input) {}
+
+  /** The inputs by index. They have runs only in the response to index 0. */
+  public record GatherResult(List<SortedInput> inputs) {}
 
   /** A row that stands for {@code weight} bytes of its run; see {@link Run#readKey}. */
   public record Sample(long slot, byte[] key, long weight) {}
@@ -131,6 +182,7 @@ public final class WriteProtocol {
   /**
    * Asks for one segment per day of the selected rows.
    *
+   * @param isNewLoad whether the rows get {@code writeId} as their load number
    * @param firstFileIndex the file index of the first day's segment; the others follow
    */
   public record BuildRequest(
@@ -140,7 +192,8 @@ public final class WriteProtocol {
       Selection selection,
       long weight,
       int partSegmentCount,
-      Map<NodeAddress, List<Long>> runIdsByNode,
+      boolean isNewLoad,
+      Map<NodeAddress, List<RunId>> runIdsByNode,
       int firstFileIndex,
       List<StorageNodeInfo> replicas) {}
 
@@ -159,10 +212,10 @@ public final class WriteProtocol {
   public record NodeFailure(int nodeId, SqlState state, String message) {}
 
   /** Asks whether the runs match their checksums. */
-  public record VerifyRequest(long writeId, List<Long> runIds) {}
+  public record VerifyRequest(List<RunId> runIds) {}
 
   /** Asks for the selected rows of the runs. */
-  public record FetchRequest(long writeId, List<Long> runIds, Selection selection) {}
+  public record FetchRequest(List<RunId> runIds, Selection selection) {}
 
   /** The rows of as many leading runs of the request as fit one message, and at least one. */
   public record FetchResult(List<PackedRows> slices) {}

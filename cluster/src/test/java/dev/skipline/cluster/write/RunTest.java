@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skipline.cluster.input.ColumnSource;
 import dev.skipline.cluster.input.PackedBits;
 import dev.skipline.cluster.input.VectorBuffer;
+import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.write.WriteProtocol.Sample;
 import dev.skipline.cluster.write.WriteProtocol.Selection;
 import dev.skipline.core.schema.Column;
@@ -117,8 +118,19 @@ class RunTest {
           .sorted(Arrays::compareUnsigned)
           .forEach(bounds::add);
       bounds.add(null);
+      RunSet runs = new RunSet();
+      runs.addRuns(
+          new WriteProtocol.RunSummary(
+              0,
+              rowCount,
+              List.of(run.createLocation(1, new NodeAddress("node", 1))),
+              List.of(),
+              List.of()));
       List<PackedRows> slices = new ArrayList<>();
       for (int i = 1; i < bounds.size(); i++) {
+        if (runs.findRuns(-1, 0, bounds.get(i - 1), bounds.get(i)).isEmpty()) {
+          continue;
+        }
         slices.add(
             run.copyRows(
                 new Selection(new long[] {-2, 0, 0, 2}, bounds.get(i - 1), bounds.get(i)), output));

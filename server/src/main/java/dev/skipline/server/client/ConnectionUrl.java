@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A {@code postgresql://user:password@host:port[,host:port...]/database?option=value} URL. */
 public final class ConnectionUrl {
@@ -53,6 +54,17 @@ public final class ConnectionUrl {
             + Objects.requireNonNullElse(matcher.group("database"), "skipline")
             + Objects.requireNonNullElse(matcher.group("query"), ""),
         credentials);
+  }
+
+  /** Returns a URL for each of this URL's hosts. */
+  public List<ConnectionUrl> splitHosts() {
+    int start = jdbcUrl.indexOf("//") + 2;
+    int end = jdbcUrl.indexOf('/', start);
+    return Stream.of(jdbcUrl.substring(start, end).split(","))
+        .map(host ->
+            new ConnectionUrl(
+                jdbcUrl.substring(0, start) + host + jdbcUrl.substring(end), credentials))
+        .toList();
   }
 
   public Connection connect() throws SQLException {

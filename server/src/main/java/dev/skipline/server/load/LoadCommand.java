@@ -66,8 +66,30 @@ public final class LoadCommand implements Callable<Integer> {
       names = "--parallel",
       paramLabel = "N",
       defaultValue = "8",
-      description = "Concurrent loads with --per-file. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Files to send at once, each over its own connection. The connections are spread over the hosts of the URL. Default: ${DEFAULT-VALUE}.")
   private int parallelism;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      defaultValue = "1",
+      description =
+          "The number of load commands, on any machines, whose files form this load. All need the same --load-id.")
+  private int shardCount;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "I",
+      defaultValue = "0",
+      description = "The index of this command among --shards, from 0.")
+  private int shardIndex;
+
+  @Option(
+      names = "--local-sort",
+      description =
+          "Sorts the files on the storage nodes of the broker's machine, which saves a transfer. Use it when every storage machine runs a broker and a shard.")
+  private boolean sortsLocally;
 
   @Option(
       names = "--ignore-extra-columns",
@@ -132,11 +154,26 @@ public final class LoadCommand implements Callable<Integer> {
     checkArgument(loadId == null || !loadId.isEmpty(), "--load-id must not be empty");
     checkArgument(
         !isPerFile || replacedLoadId == null, "--replace cannot be combined with --per-file");
+    checkArgument(
+        shardIndex >= 0 && shardIndex < shardCount,
+        "--shard must be at least 0 and less than --shards");
+    checkArgument(
+        shardCount == 1 || (loadId != null && !isPerFile),
+        "--shards needs --load-id and cannot be combined with --per-file");
     ConnectionUrl url = connection.getUrl();
     try (LoadProgress progress = new LoadProgress(measureFiles())) {
       Map<String, String> commonOptions =
-          Map.of("timezone", timeZone, "ignore_extra_columns", String.valueOf(ignoresExtraColumns));
-      LoadClient client = new LoadClient(url, commonOptions, collectCsvOptions(), progress);
+          new HashMap<>(
+              Map.of(
+                  "timezone",
+                  timeZone,
+                  "ignore_extra_columns",
+                  String.valueOf(ignoresExtraColumns)));
+      if (sortsLocally) {
+        commonOptions.put("local_sort", "true");
+      }
+      LoadClient client =
+          new LoadClient(List.of(url), commonOptions, collectCsvOptions(), progress);
       return isPerFile ? loadEachFile(client, progress) : loadAllFiles(client, progress);
     }
   }
@@ -176,7 +213,16 @@ public final class LoadCommand implements Callable<Integer> {
       throws IOException, SQLException, InterruptedException {
     String id = loadId != null ? loadId : UUID.randomUUID().toString();
     try {
-      LoadClient.Result result = client.loadFiles(table, id, replacedLoadId, files);
+      LoadClient.Result result =
+          client.loadFiles(
+              new LoadRequest(
+                  table,
+                  id,
+                  replacedLoadId,
+                  files.stream().map(LoadRequest.InputFile::of).toList(),
+                  parallelism,
+                  shardIndex,
+                  shardCount));
       progress.printLine(
           System.out,
           String.format(
@@ -211,7 +257,7 @@ public final class LoadCommand implements Callable<Integer> {
           }
           try {
             String id = (loadId == null ? "" : loadId + ":") + file.toAbsolutePath().normalize();
-            rowCount.addAndGet(client.loadFiles(table, id, List.of(file)).rowCount());
+            rowCount.addAndGet(client.loadFiles(LoadRequest.of(table, id, file)).rowCount());
             loadedCount.incrementAndGet();
           } catch (IOException | SQLException | InterruptedException | SqlException failure) {
             String message =
