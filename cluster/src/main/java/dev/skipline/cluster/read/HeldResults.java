@@ -52,11 +52,11 @@ final class HeldResults {
 
   /** Returns a reply body with {@code result} itself if it is small, otherwise with a reference. */
   ReadProtocol.Body packResult(ScanResult result) {
+    long[] partialBytes = new long[result.partials().size()];
     long byteCount = 0;
-    for (List<Batch> partials : result.partials()) {
-      for (Batch batch : partials) {
-        byteCount += batch.estimateBytes();
-      }
+    for (int i = 0; i < partialBytes.length; i++) {
+      partialBytes[i] = Batch.sumBytes(result.partials().get(i));
+      byteCount += partialBytes[i];
     }
     if (byteCount <= MAX_INLINE_BYTES) {
       return new ReadProtocol.Scanned(result);
@@ -65,7 +65,7 @@ final class HeldResults {
     memory.reserveBytes(byteCount);
     UUID resultId = UUID.randomUUID();
     entries.put(resultId, new Entry(result, memory));
-    return new ReadProtocol.Held(resultId, byteCount, result.statistics());
+    return new ReadProtocol.Held(resultId, partialBytes, result.statistics());
   }
 
   ReadProtocol.Body takeResult(UUID resultId) {
@@ -73,6 +73,11 @@ final class HeldResults {
     return entry == null || entry.result == null
         ? new ReadProtocol.Expired()
         : new ReadProtocol.Scanned(entry.result);
+  }
+
+  private static SqlException createExpiryError(ReadProtocol.PartitionRequest request) {
+    return SqlException.of(
+        SqlState.CLUSTER_UNAVAILABLE, "held result %s has expired", request.resultId());
   }
 
   /** Restarts the idle timeout of a result. Returns false if it is not held. */
@@ -90,10 +95,15 @@ final class HeldResults {
   ReadProtocol.Partition getPartition(ReadProtocol.PartitionRequest request) {
     Entry entry = entries.getIfPresent(request.resultId());
     if (entry == null) {
-      throw SqlException.of(
-          SqlState.CLUSTER_UNAVAILABLE, "held result %s has expired", request.resultId());
+      throw createExpiryError(request);
     }
     synchronized (entry) {
+      if (request.resultIndex() != ReadProtocol.Source.ALL_RESULTS) {
+        if (entry.result == null) {
+          throw createExpiryError(request);
+        }
+        return new ReadProtocol.Partition(entry.result.partials().get(request.resultIndex()));
+      }
       if (entry.result != null) {
         entry.partitions =
             PartialPartitioner.partitionPartials(

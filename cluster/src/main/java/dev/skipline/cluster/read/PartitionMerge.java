@@ -14,11 +14,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
-/** A storage node's share of a distributed merge: one hash partition of every held result. */
+/**
+ * A storage node's share of a merge: one hash partition of every held result, or some whole
+ * partials.
+ */
 record PartitionMerge(
     ReadProtocol.MergeRequest request,
     HeldResults results,
@@ -31,7 +34,13 @@ record PartitionMerge(
   private static final Semaphore CORES =
       new Semaphore(Runtime.getRuntime().availableProcessors(), true);
 
-  private record Fetch(UUID resultId, CompletableFuture<ReadProtocol.Partition> partition) {}
+  /** A source that sends nothing for this long, not even the answer to a ping, counts as lost. */
+  private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long POLL_MILLIS = 100;
+
+  private record Fetch(
+      ReadProtocol.Source source, CompletableFuture<ReadProtocol.Partition> partition) {}
 
   ReadProtocol.Body mergePartition() {
     // Each node starts at another source, so that all sources send at once.
@@ -47,21 +56,39 @@ record PartitionMerge(
         }
         Fetch fetch = fetches.removeFirst();
         try {
-          List<Batch> partials = context.awaitResult(fetch.partition()).partials();
+          List<Batch> partials = awaitPartials(fetch);
           runOnCore(() -> partials.forEach(merger::addPartial));
         } catch (SqlException failure) {
           if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE) {
             throw failure;
           }
-          return new ReadProtocol.SourceLost(fetch.resultId());
+          return new ReadProtocol.SourceLost(fetch.source().resultId());
         }
       }
       List<Batch> groups = new ArrayList<>();
-      runOnCore(() -> groups.addAll(request.query().buildFinalBatches(merger, context)));
+      runOnCore(() ->
+          groups.addAll(
+              request.returnsPartials()
+                  ? merger.buildMergedPartialBatches(context::checkCancellation)
+                  : request.query().buildFinalBatches(merger, context)));
       return results.packResult(new ScanResult(List.of(groups), 0, ScanStatistics.ZERO));
     } finally {
       fetches.forEach(fetch -> fetch.partition().cancel(false));
     }
+  }
+
+  private List<Batch> awaitPartials(Fetch fetch) {
+    while (!context.awaitResult(
+        fetch
+            .partition()
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS))) {
+      if (client.getBulkSilenceNanos(fetch.source().address()) > MAX_SILENCE_NANOS) {
+        throw SqlException.of(
+            SqlState.CLUSTER_UNAVAILABLE, "node %s is silent", fetch.source().address());
+      }
+    }
+    return fetch.partition().join().partials();
   }
 
   private static void runOnCore(Runnable task) {
@@ -77,11 +104,12 @@ record PartitionMerge(
     var fetch =
         new ReadProtocol.PartitionRequest(
             source.resultId(),
+            source.resultIndex(),
             request.query().groups(),
             request.partitionIndex(),
             request.partitionCount());
     return new Fetch(
-        source.resultId(),
+        source,
         results.renewResult(source.resultId())
             ? CompletableFuture.completedFuture(results.getPartition(fetch))
             : client.call(source.address(), ReadProtocol.FETCH_PARTITION, fetch, FETCH_TIMEOUT));

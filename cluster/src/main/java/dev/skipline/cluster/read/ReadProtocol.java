@@ -11,6 +11,7 @@ import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.storage.part.FileId;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,11 @@ public final class ReadProtocol {
   static final RpcMethod<PartitionRequest, Partition> FETCH_PARTITION =
       new RpcMethod<>("read.partition", PartitionRequest.class, Partition.class).asBulk();
 
+  public static final RpcMethod<CacheKeys, CachedValues> FETCH_CACHED =
+      new RpcMethod<>("cache.fetch", CacheKeys.class, CachedValues.class).asBulk();
+  public static final RpcMethod<CachedValues, Empty> STORE_CACHED =
+      new RpcMethod<>("cache.store", CachedValues.class, Empty.class).asBulk();
+
   /** The time after which a node drops a held result that was neither fetched nor renewed. */
   public static final Duration HELD_RESULT_TIMEOUT = Duration.ofSeconds(30);
 
@@ -44,19 +50,39 @@ public final class ReadProtocol {
 
   public record ManifestRequest(List<FileId> manifests, Set<Integer> columnIds) {}
 
-  /** A held result of partial aggregates. */
-  public record Source(NodeAddress address, UUID resultId) {}
+  public record CacheKeys(List<String> keys) {}
 
-  /** Asks for the final groups of one partition of {@code sources} and {@code brokerPartials}. */
+  public record CachedValues(Map<String, byte[]> values) {}
+
+  /**
+   * Partial aggregates in a held result.
+   *
+   * @param resultIndex selects one result group of the scan, whole, or is {@link #ALL_RESULTS}
+   */
+  public record Source(NodeAddress address, UUID resultId, int resultIndex) {
+    /** Selects one hash partition of every result group. */
+    public static final int ALL_RESULTS = -1;
+  }
+
+  /**
+   * Asks for the merged groups of one partition of {@code sources} and {@code brokerPartials}.
+   *
+   * @param returnsPartials whether the reply has partial batches instead of final ones
+   */
   public record MergeRequest(
       GroupQuery query,
+      boolean returnsPartials,
       int partitionIndex,
       int partitionCount,
       List<Source> sources,
       List<Batch> brokerPartials) {}
 
   record PartitionRequest(
-      UUID resultId, ScanOutput.Groups groups, int partitionIndex, int partitionCount) {}
+      UUID resultId,
+      int resultIndex,
+      ScanOutput.Groups groups,
+      int partitionIndex,
+      int partitionCount) {}
 
   record Partition(List<Batch> partials) {}
 
@@ -83,8 +109,17 @@ public final class ReadProtocol {
   /** The request yielded nothing, because {@code file} is missing or damaged on the node. */
   public record Unreadable(FileId file, String reason) implements Body {}
 
-  /** The result is large and stays on the node until the broker has room to fetch it. */
-  public record Held(UUID resultId, long byteCount, ScanStatistics statistics) implements Body {}
+  /**
+   * The result is large and stays on the node until the broker has room to fetch it.
+   *
+   * @param partialBytes the size of each result group's partials
+   */
+  public record Held(UUID resultId, long[] partialBytes, ScanStatistics statistics)
+      implements Body {
+    public long sumBytes() {
+      return Arrays.stream(partialBytes).sum();
+    }
+  }
 
   /** A merge could not fetch its partition of a held result. */
   public record SourceLost(UUID resultId) implements Body {}

@@ -76,6 +76,7 @@ public final class ReadService implements AutoCloseable {
     this.scrubber = scrubber;
     // Unlike invalidate(), the map's remove() is specified to be atomic with a running open.
     store.addChangeListener(segments.asMap()::remove);
+    SharedCacheService.registerHandlers(server, heapBytes / 12);
     server.register(ReadProtocol.SCAN, this::startScan);
     server.registerBlocking(
         ReadProtocol.READ_MANIFESTS, request -> createReply(readManifests(request)));

@@ -72,7 +72,7 @@ final class Dispatcher<T> implements AutoCloseable {
   }
 
   /** An accepted reply, with its tasks in request order. */
-  record Accepted<T>(NodeAddress address, List<T> tasks, ReadProtocol.Body body) {}
+  record Accepted<T>(RoutedNode node, List<T> tasks, ReadProtocol.Body body) {}
 
   private final class Task {
     final T value;
@@ -251,9 +251,9 @@ final class Dispatcher<T> implements AutoCloseable {
 
   private void fetchResult(Attempt attempt) {
     ReadProtocol.Held held = requireNonNull(attempt.held);
-    context.getMemory().reserveBytes(held.byteCount());
-    attempt.fetchBytes = held.byteCount();
-    fetchBytes += held.byteCount();
+    context.getMemory().reserveBytes(held.sumBytes());
+    attempt.fetchBytes = held.sumBytes();
+    fetchBytes += attempt.fetchBytes;
     attempt.held = null;
 
     watchReply(
@@ -297,7 +297,7 @@ final class Dispatcher<T> implements AutoCloseable {
               new SqlException(SqlState.DATA_CORRUPTED, unreadable.reason()));
       default -> {
         acceptAttempt(attempt);
-        return new Accepted<>(attempt.node.address, attempt.getValues(), body);
+        return new Accepted<>(attempt.node, attempt.getValues(), body);
       }
     }
     return null;

@@ -7,6 +7,7 @@ import dev.skipline.engine.aggregate.PartialPartitioner;
 import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.planner.access.ScanStream;
+import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.storage.part.FileId;
@@ -14,6 +15,7 @@ import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -43,6 +45,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
   private final List<ReadProtocol.Source> sources;
   private final List<List<Batch>> brokerPartitions;
   private final List<Integer> nodeIds;
+  private final Set<Integer> assignedPartitions = new HashSet<>();
 
   private DistributedMerge(
       Router router,
@@ -73,31 +76,25 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
         Math.clamp(Math.ceilDiv(scan.getHeldBytes(), BYTES_PER_PARTITION), 1, MAX_PARTITION_COUNT);
     context.getStatistics().addCount(QueryStatistics.Counter.MERGE_PARTITIONS, partitionCount);
     try (MemoryReservation memory = new MemoryReservation(context.getMemory())) {
-      for (int attempt = 1; ; attempt++) {
-        List<ReadProtocol.Source> sources = scan.listSources();
-        List<Batch> results = new ArrayList<>();
-        UUID lostResultId =
-            new DistributedMerge(
-                    router,
-                    query,
-                    sources,
-                    PartialPartitioner.partitionPartials(query.groups(), partials, partitionCount))
-                .collectResults(results, context);
-        if (lostResultId == null) {
-          return PartialPartitioner.combineResults(query.groups(), results, context.getMemory());
-        }
-        // A merge reports one lost source, but a zone outage loses many at once.
-        boolean throughBroker = attempt >= MAX_DIRECT_ATTEMPT_COUNT;
-        Set<NodeAddress> lostNodes = router.listUnhealthyAddresses();
-        sources.stream()
-            .filter(source -> throughBroker || source.resultId().equals(lostResultId))
-            .forEach(source -> lostNodes.add(source.address()));
-        scan.repeatScan(lostNodes::contains, throughBroker);
+      UUID lostResultId = null;
+      for (int lossCount = 0; ; lossCount++) {
+        scan.repeatLostScans(lostResultId, lossCount >= MAX_DIRECT_ATTEMPT_COUNT);
         for (ScanStream.Partial partial = scan.readPartial();
             partial != null;
             partial = scan.readPartial()) {
           memory.addBytes(2 * partial.batch().estimateBytes());
           partials.add(partial.batch());
+        }
+        List<Batch> results = new ArrayList<>();
+        lostResultId =
+            new DistributedMerge(
+                    router,
+                    query,
+                    scan.listSources(),
+                    PartialPartitioner.partitionPartials(query.groups(), partials, partitionCount))
+                .collectResults(results, context);
+        if (lostResultId == null) {
+          return PartialPartitioner.combineResults(query.groups(), results, context.getMemory());
         }
       }
     }
@@ -128,19 +125,30 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
   /** Any node can merge a partition, so its candidates stand in for the replicas of a file. */
   @Override
   public StoredFile getFile(Integer partition, UnaryOperator<Part> locator) {
-    List<Integer> candidates =
-        IntStream.range(0, CANDIDATE_COUNT)
-            .mapToObj(i ->
-                nodeIds.get((partition + i * nodeIds.size() / CANDIDATE_COUNT) % nodeIds.size()))
-            .distinct()
-            .toList();
-    return new StoredFile(new FileId(0, partition), 0, 0, candidates);
+    // The second call follows the failure of all candidates, as when they share a failed zone.
+    return new StoredFile(
+        new FileId(0, partition),
+        0,
+        0,
+        assignedPartitions.add(partition)
+            ? selectCandidates(nodeIds, partition)
+            : router.listHealthyNodeIds());
   }
 
-  /** Merging a byte costs about as much as scanning four rows. */
+  /** Returns a few evenly spaced elements of {@code nodeIds}, starting at {@code offset}. */
+  static List<Integer> selectCandidates(List<Integer> nodeIds, long offset) {
+    return IntStream.range(0, CANDIDATE_COUNT)
+        .mapToObj(i ->
+            nodeIds.get(
+                Math.floorMod(
+                    offset + (long) i * nodeIds.size() / CANDIDATE_COUNT, nodeIds.size())))
+        .distinct()
+        .toList();
+  }
+
   @Override
   public long getRowCount(Integer partition) {
-    return 4 * BYTES_PER_PARTITION;
+    return ScanTask.ROWS_PER_PARTIAL_BYTE * BYTES_PER_PARTITION;
   }
 
   @Override
@@ -159,6 +167,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
             ReadProtocol.MERGE,
             new ReadProtocol.MergeRequest(
                 query,
+                false,
                 partition,
                 brokerPartitions.size(),
                 sources,

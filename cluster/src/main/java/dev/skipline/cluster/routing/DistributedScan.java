@@ -1,7 +1,6 @@
 package dev.skipline.cluster.routing;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import dev.skipline.cluster.read.ReadProtocol;
 import dev.skipline.cluster.rpc.NodeAddress;
@@ -19,11 +18,11 @@ import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +45,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   private static final int EXPORT_REQUEST_COUNT = 4;
 
   /** Partial aggregates expected to exceed this size in all are merged on storage nodes. */
-  private static final long MAX_LOCAL_MERGE_BYTES = 48 << 20;
+  static final long MAX_LOCAL_MERGE_BYTES = 48 << 20;
 
   /**
    * Smaller partials have few groups, which every node repeats and a broker can merge and cache.
@@ -54,8 +53,6 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   private static final long MIN_WIDE_PARTIAL_BYTES = 1 << 20;
 
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
-
-  private record RemoteResult(NodeAddress address, long byteCount, List<ScanTask> tasks) {}
 
   private final Map<UUID, RemoteResult> remoteResults = new ConcurrentHashMap<>();
 
@@ -66,6 +63,10 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
 
   private final long rowCount;
   private boolean remoteMergeAllowed;
+
+  /** The layout of the partials, until the one attempt to combine the held ones. */
+  private ScanOutput.@Nullable Groups combinableGroups;
+
   private final Router router;
   private final ScanOutput output;
   private final QueryContext context;
@@ -75,8 +76,8 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   /** The chunks of each result group whose results have not reached the broker. */
   private final long[] remainingChunks;
 
-  /** The queue whose permit this scan holds. */
-  private @Nullable AdmissionQueue admission;
+  /** Releases the permit that this scan holds. */
+  private @Nullable Runnable permitRelease;
 
   DistributedScan(Router router, List<ScanTask> tasks, ScanOutput output, QueryContext context) {
     this.router = router;
@@ -97,7 +98,8 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
         new Dispatcher<>(router, this, export ? EXPORT_REQUEST_COUNT : Integer.MAX_VALUE, context);
     dispatcher.addTasks(tasks);
     if (!tasks.isEmpty()) {
-      acquirePermit();
+      permitRelease = router.getAdmissionQueue(rowCount, output).acquirePermit(context);
+      context.getStatistics().addCount(Counter.SCANS, 1);
     }
   }
 
@@ -108,17 +110,13 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
 
   @Override
   public boolean acceptsReference(List<ScanTask> tasks, ReadProtocol.Held held) {
-    return remoteMergeAllowed && (hasRemotePartials() || isWide(tasks, held.byteCount()));
+    return remoteMergeAllowed && (hasRemotePartials() || isWide(tasks, held));
   }
 
-  /**
-   * Whether a node's result of {@code byteCount} bytes for {@code tasks} predicts too many groups
-   * for a broker.
-   */
-  private boolean isWide(List<ScanTask> tasks, long byteCount) {
-    long groupCount = tasks.stream().mapToInt(ScanTask::resultGroup).distinct().count();
-    return byteCount / groupCount > MIN_WIDE_PARTIAL_BYTES
-        && (double) byteCount * rowCount / ScanTask.sumRows(tasks) > MAX_LOCAL_MERGE_BYTES;
+  /** Whether a node's result for {@code tasks} predicts too many groups for a broker. */
+  private boolean isWide(List<ScanTask> tasks, ReadProtocol.Held held) {
+    return held.sumBytes() / held.partialBytes().length > MIN_WIDE_PARTIAL_BYTES
+        && (double) held.sumBytes() * rowCount / ScanTask.sumRows(tasks) > MAX_LOCAL_MERGE_BYTES;
   }
 
   @Override
@@ -155,6 +153,9 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   public @Nullable Partial readPartial() {
     while (partials.isEmpty()) {
       Dispatcher.Accepted<ScanTask> accepted = dispatcher.awaitReply();
+      if (accepted == null && combineRemotePartials()) {
+        continue;
+      }
       if (accepted == null) {
         releasePermit();
         long[] remoteChunks = new long[remainingChunks.length];
@@ -181,8 +182,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
                       TimeUnit.MILLISECONDS);
         }
         remoteResults.put(
-            held.resultId(),
-            new RemoteResult(accepted.address(), held.byteCount(), accepted.tasks()));
+            held.resultId(), new RemoteResult(accepted.node(), held, accepted.tasks()));
       } else {
         acceptResult(accepted.tasks(), ((ReadProtocol.Scanned) accepted.body()).result());
       }
@@ -194,8 +194,41 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     return partials.removeFirst();
   }
 
+  /** Returns whether it has replaced the held results by partials in this stream. */
+  private boolean combineRemotePartials() {
+    ScanOutput.Groups groups = combinableGroups;
+    combinableGroups = null;
+    if (groups == null || !hasRemotePartials() || router.isWideGrouping(groups)) {
+      return false;
+    }
+    List<Partial> combined =
+        new PartialCombiner(router, groups, remoteResults.values()).combinePartials(context);
+    if (combined == null) {
+      return false;
+    }
+    partials.addAll(combined);
+    discardResults(_ -> true)
+        .forEach(task -> remainingChunks[task.resultGroup()] -= task.chunks().length);
+    return true;
+  }
+
+  /** Discards the held results that match {@code selection}, and returns their tasks. */
+  private List<ScanTask> discardResults(Predicate<RemoteResult> selection) {
+    List<ScanTask> tasks = new ArrayList<>();
+    for (RemoteResult result : List.copyOf(remoteResults.values())) {
+      if (selection.test(result)) {
+        remoteResults.remove(result.held().resultId());
+        router.discardResult(result.node().address, result.held().resultId());
+        tasks.addAll(result.tasks());
+      }
+    }
+    tasks.sort(Comparator.comparingInt(ScanTask::resultGroup));
+    return tasks;
+  }
+
   @Override
-  public void allowRemoteMerge() {
+  public void allowRemoteMerge(ScanOutput.Groups groups) {
+    combinableGroups = groups;
     remoteMergeAllowed = true;
   }
 
@@ -206,8 +239,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
 
   @Override
   public List<Batch> mergeRemotely(GroupQuery query, List<Batch> localPartials) {
-    router.recordWideGrouping(query.groups());
-    acquirePermit();
+    permitRelease = router.getMergeQueue().acquirePermit(context);
     return DistributedMerge.mergeResults(router, this, query, localPartials, context);
   }
 
@@ -217,7 +249,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
           router
               .getClient()
               .call(
-                  result.address(),
+                  result.node().address,
                   ReadProtocol.RENEW_RESULT,
                   resultId,
                   ReadProtocol.HELD_RESULT_TIMEOUT);
@@ -225,24 +257,27 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   }
 
   long getHeldBytes() {
-    return remoteResults.values().stream().mapToLong(RemoteResult::byteCount).sum();
+    return remoteResults.values().stream().mapToLong(result -> result.held().sumBytes()).sum();
   }
 
   List<ReadProtocol.Source> listSources() {
-    return remoteResults.entrySet().stream()
-        .map(entry -> new ReadProtocol.Source(entry.getValue().address(), entry.getKey()))
+    return remoteResults.values().stream()
+        .map(result -> result.toSource(ReadProtocol.Source.ALL_RESULTS))
         .toList();
   }
 
-  /** Scans again the chunks of every result that is held on one of the {@code lost} nodes. */
-  void repeatScan(Predicate<NodeAddress> lost, boolean throughBroker) {
+  /**
+   * Scans again the chunks of the held result {@code lostResultId} and of those on unresponsive
+   * nodes, since a zone outage loses many at once. With {@code throughBroker}, it repeats all of
+   * them and no result is held any more.
+   */
+  void repeatLostScans(@Nullable UUID lostResultId, boolean throughBroker) {
     remoteMergeAllowed = !throughBroker;
-    for (ReadProtocol.Source source : listSources()) {
-      if (lost.test(source.address())) {
-        router.discardResult(source.address(), source.resultId());
-        dispatcher.addTasks(requireNonNull(remoteResults.remove(source.resultId())).tasks());
-      }
-    }
+    dispatcher.addTasks(
+        discardResults(result ->
+            throughBroker
+                || !result.node().isReachable()
+                || result.held().resultId().equals(lostResultId)));
   }
 
   private void addStatistics(ScanStatistics scanned) {
@@ -257,7 +292,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
 
     // A row scan may complete only the leading chunks of its request; the rest become new tasks.
     List<ScanTask> unfinished = new ArrayList<>();
-    IntArrayList groups = new IntArrayList();
+
     int unattributedChunks = result.completedChunks();
     for (ScanTask task : tasks) {
       int[] chunks = task.chunks();
@@ -274,15 +309,13 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
                 task.rowCount() * (chunks.length - completed) / chunks.length,
                 task.resultGroup()));
       }
-      if (groups.isEmpty() || groups.topInt() != task.resultGroup()) {
-        groups.add(task.resultGroup());
-      }
     }
     if (!unfinished.isEmpty()) {
       dispatcher.addTasks(unfinished);
     }
-    for (int i = 0; i < groups.size(); i++) {
-      int group = groups.getInt(i);
+    int[] groups = ScanTask.listResultGroups(tasks);
+    for (int i = 0; i < groups.length; i++) {
+      int group = groups[i];
       List<Batch> batches = result.partials().get(i);
       for (int j = 0; j < batches.size(); j++) {
         partials.add(
@@ -292,16 +325,10 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     }
   }
 
-  private void acquirePermit() {
-    AdmissionQueue queue = router.getAdmissionQueue(rowCount, output);
-    queue.acquirePermit(context);
-    admission = queue;
-  }
-
   private void releasePermit() {
-    if (admission != null) {
-      admission.releasePermit();
-      admission = null;
+    if (permitRelease != null) {
+      permitRelease.run();
+      permitRelease = null;
     }
   }
 
@@ -312,7 +339,6 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     if (renewal != null) {
       renewal.cancel(false);
     }
-    remoteResults.forEach((resultId, result) -> router.discardResult(result.address(), resultId));
-    remoteResults.clear();
+    discardResults(_ -> true);
   }
 }

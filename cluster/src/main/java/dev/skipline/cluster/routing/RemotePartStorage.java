@@ -12,6 +12,7 @@ import dev.skipline.planner.access.PartStorage;
 import dev.skipline.planner.access.PartSynopses;
 import dev.skipline.planner.access.ScanStream;
 import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.access.SharedCache;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.storage.manifest.ColumnSynopses;
 import dev.skipline.storage.manifest.Manifest;
@@ -63,6 +64,16 @@ public final class RemotePartStorage implements PartStorage {
   @Override
   public boolean expectsRemoteMerge(ScanOutput.Groups groups, long rowCount) {
     return rowCount >= Router.MIN_WIDE_SCAN_ROWS && router.isWideGrouping(groups);
+  }
+
+  @Override
+  public SharedCache getSharedCache() {
+    return new RemoteSharedCache(router);
+  }
+
+  @Override
+  public void checkAdmission(QueryContext context) {
+    router.checkAdmission(context);
   }
 
   @Override

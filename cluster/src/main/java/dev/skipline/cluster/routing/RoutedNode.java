@@ -61,6 +61,15 @@ final class RoutedNode {
     return estimateCost(System.nanoTime()) < UNHEALTHY_COST;
   }
 
+  boolean isDown() {
+    return down;
+  }
+
+  /** Unlike {@link #isHealthy}, tolerates a short pause. */
+  boolean isReachable() {
+    return !unreachable && !isUnresponsive();
+  }
+
   boolean isSilent() {
     return client.getSilenceNanos(address) > SUSPECT_SILENCE_NANOS;
   }

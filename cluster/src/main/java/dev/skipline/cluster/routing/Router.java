@@ -10,17 +10,16 @@ import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.database.QueryContext;
 import dev.skipline.storage.part.Part;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One broker's view of the storage nodes, shared by its queries. Thread-safe. */
@@ -35,14 +34,16 @@ public final class Router {
   static final long MIN_WIDE_SCAN_ROWS = 1 << 23;
 
   private final RpcClient client;
-  private final AdmissionQueue shortScans = new AdmissionQueue(64, Duration.ofSeconds(2));
-  private final AdmissionQueue mediumScans = new AdmissionQueue(24, Duration.ofSeconds(2));
-  private final AdmissionQueue longScans = new AdmissionQueue(8, Duration.ofSeconds(5));
-  private final AdmissionQueue wideScans = new AdmissionQueue(6, Duration.ofSeconds(10));
+  private final AdmissionQueue shortScans =
+      new AdmissionQueue(64, Duration.ofSeconds(3), Duration.ofMillis(100));
+  private final AdmissionQueue mediumScans =
+      new AdmissionQueue(24, Duration.ofSeconds(3), Duration.ofSeconds(1));
+  private final AdmissionQueue longScans =
+      new AdmissionQueue(8, Duration.ofSeconds(5), Duration.ofSeconds(5));
+  private final AdmissionQueue wideScans =
+      new AdmissionQueue(6, Duration.ofSeconds(10), Duration.ofSeconds(5));
 
-  /**
-   * The groupings that have needed a distributed merge, whose memory use limits their concurrency.
-   */
+  /** The groupings that have had too many groups for a broker. Memory limits their concurrency. */
   private final Cache<List<Expression>, Boolean> wideGroupings =
       Caffeine.newBuilder().maximumSize(1000).expireAfterWrite(Duration.ofMinutes(10)).build();
 
@@ -91,6 +92,15 @@ public final class Router {
     return rowsPerNode < 1 << 20 ? shortScans : rowsPerNode < 1 << 26 ? mediumScans : longScans;
   }
 
+  AdmissionQueue getMergeQueue() {
+    return wideScans;
+  }
+
+  /** Refuses a statement if even short scans are being refused. */
+  void checkAdmission(QueryContext context) {
+    shortScans.checkAdmission(context);
+  }
+
   boolean isWideGrouping(ScanOutput.Groups groups) {
     return wideGroupings.getIfPresent(listGroupingValues(groups)) != null;
   }
@@ -120,11 +130,20 @@ public final class Router {
     return new ArrayList<>(healthy.isEmpty() ? nodes.keySet() : healthy);
   }
 
-  Set<NodeAddress> listUnhealthyAddresses() {
-    return nodes.values().stream()
-        .filter(node -> !node.isHealthy())
-        .map(node -> node.address)
-        .collect(Collectors.toCollection(HashSet::new));
+  /**
+   * Returns the node of a shared cache partition, by rendezvous hashing; null if it is unreachable.
+   */
+  @Nullable RoutedNode findCacheNode(int partition) {
+    RoutedNode best = null;
+    long bestWeight = Long.MIN_VALUE;
+    for (RoutedNode node : nodes.values()) {
+      long weight = HashCommon.murmurHash3((long) partition << Integer.SIZE | node.id);
+      if (weight > bestWeight && !node.isDown()) {
+        best = node;
+        bestWeight = weight;
+      }
+    }
+    return best != null && best.isReachable() ? best : null;
   }
 
   /** Returns null for a node that has left the cluster. */

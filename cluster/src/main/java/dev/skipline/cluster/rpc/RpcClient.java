@@ -68,7 +68,16 @@ public final class RpcClient implements AutoCloseable {
    * peer.
    */
   public long getSilenceNanos(NodeAddress address) {
-    ClientConnection connection = connections.get(new Route(address, false));
+    return measureSilence(new Route(address, false));
+  }
+
+  /** Like {@link #getSilenceNanos(NodeAddress)}, for the connection that carries bulk methods. */
+  public long getBulkSilenceNanos(NodeAddress address) {
+    return measureSilence(new Route(address, true));
+  }
+
+  private long measureSilence(Route route) {
+    ClientConnection connection = connections.get(route);
     return connection == null ? 0 : connection.getSilenceNanos();
   }
 

@@ -8,6 +8,8 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.planner.database.QueryContext;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -18,11 +20,11 @@ class AdmissionQueueTest {
     return new QueryContext(true, true, new MemoryBudget("query", 1, null));
   }
 
-  private static CompletableFuture<Void> startWaiter(AdmissionQueue queue, QueryContext context)
+  private static CompletableFuture<Runnable> startWaiter(AdmissionQueue queue, QueryContext context)
       throws InterruptedException {
     AtomicReference<Thread> thread = new AtomicReference<>();
     var waiter =
-        CompletableFuture.runAsync(
+        CompletableFuture.supplyAsync(
             () -> queue.acquirePermit(context),
             task -> thread.set(Thread.ofPlatform().daemon().start(task)));
     while (!waiter.isDone() && thread.get().getState() != Thread.State.WAITING) {
@@ -33,32 +35,49 @@ class AdmissionQueueTest {
 
   @Test
   void admitsBurstInOrderAndSkipsCancelledWaiter() throws Exception {
-    AdmissionQueue queue = new AdmissionQueue(1, Duration.ofHours(1));
-    queue.acquirePermit(createContext());
+    AdmissionQueue queue = new AdmissionQueue(1, Duration.ofHours(1), Duration.ZERO);
+    Runnable release = queue.acquirePermit(createContext());
     QueryContext cancelledContext = createContext();
     var cancelled = startWaiter(queue, cancelledContext);
     var second = startWaiter(queue, createContext());
     var third = startWaiter(queue, createContext());
     cancelledContext.cancel(new SqlException(SqlState.QUERY_CANCELED, "cancelled"));
     assertThatThrownBy(cancelled::join).hasRootCauseMessage("cancelled");
-    queue.releasePermit();
-    second.get(30, TimeUnit.SECONDS);
+    release.run();
+    release = second.get(30, TimeUnit.SECONDS);
     assertThat(third).isNotDone();
-    queue.releasePermit();
+    release.run();
     third.get(30, TimeUnit.SECONDS);
   }
 
   @Test
   void refusesSustainedOverloadAndRecovers() throws Exception {
-    AdmissionQueue queue = new AdmissionQueue(1, Duration.ZERO);
-    queue.acquirePermit(createContext());
+    AdmissionQueue queue = new AdmissionQueue(1, Duration.ZERO, Duration.ZERO);
+    Runnable release = queue.acquirePermit(createContext());
     var waiter = startWaiter(queue, createContext());
     assertThatThrownBy(() -> queue.acquirePermit(createContext()))
         .extracting("state")
         .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
-    queue.releasePermit();
-    waiter.get(30, TimeUnit.SECONDS);
-    queue.releasePermit();
+    release.run();
+    waiter.get(30, TimeUnit.SECONDS).run();
     assertThat(startWaiter(queue, createContext())).isCompleted();
+  }
+
+  @Test
+  void keepsLongQueueOfQuickScans() throws Exception {
+    AdmissionQueue queue = new AdmissionQueue(1, Duration.ZERO, Duration.ofHours(1));
+    for (int i = 0; i < 10; i++) {
+      queue.acquirePermit(createContext()).run();
+    }
+    Runnable release = queue.acquirePermit(createContext());
+    List<CompletableFuture<Runnable>> waiters = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      waiters.add(startWaiter(queue, createContext()));
+    }
+    assertThat(waiters).noneMatch(CompletableFuture::isDone);
+    for (CompletableFuture<Runnable> waiter : waiters) {
+      release.run();
+      release = waiter.get(30, TimeUnit.SECONDS);
+    }
   }
 }

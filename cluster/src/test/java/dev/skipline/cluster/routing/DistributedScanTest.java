@@ -134,7 +134,8 @@ class DistributedScanTest {
             List.of(List.of(new Batch(chunkIds.length, List.of(LongVector.of(chunkIds))))),
             chunkIds.length,
             ScanStatistics.ZERO);
-    ReadProtocol.Held held = new ReadProtocol.Held(UUID.randomUUID(), 1000, ScanStatistics.ZERO);
+    ReadProtocol.Held held =
+        new ReadProtocol.Held(UUID.randomUUID(), new long[] {1000}, ScanStatistics.ZERO);
     if (behavior == Behavior.DELAYED) {
       Thread.sleep(48);
     }

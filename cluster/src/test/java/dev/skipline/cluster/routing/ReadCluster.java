@@ -23,12 +23,18 @@ import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.SortKey;
+import dev.skipline.planner.access.PartStorage;
+import dev.skipline.planner.access.ResultCache;
 import dev.skipline.planner.access.ScanStream;
 import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.access.TableReader;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.TableQuery;
 import dev.skipline.storage.manifest.Manifest;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
@@ -38,11 +44,14 @@ import dev.skipline.storage.part.Table;
 import dev.skipline.storage.segment.SegmentSummary;
 import dev.skipline.storage.segment.SegmentWriter;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +59,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * The read services of several storage nodes, and a broker's router, in this JVM. Each part of its
- * table holds the values 0 to {@code rowsPerPart - 1} in column {@link #VALUE}, on three nodes.
+ * The read services of several storage nodes, and a broker's router, in this JVM. Each segment of
+ * its table cycles through the values 0 to {@code valueCount - 1} in column {@link #VALUE}, and is
+ * on three nodes.
  */
 final class ReadCluster implements AutoCloseable {
   static final int SERVER_COUNT = 6;
@@ -64,12 +74,26 @@ final class ReadCluster implements AutoCloseable {
   final RemotePartStorage storage;
   private final Multiset<Integer> scansByNodeId = ConcurrentHashMultiset.create();
   final RpcClient client = new RpcClient(SECRET);
+  private final Router router = new Router(client);
+  private final List<StorageNodeInfo> nodes = new ArrayList<>();
+  private final int valueCount;
   private final List<RpcServer> servers = new ArrayList<>();
   private final List<Runnable> closers = new ArrayList<>();
 
   ReadCluster(Path directory, int partCount, int rowsPerPart, Duration heldResultTimeout)
       throws IOException {
-    List<StorageNodeInfo> nodes = new ArrayList<>();
+    this(directory, partCount, 1, rowsPerPart, rowsPerPart, heldResultTimeout);
+  }
+
+  ReadCluster(
+      Path directory,
+      int partCount,
+      int segmentsPerPart,
+      int rowsPerSegment,
+      int valueCount,
+      Duration heldResultTimeout)
+      throws IOException {
+    this.valueCount = valueCount;
     for (int nodeId = 0; nodeId < SERVER_COUNT; nodeId++) {
       int scanningNodeId = nodeId;
       FileStore store = new FileStore(directory.resolve("storage-" + nodeId));
@@ -89,30 +113,37 @@ final class ReadCluster implements AutoCloseable {
       NodeAddress address = new NodeAddress("localhost", server.listen("localhost", 0));
       nodes.add(new StorageNodeInfo(nodeId, address, "zone", NodeHealth.UP, false));
     }
-    Router router = new Router(client);
     router.updateNodes(nodes);
     storage = new RemotePartStorage(router, 1 << 20);
 
     List<Batch> chunks = new ArrayList<>();
-    for (int start = 0; start < rowsPerPart; start += ROWS_PER_CHUNK) {
+    for (int start = 0; start < rowsPerSegment; start += ROWS_PER_CHUNK) {
       long[] values =
-          LongStream.range(start, Math.min(rowsPerPart, start + ROWS_PER_CHUNK)).toArray();
+          LongStream.range(start, Math.min(rowsPerSegment, start + ROWS_PER_CHUNK))
+              .map(row -> row % valueCount)
+              .toArray();
       chunks.add(new Batch(values.length, List.of(LongVector.of(values))));
     }
     Path segment = directory.resolve("segment");
     SegmentSummary summary = SegmentWriter.writeSegment(segment, List.of(VALUE), chunks);
     for (int index = 0; index < partCount; index++) {
+      List<StoredFile> segments = new ArrayList<>();
+      for (int fileIndex = 1; fileIndex <= segmentsPerPart; fileIndex++) {
+        segments.add(storeFile(new FileId(index, fileIndex), Files.readAllBytes(segment)));
+      }
       parts.add(
           new Part(
               Projection.BASE_ID,
               Part.NO_DAY,
               0,
               0,
-              rowsPerPart,
-              chunks.size(),
+              (long) segmentsPerPart * rowsPerSegment,
+              segmentsPerPart * chunks.size(),
               List.of((long) index),
-              storeFile(new FileId(index, 0), Manifest.build(List.of(summary))),
-              List.of(storeFile(new FileId(index, 1), Files.readAllBytes(segment)))));
+              storeFile(
+                  new FileId(index, 0),
+                  Manifest.build(Collections.nCopies(segmentsPerPart, summary))),
+              segments));
     }
   }
 
@@ -120,7 +151,8 @@ final class ReadCluster implements AutoCloseable {
     LocalFile file = LocalFile.of(id, content);
     List<Integer> replicas =
         IntStream.range(0, 3)
-            .mapToObj(offset -> Math.floorMod(id.writeId() + offset, SERVER_COUNT))
+            .mapToObj(offset ->
+                Math.floorMod(id.writeId() + Math.max(0, id.index() - 1) + offset, SERVER_COUNT))
             .toList();
     for (int nodeId : replicas) {
       FileStore store = stores.get(nodeId);
@@ -163,27 +195,62 @@ final class ReadCluster implements AutoCloseable {
 
   /** Scans with a result group per part, and with row counts so high that every node gets work. */
   ScanStream scanAllParts(ScanOutput output, QueryContext context) {
-    return storage.startScan(
-        parts.stream()
-            .map(part ->
-                new ScanTask(
-                    part,
-                    0,
-                    IntStream.range(0, part.chunkCount()).toArray(),
-                    Filter.ALL,
-                    1 << 25,
-                    parts.indexOf(part)))
-            .toList(),
-        output,
-        context);
+    List<ScanTask> tasks = new ArrayList<>();
+    for (Part part : parts) {
+      int[] chunks = IntStream.range(0, part.chunkCount() / part.segments().size()).toArray();
+      for (int segment = 0; segment < part.segments().size(); segment++) {
+        tasks.add(new ScanTask(part, segment, chunks, Filter.ALL, 1 << 25, parts.indexOf(part)));
+      }
+    }
+    return storage.startScan(tasks, output, context);
+  }
+
+  /**
+   * Returns the first {@code groupLimit} groups of {@link #countByValue}, as a broker reads them.
+   */
+  List<Batch> runQuery(
+      PartStorage partStorage, ResultCache cache, long groupLimit, QueryContext context) {
+    TableQuery query =
+        new TableQuery(
+            getTable(),
+            Expression.TRUE,
+            countByValue(),
+            List.of(new SortKey(0, false, false)),
+            groupLimit);
+    List<Batch> batches = new ArrayList<>();
+    try (BatchCursor cursor = new TableReader(query, partStorage, cache, context).executeQuery()) {
+      for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
+        batches.add(batch);
+      }
+    }
+    return batches;
+  }
+
+  /** Routes the node's requests to a socket that never answers, until the result is closed. */
+  AutoCloseable silenceNode(int nodeId) throws IOException {
+    ServerSocket socket = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+    List<StorageNodeInfo> changed = new ArrayList<>(nodes);
+    changed.set(
+        nodeId,
+        new StorageNodeInfo(
+            nodeId,
+            new NodeAddress("localhost", socket.getLocalPort()),
+            "zone",
+            NodeHealth.UP,
+            false));
+    router.updateNodes(changed);
+    return () -> {
+      router.updateNodes(nodes);
+      socket.close();
+    };
   }
 
   /** Asserts that {@code batches} are the final result of {@link #countByValue}. */
   void assertCountsByValue(List<Batch> batches) {
-    long rowsPerPart = parts.getFirst().rowCount();
+    long expectedCount = parts.size() * parts.getFirst().rowCount() / valueCount;
     assertThat(streamColumn(batches, 0).sorted().toArray())
-        .isEqualTo(LongStream.range(0, rowsPerPart).toArray());
-    assertThat(streamColumn(batches, 1).filter(count -> count != parts.size()).count()).isZero();
+        .isEqualTo(LongStream.range(0, valueCount).toArray());
+    assertThat(streamColumn(batches, 1).filter(count -> count != expectedCount).count()).isZero();
   }
 
   static LongStream streamColumn(List<Batch> batches, int column) {

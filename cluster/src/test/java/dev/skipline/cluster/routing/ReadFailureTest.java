@@ -8,21 +8,16 @@ import dev.skipline.cluster.store.FileStore;
 import dev.skipline.cluster.store.LocalFile;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.engine.plan.SortKey;
 import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.planner.access.PartStorage;
 import dev.skipline.planner.access.PartSynopses;
 import dev.skipline.planner.access.ResultCache;
 import dev.skipline.planner.access.ScanStream;
 import dev.skipline.planner.access.ScanTask;
-import dev.skipline.planner.access.TableReader;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
-import dev.skipline.planner.database.TableQuery;
 import dev.skipline.storage.part.Part;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,7 +25,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -52,7 +46,7 @@ class ReadFailureTest {
 
   private static ScanStream holdPartialsOnNodes(ReadCluster cluster) {
     ScanStream scan = cluster.scanAllParts(ReadCluster.countByValue(), ReadCluster.createContext());
-    scan.allowRemoteMerge();
+    scan.allowRemoteMerge(ReadCluster.countByValue());
     assertThat(scan.readPartial()).isNull();
     assertThat(scan.hasRemotePartials()).isTrue();
     return scan;
@@ -61,28 +55,6 @@ class ReadFailureTest {
   private static List<Batch> mergePartials(ScanStream scan) {
     return scan.mergeRemotely(
         new GroupQuery(ReadCluster.countByValue(), List.of(), ScanOutput.NO_LIMIT), List.of());
-  }
-
-  private static List<Batch> runQuery(
-      ReadCluster cluster,
-      PartStorage storage,
-      ResultCache cache,
-      long groupLimit,
-      QueryContext context) {
-    TableQuery query =
-        new TableQuery(
-            cluster.getTable(),
-            Expression.TRUE,
-            ReadCluster.countByValue(),
-            List.of(new SortKey(0, false, false)),
-            groupLimit);
-    List<Batch> batches = new ArrayList<>();
-    try (BatchCursor cursor = new TableReader(query, storage, cache, context).executeQuery()) {
-      for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
-        batches.add(batch);
-      }
-    }
-    return batches;
   }
 
   @Test
@@ -160,12 +132,8 @@ class ReadFailureTest {
         new ReadCluster(directory, 6, 1000, ReadProtocol.HELD_RESULT_TIMEOUT)) {
       for (int round = 0; round < 10; round++) {
         cluster.assertCountsByValue(
-            runQuery(
-                cluster,
-                cluster.storage,
-                new ResultCache(1 << 24),
-                1000,
-                ReadCluster.createContext()));
+            cluster.runQuery(
+                cluster.storage, new ResultCache(1 << 24), 1000, ReadCluster.createContext()));
         for (FileStore store : cluster.stores) {
           for (LocalFile file : store.listFiles()) {
             Files.setLastModifiedTime(
@@ -185,15 +153,14 @@ class ReadFailureTest {
       QueryContext ownerContext = ReadCluster.createContext();
       StallingStorage stalling = new StallingStorage(cluster.storage, new CountDownLatch(1));
       Future<List<Batch>> owner =
-          threads.submit(() -> runQuery(cluster, stalling, cache, 1000, ownerContext));
+          threads.submit(() -> cluster.runQuery(stalling, cache, 1000, ownerContext));
       stalling.stalled().await();
       // The first waits for the owner's final result, and the others for its partial results.
       List<Future<List<Batch>>> waiters =
           LongStream.of(1000, 1001, 1002)
               .mapToObj(limit ->
                   threads.submit(() ->
-                      runQuery(
-                          cluster, cluster.storage, cache, limit, ReadCluster.createContext())))
+                      cluster.runQuery(cluster.storage, cache, limit, ReadCluster.createContext())))
               .toList();
       Thread.sleep(500);
       boolean allWaited = waiters.stream().noneMatch(Future::isDone);
@@ -204,7 +171,7 @@ class ReadFailureTest {
         cluster.assertCountsByValue(waiter.get());
       }
       cluster.assertCountsByValue(
-          runQuery(cluster, cluster.storage, cache, 1003, ReadCluster.createContext()));
+          cluster.runQuery(cluster.storage, cache, 1003, ReadCluster.createContext()));
     }
   }
 

@@ -18,6 +18,15 @@ public record Batch(int rowCount, List<Vector> columns) {
     return new Batch(count, selected);
   }
 
+  /** Returns the estimated bytes of all {@code batches}. */
+  public static long sumBytes(List<Batch> batches) {
+    long byteCount = 0;
+    for (Batch batch : batches) {
+      byteCount += batch.estimateBytes();
+    }
+    return byteCount;
+  }
+
   public long estimateBytes() {
     long bytes = 64;
     for (Vector column : columns) {

@@ -70,6 +70,21 @@ public final class PartialMerger implements AutoCloseable {
     return partitions.getBatches();
   }
 
+  /** Like {@link #buildPartialBatches}, but merges the partitions first, so that no key repeats. */
+  public List<Batch> buildMergedPartialBatches(Runnable checkCancellation) {
+    if (partitions == null) {
+      return aggregator.buildPartialBatches();
+    }
+    partitions.drainAggregator(aggregator);
+    try (PartitionedPartials merged = new PartitionedPartials(aggregatorFactory, budget)) {
+      partitions.mergePartitions(partition -> {
+        checkCancellation.run();
+        merged.drainAggregator(partition);
+      });
+      return merged.getBatches();
+    }
+  }
+
   public List<Batch> buildFinalBatches(Runnable checkCancellation) {
     return buildFinalBatches(List.of(), ScanOutput.NO_LIMIT, checkCancellation);
   }

@@ -4,68 +4,117 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.filter.Filter;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.Table;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
- * Parts whose merged partial aggregate is one cache entry. Storage nodes return a partial per unit,
- * so a long window uses one unit per month for its settled days, and single parts for the rest.
+ * Parts whose merged partial aggregate is one cache entry. A single part is reusable by every
+ * window that covers it. But storage nodes return a partial per unit, so a plan with large partials
+ * gets one <i>block</i> per calendar month for the settled days that its window covers completely.
+ *
+ * @param reusable whether its plan has no time predicate, so that other windows have the same unit
  */
-record CacheUnit(ResultCache.Key key, List<PartRead> reads) {
+record CacheUnit(ResultCache.Key key, List<PartRead> reads, boolean reusable) {
+  /** From this length on, partials of unknown size are assumed to be large. */
+  private static final int LONG_WINDOW_DAYS = 14;
 
-  private static final int MIN_BLOCKED_WINDOW_DAYS = 14;
-
-  /** Late rows and compaction still change the parts of a window's last days. */
+  /** Late rows and compaction still change the parts of a table's last days. */
   private static final int UNSETTLED_DAYS = 3;
 
-  /** Divides {@code reads}, which are in ascending order of day, into units. */
-  static List<CacheUnit> divideReads(ResultCache cache, List<PartRead> reads, ScanOutput output) {
+  private record Block(Filter filter, LocalDate month) {}
+
+  /** Divides {@code reads}, which are of one projection and in ascending order of day. */
+  static List<CacheUnit> divideReads(
+      ResultCache cache,
+      Table table,
+      List<PartRead> reads,
+      ScanOutput output,
+      ResultCache.PartialSize size) {
     List<CacheUnit> units = new ArrayList<>();
     if (reads.isEmpty()) {
       return units;
     }
-    long firstDay = reads.getFirst().part().day();
-    long lastDay = reads.getLast().part().day();
-    boolean usesBlocks = lastDay - firstDay >= MIN_BLOCKED_WINDOW_DAYS;
-    Map<Filter, ResultCache.Plan> plans = new HashMap<>();
-    Map<ResultCache.Block, Map<FileId, PartRead>> blocks = new LinkedHashMap<>();
-    for (PartRead read : reads) {
-      ResultCache.Plan plan =
-          plans.computeIfAbsent(read.filter(), filter -> cache.createPartialPlan(filter, output));
-      int day = read.part().day();
-      // A sliding window loses a day of its first month daily, which would invalidate that block.
-      if (usesBlocks
-          && day <= lastDay - UNSETTLED_DAYS
-          && getMonthStart(day).toEpochDay() >= firstDay) {
-        blocks
-            .computeIfAbsent(
-                new ResultCache.Block(plan, getMonthStart(day)), _ -> new LinkedHashMap<>())
-            .put(read.part().getId(), read);
-      } else {
-        units.add(ofPart(plan, read));
+    Map<Filter, Function<List<PartRead>, CacheUnit>> factories = new HashMap<>();
+    Function<List<PartRead>, CacheUnit> createUnit =
+        members ->
+            factories
+                .computeIfAbsent(
+                    members.getFirst().filter(),
+                    filter -> createFactory(cache, table, filter, output))
+                .apply(members);
+    boolean isLong =
+        (long) reads.getLast().part().day() - reads.getFirst().part().day() >= LONG_WINDOW_DAYS;
+    List<PartRead> singleReads = new ArrayList<>();
+    if (isLong || size == ResultCache.PartialSize.LARGE) {
+      for (List<PartRead> block : collectBlocks(table, reads, singleReads)) {
+        CacheUnit unit = createUnit.apply(block);
+        if (size != ResultCache.PartialSize.SMALL || cache.hasEntry(unit.key)) {
+          units.add(unit);
+        } else {
+          singleReads.addAll(block);
+        }
       }
+    } else {
+      singleReads = reads;
     }
-    blocks.forEach((block, remaining) -> {
-      ResultCache.Key key = cache.chooseBlockKey(block, remaining.keySet());
-      units.add(
-          new CacheUnit(
-              key,
-              key.partIds().stream().map(id -> requireNonNull(remaining.remove(id))).toList()));
-      remaining.values().forEach(read -> units.add(ofPart(block.plan(), read)));
-    });
+    singleReads.forEach(read -> units.add(createUnit.apply(List.of(read))));
     return units;
   }
 
-  private static LocalDate getMonthStart(int day) {
-    return LocalDate.ofEpochDay(day).withDayOfMonth(1);
+  private static Function<List<PartRead>, CacheUnit> createFactory(
+      ResultCache cache, Table table, Filter filter, ScanOutput output) {
+    ResultCache.Plan plan = cache.createPartialPlan(filter, output);
+    boolean reusable =
+        output instanceof ScanOutput.MergedGroups
+            || !Filters.collectColumns(filter).contains(table.schema().timeColumnId());
+    return reads ->
+        new CacheUnit(new ResultCache.Key(plan, PartRead.listIds(reads)), reads, reusable);
   }
 
-  private static CacheUnit ofPart(ResultCache.Plan plan, PartRead read) {
-    return new CacheUnit(new ResultCache.Key(plan, List.of(read.part().getId())), List.of(read));
+  /** Returns the reads of each block, and adds all others to {@code singleReads}. */
+  private static Collection<List<PartRead>> collectBlocks(
+      Table table, List<PartRead> reads, List<PartRead> singleReads) {
+    PartSet parts = table.getParts(reads.getFirst().part().projectionId());
+    long lastSettledDay = findCurrentDay(parts) - UNSETTLED_DAYS;
+    Map<Block, List<PartRead>> blocks = new LinkedHashMap<>();
+    for (int from = 0, to = 0; from < reads.size(); from = to) {
+      int day = reads.get(from).part().day();
+      Filter filter = reads.get(from).filter();
+      while (to < reads.size()
+          && reads.get(to).part().day() == day
+          && reads.get(to).filter().equals(filter)) {
+        to++;
+      }
+      boolean isBlocked =
+          day <= lastSettledDay
+              && to - from == requireNonNull(parts.getPartsByDay().get(day)).size();
+      List<PartRead> target =
+          isBlocked
+              ? blocks.computeIfAbsent(
+                  new Block(filter, LocalDate.ofEpochDay(day).withDayOfMonth(1)),
+                  _ -> new ArrayList<>())
+              : singleReads;
+      target.addAll(reads.subList(from, to));
+    }
+    return blocks.values();
+  }
+
+  /** Returns the last day with 1% of the mean day's rows, which skips stray rows dated later. */
+  private static long findCurrentDay(PartSet parts) {
+    long minRowCount = parts.getRowCount() / parts.getPartsByDay().size() / 100;
+    return parts.getPartsByDay().descendingMap().entrySet().stream()
+        .filter(day -> day.getValue().stream().mapToLong(Part::rowCount).sum() >= minRowCount)
+        .findFirst()
+        .orElseThrow()
+        .getKey();
   }
 }

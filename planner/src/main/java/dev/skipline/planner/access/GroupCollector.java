@@ -26,6 +26,8 @@ final class GroupCollector implements AutoCloseable {
   /** Bounds what the query holds back for the cache. */
   private long cacheableBytes;
 
+  private long largestPartialBytes;
+
   GroupCollector(PartPruner pruner, ResultCache cache, ScanOutput.Groups groups) {
     cacheableBytes = 4 * cache.getMaxEntryBytes();
     this.pruner = pruner;
@@ -57,7 +59,7 @@ final class GroupCollector implements AutoCloseable {
     boolean remote = false;
     try {
       if (remoteStream == null) {
-        stream.allowRemoteMerge();
+        stream.allowRemoteMerge(groups);
       }
       for (ScanStream.Partial partial = stream.readPartial();
           partial != null;
@@ -77,21 +79,19 @@ final class GroupCollector implements AutoCloseable {
 
   /** Returns the reads that another query was computing and gave up. */
   private List<PartRead> addThroughCache(List<PartRead> reads, ScanOutput output) {
-    List<CacheUnit> units = CacheUnit.divideReads(cache, reads, output);
+    List<CacheUnit> units =
+        CacheUnit.divideReads(cache, pruner.table(), reads, output, cache.getPartialSize(groups));
     List<ResultCache.Entry> entries = new ArrayList<>(units.size());
     try {
-      List<CacheUnit> ownedUnits = new ArrayList<>();
+      List<EntryBuilder> builders = new ArrayList<>();
       for (CacheUnit unit : units) {
         entries.add(cache.acquireEntry(unit.key()));
         if (entries.getLast().isOwned()) {
-          ownedUnits.add(unit);
+          builders.add(new EntryBuilder(unit, entries.getLast()));
         }
       }
-      if (!ownedUnits.isEmpty()) {
-        computeEntries(
-            ownedUnits,
-            entries.stream().filter(ResultCache.Entry::isOwned).map(EntryBuilder::new).toList(),
-            output);
+      if (!builders.isEmpty()) {
+        fillEntries(builders, output);
       }
     } finally {
       entries.forEach(ResultCache.Entry::abandon);
@@ -109,12 +109,36 @@ final class GroupCollector implements AutoCloseable {
     return uncached;
   }
 
-  private void computeEntries(
-      List<CacheUnit> units, List<EntryBuilder> builders, ScanOutput output) {
+  /** Takes the entries that another broker has shared, and computes and shares the others. */
+  private void fillEntries(List<EntryBuilder> builders, ScanOutput output) {
+    SharedPartials shared =
+        SharedPartials.fetchUnits(
+            pruner.storage(), builders.stream().map(builder -> builder.unit).toList(), context);
+    List<EntryBuilder> missing = new ArrayList<>();
+    for (EntryBuilder builder : builders) {
+      List<Batch> partials = shared == null ? null : shared.findPartials(builder.unit);
+      if (partials == null) {
+        builder.shared = shared;
+        missing.add(builder);
+      } else {
+        builder.entry.publishResult(partials);
+        partials.forEach(merger::addPartial);
+      }
+    }
+    if (!missing.isEmpty()) {
+      computeEntries(missing, output);
+      cache.recordPartialBytes(groups, largestPartialBytes);
+    }
+    if (shared != null) {
+      shared.storeOffers();
+    }
+  }
+
+  private void computeEntries(List<EntryBuilder> builders, ScanOutput output) {
     List<PartRead> reads = new ArrayList<>();
     IntArrayList resultGroups = new IntArrayList();
-    for (int i = 0; i < units.size(); i++) {
-      for (PartRead read : units.get(i).reads()) {
+    for (int i = 0; i < builders.size(); i++) {
+      for (PartRead read : builders.get(i).unit.reads()) {
         reads.add(read);
         resultGroups.add(i);
       }
@@ -125,6 +149,7 @@ final class GroupCollector implements AutoCloseable {
                 .storage()
                 .startScan(pruner.planTasks(reads, resultGroups::getInt), output, context),
             partial -> builders.get(partial.resultGroup()).addPartial(partial));
+    largestPartialBytes = receivedAll ? largestPartialBytes : Long.MAX_VALUE;
     for (EntryBuilder builder : builders) {
       builder.complete &= receivedAll;
       builder.flushPartials();
@@ -133,21 +158,28 @@ final class GroupCollector implements AutoCloseable {
 
   /** Holds the partials of one cache unit until all have arrived. */
   private final class EntryBuilder {
+    final CacheUnit unit;
     final ResultCache.Entry entry;
+    @Nullable SharedPartials shared;
+    long receivedBytes;
     List<Batch> partials = new ArrayList<>();
     long byteCount;
 
     /** Whether {@code partials} holds everything received for the unit. */
     boolean complete = true;
 
-    EntryBuilder(ResultCache.Entry entry) {
+    EntryBuilder(CacheUnit unit, ResultCache.Entry entry) {
+      this.unit = unit;
       this.entry = entry;
     }
 
     void addPartial(ScanStream.Partial partial) {
       partials.add(partial.batch());
-      byteCount += partial.batch().estimateBytes();
-      cacheableBytes -= partial.batch().estimateBytes();
+      long partialBytes = partial.batch().estimateBytes();
+      byteCount += partialBytes;
+      receivedBytes += partialBytes;
+      cacheableBytes -= partialBytes;
+      largestPartialBytes = Math.max(largestPartialBytes, partialBytes);
       if (complete && (cacheableBytes < 0 || byteCount > cache.getMaxEntryBytes())) {
         // Partials of different nodes mostly repeat the same groups; if not, the result is too
         // large.
@@ -166,7 +198,7 @@ final class GroupCollector implements AutoCloseable {
           partials.forEach(unitMerger::addPartial);
           partials = new ArrayList<>(unitMerger.buildPartialBatches());
         }
-        long mergedBytes = partials.stream().mapToLong(Batch::estimateBytes).sum();
+        long mergedBytes = Batch.sumBytes(partials);
         cacheableBytes += byteCount - mergedBytes;
         byteCount = mergedBytes;
       }
@@ -177,6 +209,9 @@ final class GroupCollector implements AutoCloseable {
       if (complete) {
         mergePartials();
         entry.publishResult(partials);
+        if (shared != null) {
+          shared.offerPartials(unit, partials, receivedBytes);
+        }
       }
       partials.forEach(merger::addPartial);
       cacheableBytes += byteCount;

@@ -1,11 +1,19 @@
 package dev.skipline.planner.access;
 
 import dev.skipline.core.filter.Filter;
+import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
+import java.util.Arrays;
 import java.util.List;
 
 /** A part that may hold matching rows, and what remains of the query's filter in it. */
 record PartRead(Part part, Filter filter) {
+  static List<FileId> listIds(List<PartRead> reads) {
+    FileId[] ids = new FileId[reads.size()];
+    Arrays.setAll(ids, index -> reads.get(index).part.getId());
+    return List.of(ids);
+  }
+
   static long sumRows(List<PartRead> reads) {
     long rowCount = 0;
     for (PartRead read : reads) {

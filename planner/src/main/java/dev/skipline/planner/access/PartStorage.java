@@ -5,6 +5,7 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.storage.part.Part;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The storage nodes as the planner sees them. Methods throw if no replica of a file is readable.
@@ -20,6 +21,14 @@ public interface PartStorage {
   default boolean expectsRemoteMerge(ScanOutput.Groups groups, long rowCount) {
     return false;
   }
+
+  /** Returns null if there is none. */
+  default @Nullable SharedCache getSharedCache() {
+    return null;
+  }
+
+  /** Throws INSUFFICIENT_RESOURCES under overload, so that a refused query is not planned first. */
+  default void checkAdmission(QueryContext context) {}
 
   /** Starts {@code tasks}, which are in ascending order of result group. */
   ScanStream startScan(List<ScanTask> tasks, ScanOutput output, QueryContext context);

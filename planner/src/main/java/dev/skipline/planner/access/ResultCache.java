@@ -3,9 +3,10 @@ package dev.skipline.planner.access;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import dev.skipline.core.codec.RecordCodec;
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -15,14 +16,11 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.storage.part.FileId;
-import java.nio.ByteBuffer;
-import java.time.LocalDate;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +31,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ResultCache {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
-  private static final long MAX_BLOCK_KEY_BYTES = 32 << 20;
+  private static final long MIN_LARGE_PARTIAL_BYTES = 48 << 10;
+
+  /** What earlier queries have shown about the partials of a grouping. */
+  enum PartialSize {
+    UNKNOWN,
+    SMALL,
+    LARGE
+  }
 
   private record PlanDefinition(
       Filter filter,
@@ -42,43 +47,16 @@ public final class ResultCache {
       List<SortKey> groupOrder,
       long groupLimit) {}
 
-  /** A serialized plan, shared by all its entries. */
-  static final class Plan {
-    private final byte[] bytes;
-    private final int hash;
-
-    private Plan(ByteBuffer encoded) {
-      bytes = new byte[encoded.remaining()];
-      encoded.get(bytes);
-      hash = Arrays.hashCode(bytes);
-    }
-
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof Plan plan && Arrays.equals(bytes, plan.bytes);
-    }
-
-    @Override
-    public int hashCode() {
-      return hash;
-    }
-  }
+  /** The SHA-256 digest of a serialized plan. */
+  record Plan(HashCode digest) {}
 
   record Key(Plan plan, List<FileId> partIds) {}
 
-  record Block(Plan plan, LocalDate month) {}
-
-  private final Interner<Plan> plans = Interners.newWeakInterner();
   private final AsyncCache<Key, Optional<List<Batch>>> entries;
   private final long maxEntryBytes;
 
-  /** The key under which a plan's parts in one month were last cached together. */
-  private final Cache<Block, Key> blockKeys =
-      Caffeine.newBuilder()
-          .maximumWeight(MAX_BLOCK_KEY_BYTES)
-          .executor(Runnable::run)
-          .<Block, Key>weigher((_, key) -> weighEntry(key, Optional.empty()))
-          .build();
+  private final Cache<List<Expression>, PartialSize> partialSizes =
+      Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
 
   public ResultCache(long capacityBytes) {
     maxEntryBytes = Math.min(capacityBytes / 32, 16 << 20);
@@ -91,26 +69,30 @@ public final class ResultCache {
   }
 
   private static int weighEntry(Key key, Optional<List<Batch>> result) {
-    long byteCount = ENTRY_OVERHEAD_BYTES + key.plan.bytes.length + 8L * key.partIds.size();
+    long byteCount = ENTRY_OVERHEAD_BYTES + 8L * key.partIds.size();
     for (Batch batch : result.orElse(List.of())) {
       byteCount += batch.estimateBytes();
     }
     return Math.clamp(byteCount, 0, Integer.MAX_VALUE);
   }
 
-  /**
-   * Returns the block's earlier key if {@code partIds} has all of its parts, otherwise a key for
-   * {@code partIds}.
-   */
-  Key chooseBlockKey(Block block, Set<FileId> partIds) {
-    return blockKeys
-        .asMap()
-        .compute(
-            block,
-            (_, earlier) ->
-                earlier != null && partIds.containsAll(earlier.partIds)
-                    ? earlier
-                    : new Key(block.plan, List.copyOf(partIds)));
+  PartialSize getPartialSize(ScanOutput.Groups groups) {
+    return groups.keys().isEmpty()
+        ? PartialSize.SMALL
+        : Objects.requireNonNullElse(partialSizes.getIfPresent(groups.keys()), PartialSize.UNKNOWN);
+  }
+
+  /** A selective filter makes any grouping small, so one large partial outweighs all small ones. */
+  void recordPartialBytes(ScanOutput.Groups groups, long byteCount) {
+    if (byteCount >= MIN_LARGE_PARTIAL_BYTES) {
+      partialSizes.put(groups.keys(), PartialSize.LARGE);
+    } else {
+      partialSizes.asMap().putIfAbsent(groups.keys(), PartialSize.SMALL);
+    }
+  }
+
+  boolean hasEntry(Key key) {
+    return entries.asMap().containsKey(key);
   }
 
   long getMaxEntryBytes() {
@@ -118,16 +100,17 @@ public final class ResultCache {
   }
 
   Plan createPartialPlan(Filter filter, ScanOutput output) {
-    return internPlan(new PlanDefinition(filter, output, true, List.of(), ScanOutput.NO_LIMIT));
+    return digestPlan(new PlanDefinition(filter, output, true, List.of(), ScanOutput.NO_LIMIT));
   }
 
   Plan createFinalPlan(Filter filter, TableQuery query) {
-    return internPlan(
+    return digestPlan(
         new PlanDefinition(filter, query.output(), false, query.groupOrder(), query.groupLimit()));
   }
 
-  private Plan internPlan(PlanDefinition definition) {
-    return plans.intern(new Plan(RecordCodec.encode(PlanDefinition.class, definition)));
+  private static Plan digestPlan(PlanDefinition definition) {
+    return new Plan(
+        Hashing.sha256().hashBytes(RecordCodec.encode(PlanDefinition.class, definition)));
   }
 
   /** Returns the entry of {@code key}. The caller becomes its owner if there was none. */

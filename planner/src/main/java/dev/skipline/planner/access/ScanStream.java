@@ -1,6 +1,7 @@
 package dev.skipline.planner.access;
 
 import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.plan.ScanOutput;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,10 @@ public interface ScanStream extends AutoCloseable {
   @Nullable Partial readPartial();
 
   /**
-   * Lets large partial aggregates stay on the storage nodes instead of appearing in this stream.
+   * Lets large partials of {@code groups} stay on the storage nodes instead of appearing in this
+   * stream.
    */
-  default void allowRemoteMerge() {}
+  default void allowRemoteMerge(ScanOutput.Groups groups) {}
 
   default boolean hasRemotePartials() {
     return false;

@@ -2,6 +2,7 @@ package dev.skipline.planner.access;
 
 import dev.skipline.core.filter.Filter;
 import dev.skipline.storage.part.Part;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 
 /**
@@ -13,6 +14,22 @@ import java.util.List;
  */
 public record ScanTask(
     Part part, int segmentIndex, int[] chunks, Filter filter, long rowCount, int resultGroup) {
+  /**
+   * Sending and merging a byte of a partial aggregate costs about as much as scanning these rows.
+   */
+  public static final int ROWS_PER_PARTIAL_BYTE = 4;
+
+  /** Returns the result group of each partial in the reply to a request for {@code tasks}. */
+  public static int[] listResultGroups(List<ScanTask> tasks) {
+    IntArrayList groups = new IntArrayList();
+    for (ScanTask task : tasks) {
+      if (groups.isEmpty() || groups.topInt() != task.resultGroup) {
+        groups.add(task.resultGroup);
+      }
+    }
+    return groups.toIntArray();
+  }
+
   public static long sumRows(List<ScanTask> tasks) {
     long rowCount = 0;
     for (ScanTask task : tasks) {

@@ -44,28 +44,32 @@ public final class TableReader {
     PartSet base = query.table().getParts(Projection.BASE_ID);
     context.getStatistics().addCount(Counter.CHUNKS_TOTAL, base.getChunkCount());
     context.getStatistics().addCount(Counter.ROWS_TOTAL, base.getRowCount());
+    List<PartRead> baseReads = timePlanning(() -> pruner.selectParts(Projection.BASE_ID, filter));
     if (!context.isCacheEnabled()) {
-      return computeResult();
+      return computeResult(baseReads);
     }
     // The result is a function of the base parts in its time range, whichever projection gives it.
     ResultCache.Key key =
         timePlanning(() ->
-            new ResultCache.Key(
-                cache.createFinalPlan(filter, query),
-                pruner.selectParts(Projection.BASE_ID, filter).stream()
-                    .map(read -> read.part().getId())
-                    .toList()));
-    return cache.readThrough(key, this::computeResult, context);
+            new ResultCache.Key(cache.createFinalPlan(filter, query), PartRead.listIds(baseReads)));
+    return cache.readThrough(key, () -> computeResult(baseReads), context);
   }
 
-  private BatchCursor computeResult() {
+  private BatchCursor computeResult(List<PartRead> baseReads) {
+    pruner.storage().checkAdmission(context);
     if (query.output() instanceof ScanOutput.Rows rows) {
-      return RowCursor.open(pruner, selectReads(filter), rows);
+      return RowCursor.open(pruner, selectReads(filter, baseReads), rows);
     }
     ScanOutput.Groups groups = (ScanOutput.Groups) query.output();
     RollupPlan plan = timePlanning(this::planRollups);
     GroupQuery groupQuery = new GroupQuery(groups, query.groupOrder(), query.groupLimit());
-    List<PartRead> reads = selectReads(plan.remainingFilter());
+    List<PartRead> reads =
+        selectReads(
+            plan.remainingFilter(),
+            plan.steps().isEmpty()
+                ? baseReads
+                : timePlanning(
+                    () -> pruner.selectParts(Projection.BASE_ID, plan.remainingFilter())));
     List<Batch> topGroups =
         plan.steps().isEmpty() ? new TopGroupsReader(pruner, reads, groupQuery).readGroups() : null;
     if (topGroups != null) {
@@ -88,9 +92,7 @@ public final class TableReader {
   }
 
   /** Returns the parts, of the base layout or of a covering index, that hold the matching rows. */
-  private List<PartRead> selectReads(Filter rowFilter) {
-    List<PartRead> baseReads =
-        timePlanning(() -> pruner.selectParts(Projection.BASE_ID, rowFilter));
+  private List<PartRead> selectReads(Filter rowFilter, List<PartRead> baseReads) {
     List<IndexPlanner.Probe> probes =
         timePlanning(() -> indexes.chooseProbes(rowFilter, baseReads));
     if (probes.isEmpty()) {

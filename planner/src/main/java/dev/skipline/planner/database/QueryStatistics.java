@@ -26,8 +26,11 @@ public final class QueryStatistics {
     ROWS_READ,
     BYTES_READ,
     CACHE_HITS,
+    SHARED_CACHE_HITS,
+    SCANS,
     RETRIES,
     HEDGES,
+    COMBINED_PARTIALS,
     MERGE_PARTITIONS,
     PLANNING_NANOS
   }
