@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * nodes that the query already uses, as long as their load is close to the lowest.
  */
 final class ReplicaChooser {
+  /**
+   * For comparison only: "random" ignores load and affinity, and "home" always reads the home
+   * replica.
+   */
+  private static final String POLICY = System.getProperty("skipline.routing", "load");
+
   private static final double AWAY_FROM_HOME_FACTOR = 1.1;
   private static final double NEW_NODE_FACTOR = 1.8;
   private static final double AVOIDED_NODE_FACTOR = 1e4;
@@ -64,6 +71,10 @@ final class ReplicaChooser {
               * (candidate.assignedRows == 0
                   ? NEW_NODE_FACTOR
                   : 1 + candidate.assignedRows / DOUBLING_ROWS / candidate.node.getCoreCount());
+      if (!POLICY.equals("load") && candidate.node.isHealthy()) {
+        cost =
+            POLICY.equals("home") && i == homeIndex ? 0 : ThreadLocalRandom.current().nextDouble();
+      }
       if (best == null || cost < bestCost) {
         best = candidate;
         bestCost = cost;
