@@ -46,8 +46,10 @@ public final class BenchCommand implements Callable<Integer> {
       names = "--rate",
       paramLabel = "N",
       defaultValue = "600",
-      description = "Queries per second, open loop. 0 runs a closed loop of --clients.")
-  private double rate;
+      split = ",",
+      description =
+          "Queries per second, open loop. 0 runs a closed loop of --clients. Several rates run in turn, with no pause.")
+  private List<Double> rates = new ArrayList<>();
 
   @Option(
       names = "--connections",
@@ -179,7 +181,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     checkArgument(
-        rate >= 0 && durationSeconds > 0 && loadIntervalSeconds >= 0,
+        rates.stream().allMatch(rate -> rate >= 0)
+            && durationSeconds > 0
+            && loadIntervalSeconds >= 0,
         "--duration must be positive; --rate and --load-interval must not be negative");
     Dataset dataset = datasetOptions.getDataset();
     Duration timeout = Duration.ofSeconds(timeoutSeconds);
@@ -215,33 +219,46 @@ public final class BenchCommand implements Callable<Integer> {
                   dataset, urls, brokers.getTable(), LoadFileFormat.PARQUET, directory));
       RunRecord warmup = runner.runPlan(createClosedLoop(workload, warmupSeconds));
       new RunReport(warmup, System.out).printErrors();
-      RunRecord record =
-          runner.runPlan(
-              new WorkloadRunner.Plan(
-                  workload,
-                  Duration.ofSeconds(durationSeconds),
-                  rate,
-                  clientCount,
-                  Duration.ofSeconds(loadIntervalSeconds),
-                  answerSampleCount));
-      printReport(record);
+      List<RunRecord> records = new ArrayList<>();
+      for (double rate : rates) {
+        records.add(
+            runner.runPlan(
+                new WorkloadRunner.Plan(
+                    workload,
+                    Duration.ofSeconds(durationSeconds),
+                    rate,
+                    clientCount,
+                    Duration.ofSeconds(loadIntervalSeconds),
+                    answerSampleCount)));
+        printReport(records.getLast());
+      }
+      if (timelineFile != null) {
+        RunReport.writeTimeline(records, timelineFile);
+      }
       if (classSeconds > 0) {
         printCpuPerClass(runner, workload, labels);
       }
-      List<String> wrongAnswers = SampleVerifier.findWrongAnswers(dataset, record);
-      wrongAnswers.forEach(answer -> System.out.println("WRONG: " + answer));
-      System.out.printf(
-          "Verified %d sampled answers: %d wrong%n",
-          record.answerSamples().size(), wrongAnswers.size());
-      return wrongAnswers.isEmpty() && record.countSuccesses() == record.executions().size()
-          ? 0
-          : 1;
+      boolean isSuccessful = true;
+      for (RunRecord record : records) {
+        isSuccessful &=
+            verifyAnswers(dataset, record) && record.countSuccesses() == record.executions().size();
+      }
+      return isSuccessful ? 0 : 1;
     } finally {
       Files.delete(directory);
     }
   }
 
-  private void printReport(RunRecord record) throws IOException {
+  private static boolean verifyAnswers(Dataset dataset, RunRecord record) {
+    List<String> wrongAnswers = SampleVerifier.findWrongAnswers(dataset, record);
+    wrongAnswers.forEach(answer -> System.out.println("WRONG: " + answer));
+    System.out.printf(
+        "Verified %d sampled answers: %d wrong%n",
+        record.answerSamples().size(), wrongAnswers.size());
+    return wrongAnswers.isEmpty();
+  }
+
+  private void printReport(RunRecord record) {
     RunReport report = new RunReport(record, System.out);
     report.printLatencies(
         reportsTemplates
@@ -250,9 +267,6 @@ public final class BenchCommand implements Callable<Integer> {
     report.printSummary();
     report.printCpuBalance();
     report.printErrors();
-    if (timelineFile != null) {
-      report.writeTimeline(timelineFile);
-    }
   }
 
   private void printCpuPerClass(WorkloadRunner runner, Workload workload, List<String> labels)

@@ -36,7 +36,16 @@ record RunRecord(
       @Nullable ScanFigures figures) {
     /** An error misses every latency limit. */
     double getLatencyMillis() {
-      return error == null ? (endNanos - scheduledNanos) / 1e6 : Double.POSITIVE_INFINITY;
+      return error == null ? getElapsedMillis() : Double.POSITIVE_INFINITY;
+    }
+
+    double getElapsedMillis() {
+      return (endNanos - scheduledNanos) / 1e6;
+    }
+
+    /** Returns the first word of the error, normally its SQLSTATE; empty after a success. */
+    String getErrorCode() {
+      return error == null ? "" : error.split("\\s", 2)[0];
     }
   }
 

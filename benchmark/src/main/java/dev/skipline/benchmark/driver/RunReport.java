@@ -102,6 +102,12 @@ final class RunReport {
     output.printf(
         "Searches, lookups and dashboards: p99 %.1f ms; %.1f ms in the worst 10 s window%n",
         getPercentile(shortQueries, 0.99), worstWindow);
+    if (shortQueries.stream().anyMatch(execution -> execution.error() != null)) {
+      output.printf(
+          "Of those that succeeded: p99 %.1f ms%n",
+          getPercentile(
+              shortQueries.stream().filter(execution -> execution.error() == null).toList(), 0.99));
+    }
     if (!record.commits().isEmpty()) {
       output.printf(
           "%d loads committed in a mean of %.2f s; p99 of those classes %.1f ms during a load, %.1f ms in the 2 s after its commit%n",
@@ -152,28 +158,33 @@ final class RunReport {
     }
   }
 
-  /** Prints the count and the first example of each SQLSTATE. */
+  /** Prints the count, the latency and the first example of each SQLSTATE. */
   void printErrors() {
     record.executions().stream()
-        .map(Execution::error)
-        .filter(Objects::nonNull)
-        .collect(Collectors.groupingBy(error -> error.split(" ", 2)[0]))
-        .forEach(
-            (_, errors) -> output.printf("%d errors like: %s%n", errors.size(), errors.getFirst()));
+        .filter(execution -> execution.error() != null)
+        .collect(Collectors.groupingBy(Execution::getErrorCode))
+        .forEach((_, failures) ->
+            output.printf(
+                "%d errors, after %.1f ms at p50 and %.1f ms at p99, like: %s%n",
+                failures.size(),
+                getPercentile(failures, Execution::getElapsedMillis, 0.5),
+                getPercentile(failures, Execution::getElapsedMillis, 0.99),
+                failures.getFirst().error()));
   }
 
-  void writeTimeline(Path file) throws IOException {
+  static void writeTimeline(List<RunRecord> records, Path file) throws IOException {
     long offsetMillis = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
     try (var writer = Files.newBufferedWriter(file)) {
       writer.write("scheduled_epoch_ms,label,latency_ms,error\n");
-      for (Execution execution : record.executions()) {
+      for (Execution execution :
+          records.stream().flatMap(record -> record.executions().stream()).toList()) {
         writer.write(
             "%d,%s,%.3f,%s\n"
                 .formatted(
                     offsetMillis + execution.scheduledNanos() / 1_000_000,
                     execution.label(),
-                    (execution.endNanos() - execution.scheduledNanos()) / 1e6,
-                    execution.error() == null ? "" : execution.error().split("\\s", 2)[0]));
+                    execution.getElapsedMillis(),
+                    execution.getErrorCode()));
       }
     }
   }
@@ -210,8 +221,12 @@ final class RunReport {
 
   /** The nearest-rank percentile of the latency. */
   private static double getPercentile(List<Execution> executions, double fraction) {
-    double[] latencies =
-        executions.stream().mapToDouble(Execution::getLatencyMillis).sorted().toArray();
+    return getPercentile(executions, Execution::getLatencyMillis, fraction);
+  }
+
+  private static double getPercentile(
+      List<Execution> executions, ToDoubleFunction<Execution> latency, double fraction) {
+    double[] latencies = executions.stream().mapToDouble(latency).sorted().toArray();
     return latencies.length == 0
         ? Double.NaN
         : latencies[(int) Math.ceil(fraction * latencies.length) - 1];
