@@ -20,6 +20,7 @@ class FaultInjectionTest {
                 "faults",
                 "--seed=1",
                 "--rate=40",
+                "--bulk-rows=20000",
                 "--scenarios=" + scenarios,
                 "--output-directory=" + outputDirectory)
             .assertSuccess();

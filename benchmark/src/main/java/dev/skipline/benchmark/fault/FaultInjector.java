@@ -40,6 +40,10 @@ final class FaultInjector {
     return faults;
   }
 
+  void recordFault(String description) {
+    faults.add(description);
+  }
+
   <T> List<T> sampleElements(List<T> elements, int count) {
     List<T> shuffled = new ArrayList<>(elements);
     Collections.shuffle(shuffled, random);

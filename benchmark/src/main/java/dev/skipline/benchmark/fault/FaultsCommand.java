@@ -2,10 +2,10 @@ package dev.skipline.benchmark.fault;
 
 import dev.skipline.benchmark.BenchmarkMain;
 import dev.skipline.benchmark.history.EventTable;
-import dev.skipline.benchmark.history.HistoryChecker;
 import dev.skipline.benchmark.history.HistoryEntry;
 import dev.skipline.benchmark.history.HistoryFile;
 import dev.skipline.benchmark.history.HistoryRecorder;
+import dev.skipline.benchmark.history.RecordingOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -39,12 +40,7 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "Receives the history, the logs and the disk snapshots.")
   private Path outputDirectory;
 
-  @Option(
-      names = "--seed",
-      paramLabel = "N",
-      defaultValue = "1",
-      description = "Determines the rows, the requests and the faults.")
-  private long seed;
+  @Mixin private RecordingOptions options;
 
   @Option(
       names = "--rounds",
@@ -60,13 +56,6 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "The scenarios to run.")
   private List<Scenario> scenarios = new ArrayList<>(List.of(Scenario.values()));
 
-  @Option(
-      names = "--rate",
-      paramLabel = "N",
-      defaultValue = "200",
-      description = "The most queries per second.")
-  private int rate;
-
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException {
     if (!Boolean.getBoolean(SANDBOX_PROPERTY)) {
@@ -77,17 +66,22 @@ public final class FaultsCommand implements Callable<Integer> {
     Path directory = Files.createDirectories(outputDirectory).toAbsolutePath();
     Path historyFile = directory.resolve("history.jsonl");
     VirtualCluster cluster = new VirtualCluster(directory);
-    EventTable table = EventTable.create("events", seed);
+    EventTable table = options.createTable("events");
     try (HistoryFile history = new HistoryFile(historyFile, table)) {
       startAllHosts(cluster);
-      new HistoryRecorder(cluster.listUrls(), table, history, rate)
+      new HistoryRecorder(cluster.listUrls(), table, history, options.getRate())
           .recordDuring(_ -> runRounds(cluster, history));
+      try {
+        cluster.awaitGarbageCollection();
+      } catch (TimeoutException failure) {
+        history.appendViolation("garbage collection: " + failure.getMessage());
+      }
     } catch (TimeoutException failure) {
       throw new IOException("the cluster did not start: " + failure.getMessage(), failure);
     } finally {
       VirtualHost.killProcesses(cluster.listHosts());
     }
-    return HistoryChecker.checkFile(historyFile, System.out);
+    return options.getCheck().checkFile(historyFile);
   }
 
   /** Reruns this command in new namespaces; its exit removes every process, mount and link. */
@@ -106,7 +100,7 @@ public final class FaultsCommand implements Callable<Integer> {
                 "--kill-child"));
     command.addAll(
         JavaCommands.buildCommand(
-            List.of("-Xmx2g", "-XX:-UsePerfData", "-D" + SANDBOX_PROPERTY + "=true"),
+            List.of("-Xmx3g", "-XX:-UsePerfData", "-D" + SANDBOX_PROPERTY + "=true"),
             BenchmarkMain.class));
     command.addAll(commandSpec.root().commandLine().getParseResult().originalArgs());
     return new ProcessBuilder(command).inheritIO().start().waitFor();
@@ -114,13 +108,14 @@ public final class FaultsCommand implements Callable<Integer> {
 
   private void runRounds(VirtualCluster cluster, HistoryFile history)
       throws IOException, SQLException, InterruptedException {
-    SplittableRandom random = new SplittableRandom(seed);
+    SplittableRandom random = new SplittableRandom(options.getSeed());
     for (int round = 0; round < roundCount; round++) {
       Thread.sleep(Duration.ofSeconds(3));
       // Rollbacks during the round restore these.
       for (VirtualHost host : cluster.listHosts()) {
         FaultInjector.takeSnapshot(host);
       }
+      cluster.backUpCatalog();
       Collections.shuffle(scenarios, random);
       for (Scenario scenario : scenarios) {
         FaultInjector injector = new FaultInjector(cluster, random.split());
@@ -136,7 +131,7 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   private static void runEpisode(Scenario scenario, FaultInjector injector, HistoryFile history)
-      throws IOException, InterruptedException, TimeoutException {
+      throws IOException, SQLException, InterruptedException, TimeoutException {
     // The episode starts early, so that it includes the queries that are running at the injection.
     long startMicros = history.getMicros();
     Thread.sleep(Duration.ofSeconds(1));

@@ -5,6 +5,7 @@ import static dev.skipline.server.node.Role.CATALOG;
 import static dev.skipline.server.node.Role.STORAGE;
 
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
@@ -13,7 +14,8 @@ import java.util.concurrent.TimeoutException;
 
 /**
  * The combinations of faults. Each starts from a fully replicated cluster and destroys data on at
- * most two storage nodes and one catalog member, so no acknowledged load may be lost.
+ * most two storage nodes and one catalog member, or on catalog members alone, so no acknowledged
+ * load may be lost.
  */
 enum Scenario {
   KILL_TWO_STORAGE_NODES(true),
@@ -26,6 +28,10 @@ enum Scenario {
   CORRUPT_STORAGE(true),
   FILL_STORAGE_DISKS(true),
   SKEW_CLOCKS(true),
+  /** A node joins and receives its share of the files; then another is drained. */
+  REPLACE_STORAGE_NODE(true),
+  /** As above, while the draining node and the leader die and the new node is paused. */
+  INTERRUPT_DRAIN(true),
   PAUSE_LEADER(false),
   /** Some chunks have no reachable copy. */
   KILL_MOST_STORAGE_NODES(false),
@@ -38,6 +44,10 @@ enum Scenario {
   ROLL_BACK_CATALOG_MEMBER(false),
   /** One member lags, the second loses its newest entries, and the leader dies. */
   ROLL_BACK_QUORUM(false),
+  /** The commit markers must supply everything since the start of the round. */
+  ROLL_BACK_WHOLE_CATALOG(false),
+  /** All catalog disks are lost, and an operator restores the catalog. */
+  RESTORE_CATALOG(false),
   CORRUPT_METADATA(false),
   FILL_CATALOG_DISK(false),
   /** Three faults of different kinds on any nodes, a few seconds apart. */
@@ -55,7 +65,7 @@ enum Scenario {
   }
 
   void injectFaults(FaultInjector injector)
-      throws IOException, InterruptedException, TimeoutException {
+      throws IOException, SQLException, InterruptedException, TimeoutException {
     VirtualCluster cluster = injector.getCluster();
     VirtualHost leader = injector.getLeader();
     List<VirtualHost> pair = injector.sampleHosts(STORAGE, 2);
@@ -96,6 +106,37 @@ enum Scenario {
         for (VirtualHost host : List.of(leader, injector.sampleHost(BROKER), pair.getFirst())) {
           injector.skewClock(host);
         }
+      }
+      case REPLACE_STORAGE_NODE, INTERRUPT_DRAIN -> {
+        VirtualHost added = cluster.addStorageHost(pair.getFirst().getZone());
+        injector.recordFault("add " + added);
+        injector.runTraffic();
+        FaultInjector.takeSnapshot(added);
+        if (this == INTERRUPT_DRAIN) {
+          injector.pauseHost(added);
+        }
+        injector.recordFault("drain " + pair.getFirst());
+        cluster.startDraining(pair.getFirst());
+        if (this == INTERRUPT_DRAIN) {
+          injector.killHosts(List.of(pair.getFirst(), leader));
+          injector.runTraffic();
+          injector.liftFaults();
+        }
+        cluster.removeDrainedHost(pair.getFirst());
+      }
+      case ROLL_BACK_WHOLE_CATALOG -> {
+        injector.killHosts(cluster.listHosts(CATALOG));
+        for (VirtualHost member : cluster.listHosts(CATALOG)) {
+          injector.rollBackDisk(member);
+        }
+      }
+      case RESTORE_CATALOG -> {
+        injector.killHosts(cluster.listHosts(CATALOG));
+        for (VirtualHost member : cluster.listHosts(CATALOG)) {
+          injector.wipeDisk(member);
+        }
+        injector.runTraffic();
+        cluster.restoreCatalog(injector.sampleElements(List.of(true, false), 1).getFirst());
       }
       case PAUSE_LEADER -> injector.pauseHost(leader);
       case KILL_MOST_STORAGE_NODES -> injector.killHosts(injector.sampleHosts(STORAGE, 5));

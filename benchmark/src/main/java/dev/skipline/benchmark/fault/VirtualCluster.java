@@ -5,45 +5,62 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.skipline.benchmark.driver.ConnectionPool;
+import dev.skipline.server.Main;
 import dev.skipline.server.client.ConnectionUrl;
 import dev.skipline.server.node.Role;
 import dev.skipline.server.node.ServerCommand;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Three catalog members, two brokers and six storage nodes on virtual hosts. */
+/** Three catalog members, two brokers and, at first, six storage nodes on virtual hosts. */
 final class VirtualCluster {
   static final int SQL_PORT = 5433;
   private static final int REPLICA_COUNT = 3;
+  private static final int INITIAL_STORAGE_HOST_COUNT = 6;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
 
   private final VirtualNetwork network = new VirtualNetwork();
   private final List<VirtualHost> hosts = new ArrayList<>();
   private final String password = UUID.randomUUID().toString();
   private final String secret = UUID.randomUUID().toString();
+  private final Path outputDirectory;
+  private int storageHostCount = INITIAL_STORAGE_HOST_COUNT;
+
+  /** Describes what the cluster has yet to do, if anything. */
+  @FunctionalInterface
+  private interface Condition {
+    Optional<String> findProblem() throws IOException, SQLException;
+  }
 
   VirtualCluster(Path outputDirectory) throws IOException {
+    this.outputDirectory = outputDirectory;
     for (Role role : Role.values()) {
       int hostCount =
           switch (role) {
             case CATALOG -> 3;
             case BROKER -> 2;
-            case STORAGE -> 6;
+            case STORAGE -> INITIAL_STORAGE_HOST_COUNT;
           };
       for (int number = 1; number <= hostCount; number++) {
-        hosts.add(new VirtualHost(role, number, outputDirectory, network));
+        hosts.add(
+            new VirtualHost(
+                role, number, "zone-" + ((number - 1) % 3 + 1), outputDirectory, network));
       }
     }
   }
@@ -71,10 +88,76 @@ final class VirtualCluster {
 
   void startHost(VirtualHost host) throws IOException {
     host.startProcess(
-        listHosts(Role.CATALOG).stream()
-            .map(VirtualHost::getAddress)
-            .collect(Collectors.joining(",")),
+        getCatalogAddresses(),
         Map.of("SKIPLINE_SECRET", secret, "SKIPLINE_ADMIN_PASSWORD", password));
+  }
+
+  private String getCatalogAddresses() {
+    return listHosts(Role.CATALOG).stream()
+        .map(VirtualHost::getAddress)
+        .collect(Collectors.joining(","));
+  }
+
+  /** Starts a storage node with an empty disk at a new address, and waits until it has joined. */
+  VirtualHost addStorageHost(String zone)
+      throws IOException, InterruptedException, TimeoutException {
+    VirtualHost host =
+        new VirtualHost(Role.STORAGE, ++storageHostCount, zone, outputDirectory, network);
+    hosts.add(host);
+    startHost(host);
+    awaitRecovery(List.of());
+    return host;
+  }
+
+  void startDraining(VirtualHost host) throws IOException, SQLException {
+    runAdminCommand("drain", findNodeId(host).orElseThrow());
+  }
+
+  /** Waits until the catalog has removed a draining node, and stops it for good. */
+  void removeDrainedHost(VirtualHost host) throws InterruptedException, TimeoutException {
+    waitUntil(() -> findNodeId(host).map(_ -> host + " is still draining"));
+    VirtualHost.killProcesses(List.of(host));
+    hosts.remove(host);
+  }
+
+  private Optional<String> findNodeId(VirtualHost host) throws SQLException {
+    return executeSql(
+            listUrls().getFirst(),
+            "SELECT storage_node_id FROM system.nodes WHERE address LIKE '"
+                + host.getAddress()
+                + ":%'")
+        .stream()
+        .map(row -> requireNonNull(row.getFirst()))
+        .findFirst();
+  }
+
+  void backUpCatalog() throws IOException {
+    runAdminCommand("backup", getBackupFile());
+  }
+
+  /** Repeats the command while the new members or the storage nodes are not ready for it. */
+  void restoreCatalog(boolean usesBackup) throws InterruptedException, TimeoutException {
+    waitUntil(() -> {
+      runAdminCommand(
+          usesBackup ? new String[] {"restore", getBackupFile()} : new String[] {"restore"});
+      return Optional.empty();
+    });
+  }
+
+  private String getBackupFile() {
+    return outputDirectory.resolve("catalog-backup").toString();
+  }
+
+  private void runAdminCommand(String... arguments) throws IOException {
+    Path secretFile = Files.writeString(outputDirectory.resolve("secret"), secret);
+    List<String> command =
+        JavaCommands.buildCommand(
+            List.of("-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"), Main.class);
+    command.add("admin");
+    Collections.addAll(command, arguments);
+    Collections.addAll(
+        command, "--catalog=" + getCatalogAddresses(), "--secret-file=" + secretFile);
+    Subprocesses.runProgram(command.toArray());
   }
 
   VirtualHost findLeader() throws SQLException {
@@ -95,54 +178,79 @@ final class VirtualCluster {
    * Waits until every host but {@code absentHosts} serves, and every live file has three intact
    * copies on their disks. The disks are read directly, whatever the catalog reports.
    */
-  void awaitRecovery(List<VirtualHost> absentHosts)
-      throws IOException, InterruptedException, TimeoutException {
+  void awaitRecovery(List<VirtualHost> absentHosts) throws InterruptedException, TimeoutException {
+    waitUntil(() ->
+        findRecoveryProblem(hosts.stream().filter(host -> !absentHosts.contains(host)).toList()));
+  }
+
+  /** Waits until the disks hold only live files. No client may be writing. */
+  void awaitGarbageCollection() throws InterruptedException, TimeoutException {
+    waitUntil(() -> {
+      Multiset<String> copies = countIntactCopies(hosts);
+      copies.removeAll(listLiveFileIds());
+      return copies.isEmpty() ? Optional.empty() : Optional.of("unused files remain: " + copies);
+    });
+  }
+
+  private void waitUntil(Condition condition) throws InterruptedException, TimeoutException {
     long deadline = System.nanoTime() + RECOVERY_TIMEOUT.toNanos();
-    List<VirtualHost> presentHosts =
-        hosts.stream().filter(host -> !absentHosts.contains(host)).toList();
-    for (Optional<String> problem = findProblem(presentHosts);
-        problem.isPresent();
-        problem = findProblem(presentHosts)) {
-      if (System.nanoTime() > deadline || presentHosts.stream().anyMatch(VirtualHost::hasCrashed)) {
-        throw new TimeoutException(
-            problem.get()
-                + "; exited: "
-                + presentHosts.stream().filter(VirtualHost::hasCrashed).toList());
+    while (true) {
+      Optional<String> problem;
+      try {
+        problem = condition.findProblem();
+      } catch (IOException | SQLException failure) {
+        problem = Optional.of(failure.toString());
+      }
+      if (problem.isEmpty()) {
+        return;
+      }
+      List<VirtualHost> crashedHosts = hosts.stream().filter(VirtualHost::hasCrashed).toList();
+      if (System.nanoTime() > deadline || !crashedHosts.isEmpty()) {
+        throw new TimeoutException(problem.get() + "; exited: " + crashedHosts);
       }
       Thread.sleep(250);
     }
   }
 
-  private Optional<String> findProblem(List<VirtualHost> presentHosts) throws IOException {
+  private Optional<String> findRecoveryProblem(List<VirtualHost> presentHosts)
+      throws IOException, SQLException {
     List<VirtualHost> unreadyHosts = presentHosts.stream().filter(host -> !host.isReady()).toList();
     if (!unreadyHosts.isEmpty()) {
       return Optional.of("not ready: " + unreadyHosts);
     }
-    try {
-      for (ConnectionUrl url : listUrls()) {
-        var nodes =
-            executeSql(
-                url,
-                "SELECT DISTINCT address FROM system.nodes WHERE state IN ('up', 'leader', 'follower')");
-        if (nodes.size() != presentHosts.size()) {
-          return Optional.of("the catalog reports these nodes as serving: " + nodes);
-        }
+    for (ConnectionUrl url : listUrls()) {
+      var nodes =
+          executeSql(
+              url,
+              "SELECT DISTINCT address FROM system.nodes WHERE state IN ('up', 'leader', 'follower')");
+      if (nodes.size() != presentHosts.size()) {
+        return Optional.of("the catalog reports these nodes as serving: " + nodes);
       }
-      var segments =
-          executeSql(listUrls().getFirst(), "SELECT part_id, segment_id FROM system.segments");
-      Multiset<String> copies = HashMultiset.create();
-      for (VirtualHost host : presentHosts) {
-        copies.addAll(
-            host.getRole() == Role.STORAGE ? host.getDisk().listIntactFileIds() : List.of());
-      }
-      return segments.stream()
-          .flatMap(List::stream)
-          .filter(id -> copies.count(id) < REPLICA_COUNT)
-          .findAny()
-          .map(id -> "file " + id + " has " + copies.count(id) + " intact copies");
-    } catch (SQLException failure) {
-      return Optional.of(failure.toString());
     }
+    Set<String> liveFileIds = listLiveFileIds();
+    Multiset<String> copies = countIntactCopies(presentHosts);
+    return liveFileIds.stream()
+        .filter(id -> copies.count(id) < REPLICA_COUNT)
+        .findAny()
+        .map(id -> "file " + id + " has " + copies.count(id) + " intact copies");
+  }
+
+  /** A part's ID is that of its manifest. */
+  private Set<String> listLiveFileIds() throws SQLException {
+    return executeSql(listUrls().getFirst(), "SELECT part_id, segment_id FROM system.segments")
+        .stream()
+        .flatMap(List::stream)
+        .map(Objects::requireNonNull)
+        .collect(Collectors.toSet());
+  }
+
+  private static Multiset<String> countIntactCopies(List<VirtualHost> hosts) throws IOException {
+    Multiset<String> copies = HashMultiset.create();
+    for (VirtualHost host : hosts) {
+      copies.addAll(
+          host.getRole() == Role.STORAGE ? host.getDisk().listIntactFileIds() : List.of());
+    }
+    return copies;
   }
 
   private static List<List<@Nullable String>> executeSql(ConnectionUrl url, String sql)

@@ -24,11 +24,11 @@ final class VirtualHost {
   private final VirtualDisk disk;
   private @Nullable Process process;
 
-  VirtualHost(Role role, int number, Path outputDirectory, VirtualNetwork network)
+  VirtualHost(Role role, int number, String zone, Path outputDirectory, VirtualNetwork network)
       throws IOException {
     this.role = role;
     name = role + "-" + number;
-    zone = "zone-" + ((number - 1) % 3 + 1);
+    this.zone = zone;
     address = network.addHost(name);
     directory = outputDirectory.resolve(name);
     disk = new VirtualDisk(directory.resolve("data"), directory.resolve("snapshot"));

@@ -44,7 +44,11 @@ final class ContentChecker {
     this.writes = writes;
     this.violations = violations;
     expiredRowsQuery = EventQuery.ofExpiredRows(table);
-    rowsByLoad = Caffeine.newBuilder().maximumSize(300).build(table::generateRows);
+    rowsByLoad =
+        Caffeine.newBuilder()
+            .maximumWeight(2_000_000 + 2L * EventTable.BULK_DAY_AGES.size() * table.bulkRowCount())
+            .<Integer, List<EventTable.Row>>weigher((_, rows) -> rows.size())
+            .build(table::generateRows);
   }
 
   void checkReads(List<Read> reads) {
@@ -57,6 +61,9 @@ final class ContentChecker {
                     read -> requireNonNull(read.version()), TreeMap::new, Collectors.toList()));
     for (List<Read> versionReads : readsByVersion.values()) {
       states = checkVersion(states, versionReads);
+      // The cache would otherwise prefer removed loads, which were read often, to new ones.
+      rowsByLoad.invalidateAll(
+          states.getFirst().stream().map(Write::removedLoad).filter(Objects::nonNull).toList());
     }
     List<Read> emptyReads =
         reads.stream()
@@ -174,6 +181,10 @@ final class ContentChecker {
 
   private Digest evaluateQuery(EventQuery query, Set<Integer> loads) {
     return Digest.of(
-        query, query.evaluateQuery(loads.stream().flatMap(load -> rowsByLoad.get(load).stream())));
+        query,
+        query.evaluateQuery(
+            loads.stream()
+                .filter(load -> load >= 0 || query.fromSecond() < table.startSecond())
+                .flatMap(load -> rowsByLoad.get(load).stream())));
   }
 }

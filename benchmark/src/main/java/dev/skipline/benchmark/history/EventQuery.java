@@ -2,9 +2,15 @@ package dev.skipline.benchmark.history;
 
 import com.google.common.collect.Comparators;
 import dev.skipline.benchmark.history.EventTable.Row;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.LongBinaryOperator;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -14,6 +20,9 @@ import java.util.stream.Stream;
 record EventQuery(long fromSecond, long toSecond, Selection selection, long key, Shape shape) {
   private static final int SITE_RANGE_WIDTH = 40;
   private static final int TOP_ROW_COUNT = 10;
+  private static final int SAMPLED_DEVICE_COUNT = 2000;
+  private static final List<Shape> SMALL_SHAPES =
+      List.copyOf(EnumSet.range(Shape.TOTALS, Shape.ALL_ROWS));
 
   /** Each selection exercises another access path. */
   enum Selection {
@@ -30,22 +39,39 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
     BY_HOUR,
     BY_LOAD,
     TOP_ROWS,
-    ALL_ROWS
+    ALL_ROWS,
+    /** The devices with the greatest sums, which the planner finds from bounds. */
+    TOP_DEVICES,
+    /** The devices with the greatest single amounts, which takes a merge of all groups. */
+    SAMPLED_DEVICES,
+    DISTINCT_DEVICES
   }
 
   /** Totals of each load's retained rows. */
   static EventQuery ofRetainedRows(EventTable table) {
     return new EventQuery(
-        table.startSecond(),
-        table.startSecond() + EventTable.DAY_COUNT * EventTable.DAY_SECONDS,
-        Selection.ALL,
-        0,
-        Shape.BY_LOAD);
+        table.getOldestSecond(), table.getEndSecond(), Selection.ALL, 0, Shape.BY_LOAD);
   }
 
   /** Totals of each load's rows that retention may remove at any time. */
   static EventQuery ofExpiredRows(EventTable table) {
-    return new EventQuery(0, table.startSecond(), Selection.ALL, 0, Shape.BY_LOAD);
+    return new EventQuery(0, table.getOldestSecond(), Selection.ALL, 0, Shape.BY_LOAD);
+  }
+
+  /** Draws a grouping of the whole table that has nearly as many groups as rows. */
+  static EventQuery sampleLargeGrouping(EventTable table, SplittableRandom random) {
+    Shape shape =
+        switch (random.nextInt(4)) {
+          case 0 -> Shape.TOP_DEVICES;
+          case 1 -> Shape.DISTINCT_DEVICES;
+          default -> Shape.SAMPLED_DEVICES;
+        };
+    return new EventQuery(
+        table.getOldestSecond() + random.nextInt(3600),
+        table.getEndSecond(),
+        Selection.ALL,
+        0,
+        shape);
   }
 
   /** Draws a query; a token comes from a recent one of loads [0, loadCount). */
@@ -55,7 +81,7 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
     }
     Selection selection =
         List.of(Selection.values()).get(random.nextInt(Selection.values().length));
-    Shape shape = List.of(Shape.values()).get(random.nextInt(Shape.values().length));
+    Shape shape = SMALL_SHAPES.get(random.nextInt(SMALL_SHAPES.size()));
     long key =
         switch (selection) {
           case ALL -> 0;
@@ -75,8 +101,17 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
         isExport
             ? from + random.nextInt(1, 7200)
             : random.nextBoolean() ? random.nextInt(from, span) + 1 : span;
+    // A long window's partial aggregates are cached by month.
+    boolean isLong =
+        !isExport
+            && random.nextInt(40) == 0
+            && (shape != Shape.ALL_ROWS || selection != Selection.SITE_RANGE);
     return new EventQuery(
-        table.startSecond() + from, table.startSecond() + to, selection, key, shape);
+        (isLong ? table.getOldestSecond() : table.startSecond()) + from,
+        table.startSecond() + to,
+        selection,
+        key,
+        shape);
   }
 
   String renderSql(String table) {
@@ -92,6 +127,7 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
               case TOKEN -> " AND token = " + key;
             };
     String totals = "count(*), coalesce(sum(amount), 0)" + source;
+    String devices = "device, min(token), max(token), " + totals + " GROUP BY 2 ORDER BY ";
     return "SELECT load_version(), "
         + switch (shape) {
           case TOTALS -> totals;
@@ -101,6 +137,10 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
           case TOP_ROWS ->
               "*" + source + " ORDER BY event_time DESC, token DESC LIMIT " + TOP_ROW_COUNT;
           case ALL_ROWS -> "*" + source;
+          case TOP_DEVICES -> devices + "sum(amount) DESC, device LIMIT " + TOP_ROW_COUNT;
+          case SAMPLED_DEVICES ->
+              devices + "max(amount) DESC, device LIMIT " + SAMPLED_DEVICE_COUNT;
+          case DISTINCT_DEVICES -> "count(DISTINCT device)" + source;
         };
   }
 
@@ -124,7 +164,45 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
               .map(Row::toCsv)
               .toList();
       case ALL_ROWS -> matches.map(Row::toCsv).toList();
+      case TOP_DEVICES -> selectDevices(matches.toList(), Long::sum, TOP_ROW_COUNT);
+      case SAMPLED_DEVICES -> selectDevices(matches.toList(), Math::max, SAMPLED_DEVICE_COUNT);
+      case DISTINCT_DEVICES ->
+          List.of(Integer.toString(LongOpenHashSet.toSet(matches.mapToLong(Row::device)).size()));
     };
+  }
+
+  /** Returns the {@code limit} devices for which {@code aggregate} of the amounts is greatest. */
+  private static List<String> selectDevices(
+      List<Row> rows, LongBinaryOperator aggregate, int limit) {
+    Long2LongOpenHashMap scores = new Long2LongOpenHashMap(rows.size());
+    rows.forEach(row -> scores.mergeLong(row.device(), row.amount(), aggregate));
+    Set<Long> devices =
+        scores.long2LongEntrySet().stream()
+            .collect(
+                Comparators.least(
+                    limit,
+                    Comparator.comparingLong(Long2LongMap.Entry::getLongValue)
+                        .reversed()
+                        .thenComparingLong(Long2LongMap.Entry::getLongKey)))
+            .stream()
+            .map(Long2LongMap.Entry::getLongKey)
+            .collect(Collectors.toSet());
+    return rows.stream()
+        .filter(row -> devices.contains(row.device()))
+        .collect(Collectors.groupingBy(Row::device))
+        .entrySet()
+        .stream()
+        .map(group -> {
+          var tokens = group.getValue().stream().mapToLong(Row::token).summaryStatistics();
+          return group.getKey()
+              + ","
+              + tokens.getMin()
+              + ","
+              + tokens.getMax()
+              + ","
+              + formatTotals(group.getValue());
+        })
+        .toList();
   }
 
   private boolean isSelected(Row row) {

@@ -7,7 +7,9 @@ import dev.skipline.benchmark.history.HistoryEntry.Write;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,12 +18,17 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Checks a recorded history against the guarantees, and summarizes it. */
 public final class HistoryChecker {
   private static final int PRINTED_VIOLATION_COUNT = 20;
+  private static final String REFUSED_LOAD_STATE = "23505";
+
+  /** The errors that a fault may cause: those documented as retryable, and a full disk. */
+  private static final Pattern TRANSIENT_ERROR = Pattern.compile("08|40|53000|53100|58000");
 
   private final List<HistoryEntry> entries;
 
@@ -30,10 +37,19 @@ public final class HistoryChecker {
   }
 
   /** Prints the summary and the violations of a history file; returns the exit status. */
-  public static int checkFile(Path file, PrintStream output) throws IOException {
+  public static int checkFile(Path file, boolean requiresAllFeatures, PrintStream output)
+      throws IOException {
     HistoryChecker checker = new HistoryChecker(HistoryFile.readEntries(file));
-    List<String> violations = checker.findViolations();
+    List<String> violations = new ArrayList<>(checker.findViolations());
+    if (requiresAllFeatures) {
+      checker
+          .listUnusedFeatures()
+          .forEach(feature -> violations.add("coverage: no " + feature.getLabel()));
+    }
     checker.printEpisodes(output);
+    checker
+        .countFeatures()
+        .forEach((feature, count) -> output.printf("%-26s %8d%n", feature.getLabel(), count));
     violations.stream().limit(PRINTED_VIOLATION_COUNT).forEach(output::println);
     output.printf(
         "%d faults, %d acknowledged writes, %d checked queries, %d failed queries: %d violations%n",
@@ -54,6 +70,7 @@ public final class HistoryChecker {
     selectEntries(HistoryEntry.Violation.class)
         .forEach(violation -> violations.add(violation.description()));
     checkVersionOrder(violations::add);
+    checkErrors(violations::add);
     EventTable table = selectEntries(HistoryEntry.Header.class).findFirst().orElseThrow().table();
     new ContentChecker(table, selectEntries(Write.class).toList(), violations::add)
         .checkReads(selectEntries(Read.class).toList());
@@ -64,6 +81,38 @@ public final class HistoryChecker {
                 .forEach(read ->
                     violations.add("availability: during " + episode.faults() + ", " + read)));
     return List.copyOf(violations);
+  }
+
+  List<Feature> listUnusedFeatures() {
+    return countFeatures().entrySet().stream()
+        .filter(entry -> entry.getValue() == 0)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Map<Feature, Long> countFeatures() {
+    Map<Feature, Long> counts = new EnumMap<>(Feature.class);
+    Stream.of(Feature.values()).forEach(feature -> counts.put(feature, 0L));
+    selectEntries(HistoryEntry.Activity.class)
+        .forEach(activity -> counts.putAll(activity.counts()));
+    return counts;
+  }
+
+  /** A misused load ID is refused, and any other request fails only with a transient error. */
+  private void checkErrors(Consumer<String> violations) {
+    for (HistoryEntry.Attempt attempt : selectEntries(HistoryEntry.Attempt.class).toList()) {
+      String error = attempt.error();
+      if (error == null || error.startsWith(REFUSED_LOAD_STATE)) {
+        if (attempt.requiresRefusal() == (error == null)) {
+          violations.accept("load IDs: wrong outcome of " + attempt);
+        }
+      } else if (!TRANSIENT_ERROR.matcher(error).lookingAt()) {
+        violations.accept("errors: not retryable: " + attempt);
+      }
+    }
+    selectEntries(FailedRead.class)
+        .filter(read -> !TRANSIENT_ERROR.matcher(read.error()).lookingAt())
+        .forEach(read -> violations.accept("errors: not retryable: " + read));
   }
 
   /** P3 in its strong form: no query reads an older version than any client saw before it began. */

@@ -21,39 +21,31 @@ public final class HistoryCommand {
           "Creates a table named TABLE_history_SEED, records loads and queries on it, and checks them. All brokers must be up at the start and the end.")
   int recordHistory(
       @Mixin BrokerOptions brokers,
-      @Option(
-              names = "--seed",
-              paramLabel = "N",
-              defaultValue = "1",
-              description = "Determines the rows and the requests.")
-          long seed,
+      @Mixin RecordingOptions options,
       @Option(
               names = "--duration",
               paramLabel = "SECONDS",
               defaultValue = "60",
               description = "The length of the run.")
           int durationSeconds,
-      @Option(
-              names = "--rate",
-              paramLabel = "N",
-              defaultValue = "200",
-              description = "The most queries per second.")
-          int rate,
       @Parameters(paramLabel = "FILE", description = "Receives the history as JSON Lines.")
           Path file)
       throws IOException, SQLException, InterruptedException {
     EventTable table =
-        EventTable.create(brokers.getTable() + "_history_" + Long.toUnsignedString(seed), seed);
+        options.createTable(
+            brokers.getTable() + "_history_" + Long.toUnsignedString(options.getSeed()));
     try (HistoryFile history = new HistoryFile(file, table)) {
-      new HistoryRecorder(brokers.getUrls(), table, history, rate)
+      new HistoryRecorder(brokers.getUrls(), table, history, options.getRate())
           .recordDuring(_ -> Thread.sleep(Duration.ofSeconds(durationSeconds)));
     }
-    return checkHistory(file);
+    return options.getCheck().checkFile(file);
   }
 
   @Command(name = "check", description = "Checks a recorded history.")
-  int checkHistory(@Parameters(paramLabel = "FILE", description = "The history.") Path file)
+  int checkHistory(
+      @Mixin CheckOptions options,
+      @Parameters(paramLabel = "FILE", description = "The history.") Path file)
       throws IOException {
-    return HistoryChecker.checkFile(file, System.out);
+    return options.checkFile(file);
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.google.common.hash.Hashing;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A line of a history. Times are microseconds of the recording process's monotonic clock. */
@@ -47,10 +48,23 @@ public sealed interface HistoryEntry {
       long startMicros, long endMicros, int broker, String setting, EventQuery query, String error)
       implements HistoryEntry {}
 
-  /** An attempt at a write or a schema change, kept for diagnosis. */
+  /**
+   * An attempt at a write or a schema change.
+   *
+   * @param requiresRefusal whether it misuses a load ID, and so must not succeed
+   * @param error the SQLSTATE and the message; null after success
+   */
   record Attempt(
-      long startMicros, long endMicros, int broker, String action, @Nullable String error)
+      long startMicros,
+      long endMicros,
+      int broker,
+      String action,
+      boolean requiresRefusal,
+      @Nullable String error)
       implements HistoryEntry {}
+
+  /** How often the cluster has reported each feature's use since the recording began. */
+  record Activity(long timeMicros, Map<Feature, Long> counts) implements HistoryEntry {}
 
   /**
    * Faults that were active together, from their injection until the cluster had recovered.

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 
 /** Runs reading and writing clients against a cluster and records every request and reply. */
 public final class HistoryRecorder {
@@ -21,6 +22,8 @@ public final class HistoryRecorder {
   private static final int WRITER_COUNT = 2;
   private static final int MAX_WRITE_PAUSE_MILLIS = 1200;
   private static final int SCHEMA_CHANGE_PAUSE_MILLIS = 8000;
+  private static final int BULK_REPLACEMENT_PAUSE_MILLIS = 20_000;
+  private static final int QUERIES_PER_LARGE_GROUPING = 300;
 
   private final ClientContext context;
   private final int queriesPerSecond;
@@ -45,7 +48,12 @@ public final class HistoryRecorder {
     }
     List<Workers.Task> tasks = new ArrayList<>(List.of(foreground, this::runSchemaChanges));
     tasks.addAll(Collections.nCopies(WRITER_COUNT, this::runWrites));
-    tasks.addAll(Collections.nCopies(READER_COUNT, this::runReads));
+    tasks.addAll(Collections.nCopies(READER_COUNT, this::runSmallQueries));
+    tasks.addAll(
+        List.of(
+            this::runLargeGroupings,
+            this::runBulkLoads,
+            _ -> new ActivityMonitor(context).recordActivity()));
     Workers.runTasks(
         tasks.size(),
         tasks.size(),
@@ -66,12 +74,42 @@ public final class HistoryRecorder {
     }
   }
 
-  private void runReads(int clientIndex) throws IOException, SQLException, InterruptedException {
+  private void runSmallQueries(int clientIndex)
+      throws IOException, SQLException, InterruptedException {
+    runReads(
+        clientIndex,
+        READER_COUNT,
+        random -> EventQuery.sampleQuery(context.table(), context.nextLoadNumber().get(), random));
+  }
+
+  private void runLargeGroupings(int clientIndex)
+      throws IOException, SQLException, InterruptedException {
+    runReads(
+        clientIndex,
+        QUERIES_PER_LARGE_GROUPING,
+        random -> EventQuery.sampleLargeGrouping(context.table(), random));
+  }
+
+  /** Sends queries at the recording's rate divided by {@code rateDivisor}, at most. */
+  private void runReads(
+      int clientIndex, int rateDivisor, Function<SplittableRandom, EventQuery> sampler)
+      throws IOException, SQLException, InterruptedException {
     SplittableRandom random = createRandom(clientIndex);
     try (ReadingClient client = new ReadingClient(context)) {
-      while (context.continueAfter(random.nextInt(1 + 2000 * READER_COUNT / queriesPerSecond))) {
-        client.runRandomQuery(random);
+      while (context.continueAfter(random.nextInt(1 + 2000 * rateDivisor / queriesPerSecond))) {
+        client.runQuery(sampler.apply(random), random);
       }
+    }
+  }
+
+  /** Sends a bulk load for each of their days, and then replaces them in turn. */
+  private void runBulkLoads(int clientIndex) throws IOException, InterruptedException {
+    WritingClient client = new WritingClient(context, createRandom(clientIndex));
+    int dayCount = EventTable.BULK_DAY_AGES.size();
+    for (int load = -1;
+        context.continueAfter(load < -dayCount ? BULK_REPLACEMENT_PAUSE_MILLIS : 0);
+        load--) {
+      client.runLoad(load, load < -dayCount ? load + dayCount : null);
     }
   }
 
@@ -88,7 +126,8 @@ public final class HistoryRecorder {
     List<String> statements = context.table().renderSchemaChanges();
     for (int index = 0; context.continueAfter(SCHEMA_CHANGE_PAUSE_MILLIS); index++) {
       String statement = statements.get(index % statements.size());
-      client.sendRequest(statement, connection -> ConnectionPool.executeSql(connection, statement));
+      client.sendRequest(
+          statement, false, connection -> ConnectionPool.executeSql(connection, statement));
     }
   }
 

@@ -28,17 +28,15 @@ final class ReadingClient implements AutoCloseable {
     this.context = context;
   }
 
-  void runRandomQuery(SplittableRandom random) throws IOException {
+  /** Runs {@code query} on a random broker with random settings. */
+  void runQuery(EventQuery query, SplittableRandom random) throws IOException {
     String setting =
         switch (random.nextInt(20)) {
           case 0 -> FULL_SCAN;
           case 1, 2, 3, 4, 5, 6 -> "skipline.cache = off";
           default -> "";
         };
-    runQuery(
-        random.nextInt(context.urls().size()),
-        setting,
-        EventQuery.sampleQuery(context.table(), context.nextLoadNumber().get(), random));
+    runQuery(random.nextInt(context.urls().size()), setting, query);
   }
 
   /** Returns whether the query succeeded. */

@@ -57,16 +57,21 @@ final class WritingClient {
     } else {
       int added = context.nextLoadNumber().getAndIncrement();
       Integer replaced = removesLoad ? liveLoads.removeInt(random.nextInt(liveLoads.size())) : null;
-      runWrite(
-          added,
-          replaced,
-          replaced == null ? "load " + added : "replace " + replaced + " with " + added,
-          connection -> sendLoad(connection, added, replaced));
+      runLoad(added, replaced);
     }
   }
 
+  /** Retries until the load is acknowledged or the clients stop. */
+  void runLoad(int added, @Nullable Integer replaced) throws IOException, InterruptedException {
+    runWrite(
+        added,
+        replaced,
+        replaced == null ? "load " + added : "replace " + replaced + " with " + added,
+        connection -> sendLoad(connection, added, replaced));
+  }
+
   /** Sends {@code request} on a new connection to a random broker; returns whether it succeeded. */
-  boolean sendRequest(String action, Request request) throws IOException {
+  boolean sendRequest(String action, boolean requiresRefusal, Request request) throws IOException {
     int broker = random.nextInt(context.urls().size());
     long startMicros = context.history().getMicros();
     String error = null;
@@ -79,7 +84,12 @@ final class WritingClient {
         .history()
         .appendEntry(
             new HistoryEntry.Attempt(
-                startMicros, context.history().getMicros(), broker, action, error));
+                startMicros,
+                context.history().getMicros(),
+                broker,
+                action,
+                requiresRefusal,
+                error));
     return error == null;
   }
 
@@ -90,7 +100,7 @@ final class WritingClient {
     long startMicros = history.getMicros();
     boolean isAcknowledged;
     do {
-      isAcknowledged = sendRequest(action, request);
+      isAcknowledged = sendRequest(action, false, request);
     } while (!isAcknowledged && context.continueAfter(200));
     history.appendEntry(
         new HistoryEntry.Write(
@@ -109,20 +119,19 @@ final class WritingClient {
   /** Resends a live or a removed load, or other rows under a live ID. None may change the table. */
   private void repeatLoadId() throws IOException {
     int kind = random.nextInt(3);
-    IntArrayList loads = kind == 0 && !removedLoads.isEmpty() ? removedLoads : liveLoads;
+    boolean isRemoved = kind == 0 && !removedLoads.isEmpty();
+    IntArrayList loads = isRemoved ? removedLoads : liveLoads;
     int load = loads.getInt(random.nextInt(loads.size()));
     if (kind < 2) {
-      sendRequest("repeat " + load, connection -> sendLoad(connection, load, null));
+      sendRequest("repeat " + load, isRemoved, connection -> sendLoad(connection, load, null));
       return;
     }
     sendRequest(
         "conflict with " + load,
+        true,
         connection -> {
           setLoadId(connection, load);
           startCopy(connection, context.table().generateRows(load).subList(0, 100)).endCopy();
-          context
-              .history()
-              .appendViolation("P1: the ID of load " + load + " was accepted with other rows");
         });
   }
 
@@ -160,6 +169,7 @@ final class WritingClient {
   private void abandonLoad(int load) throws IOException {
     sendRequest(
         "abandon " + load,
+        false,
         connection -> {
           List<EventTable.Row> rows = context.table().generateRows(load);
           if (random.nextBoolean()) {

@@ -10,25 +10,24 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Appends planted faults to a correct history in which version N holds loads 1 to N. */
 class HistoryCheckerTest {
-  private static final EventTable TABLE = EventTable.create("events", 1);
+  private static final EventTable TABLE = EventTable.create("events", 1, 5000);
   private static final EventQuery BY_LOAD = EventQuery.ofRetainedRows(TABLE);
   private static final EventQuery EXPIRED = EventQuery.ofExpiredRows(TABLE);
-  private static final EventQuery EXPORT =
-      new EventQuery(
-          BY_LOAD.fromSecond(),
-          BY_LOAD.toSecond(),
-          EventQuery.Selection.ALL,
-          0,
-          EventQuery.Shape.ALL_ROWS);
+  private static final EventQuery EXPORT = createQuery(EventQuery.Shape.ALL_ROWS);
 
   private final List<HistoryEntry> entries = new ArrayList<>();
   @TempDir Path directory;
@@ -159,6 +158,95 @@ class HistoryCheckerTest {
     assertViolation("availability");
   }
 
+  @Test
+  void detectsExpiredRowsThatReturn() throws IOException {
+    addRead(400, 4, BY_LOAD, generateRows(1, 2, 3));
+    entries.add(new Write(410, 420, 6, null));
+    addRead(430, 5, EXPIRED, generateRows(6));
+    assertThat(findViolations()).isEmpty();
+    addRead(440, 6, EXPIRED, generateRows(3, 6));
+    assertViolation("P2");
+  }
+
+  @Test
+  void detectsRetentionOfRowsWithinTheLimit() throws IOException {
+    entries.add(new Write(400, 410, -4, null));
+    addRead(420, 4, BY_LOAD, generateRows(1, 2, 3, -4));
+    assertThat(findViolations()).isEmpty();
+    addRead(430, 5, BY_LOAD, generateRows(1, 2, 3));
+    assertViolation("P1/P2");
+  }
+
+  @Test
+  void detectsRetryThatAddsRows() throws IOException {
+    addRead(400, 4, BY_LOAD, generateRows(1, 2, 3, 3));
+    assertViolation("P1/P2");
+  }
+
+  @Test
+  void detectsRemovedLoadThatReturns() throws IOException {
+    entries.add(new Write(400, 410, null, 2));
+    addRead(420, 4, BY_LOAD, generateRows(1, 3));
+    addRead(430, 5, BY_LOAD, generateRows(1, 2, 3));
+    assertViolation("P1/P2");
+  }
+
+  /** An index, a rollup or a cache entry lacks the load that a full scan of its version has. */
+  @ParameterizedTest
+  @EnumSource
+  void detectsAnswerFromAnOlderVersion(EventQuery.Shape shape) throws IOException {
+    entries.add(new Write(400, 500, 7, null));
+    addRead(410, 4, BY_LOAD, generateRows(1, 2, 3, 7));
+    addRead(420, 4, createQuery(shape), generateRows(1, 2, 3));
+    assertViolation("P1/P2");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"TOP_DEVICES", "SAMPLED_DEVICES", "DISTINCT_DEVICES"})
+  void detectsLostMergePartition(EventQuery.Shape shape) throws IOException {
+    entries.add(new Write(400, 410, -1, null));
+    List<Row> rows = generateRows(1, 2, 3, -1);
+    addRead(420, 4, createQuery(shape), rows);
+    assertThat(findViolations()).isEmpty();
+    addRead(
+        430, 4, createQuery(shape), rows.stream().filter(row -> row.device() % 2 == 0).toList());
+    assertViolation("P1/P2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true,,load IDs",
+    "false,23505 used,load IDs",
+    "false,XX000 bug,errors",
+    "true,42704 unknown,errors"
+  })
+  void detectsWrongOutcomeOfAWrite(boolean requiresRefusal, String error, String guarantee)
+      throws IOException {
+    entries.add(new HistoryEntry.Attempt(400, 410, 0, "repeat 1", true, "23505 removed"));
+    entries.add(new HistoryEntry.Attempt(400, 410, 0, "repeat 1", requiresRefusal, "58000 down"));
+    assertThat(findViolations()).isEmpty();
+    entries.add(new HistoryEntry.Attempt(420, 430, 0, "repeat 1", requiresRefusal, error));
+    assertViolation(guarantee);
+  }
+
+  @Test
+  void detectsInternalErrorOfAQuery() throws IOException {
+    entries.add(new HistoryEntry.FailedRead(410, 420, 0, "", BY_LOAD, "XX000 bug"));
+    assertViolation("errors");
+  }
+
+  @Test
+  void detectsUnusedFeature() {
+    Map<Feature, Long> counts =
+        Stream.of(Feature.values())
+            .collect(
+                Collectors.toMap(
+                    feature -> feature, feature -> feature == Feature.HEDGED_QUERIES ? 0L : 1L));
+    entries.add(new HistoryEntry.Activity(400, counts));
+    assertThat(new HistoryChecker(entries).listUnusedFeatures())
+        .containsExactly(Feature.HEDGED_QUERIES);
+  }
+
   private void addRead(long startMicros, long version, EventQuery query, List<Row> rows) {
     Digest result = Digest.of(query, query.evaluateQuery(rows.stream()));
     entries.add(
@@ -170,6 +258,11 @@ class HistoryCheckerTest {
             query,
             result.rowCount() == 0 ? null : version,
             result));
+  }
+
+  private static EventQuery createQuery(EventQuery.Shape shape) {
+    return new EventQuery(
+        BY_LOAD.fromSecond(), BY_LOAD.toSecond(), EventQuery.Selection.ALL, 0, shape);
   }
 
   private static List<Row> generateRows(int... loads) {

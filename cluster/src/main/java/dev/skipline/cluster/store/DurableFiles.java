@@ -13,7 +13,10 @@ import java.nio.file.StandardOpenOption;
 public final class DurableFiles {
   private DurableFiles() {}
 
-  /** Flushes a file's content or a directory's entries to the device. */
+  /**
+   * Flushes a file's content or a directory's entries to the device. On Linux that includes writes
+   * through other descriptors and, since 4.17, reports their unreported write-back errors.
+   */
   public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);

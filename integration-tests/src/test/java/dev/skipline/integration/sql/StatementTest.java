@@ -139,6 +139,7 @@ class StatementTest extends SqlTestBase {
     assertThat(queryRows("TABLE loaded ORDER BY n")).containsExactly("2", "3", "4", "5");
     long version = Long.parseLong(queryRows("SELECT load_version()").getFirst());
     executeSql("ALTER TABLE loaded DROP LOAD 'fixed'");
+    executeSql("ALTER TABLE loaded DROP LOAD 'fixed'"); // As after a lost reply.
     assertThat(queryRows("SELECT load_version(), sum(n) FROM loaded"))
         .containsExactly((version + 1) + "|7");
   }

@@ -50,7 +50,8 @@ final class QueryHistory {
         start_time timestamptz, duration_ms float8, pid int, user_name text, application_name text,
         state text, sqlstate text, query text, load_version bigint, row_count bigint,
         chunks_total bigint, chunks_read bigint, rows_total bigint, rows_read bigint,
-        bytes_read bigint, cache_hits bigint, nodes_contacted int, projections text
+        bytes_read bigint, cache_hits bigint, nodes_contacted int, projections text,
+        retries bigint, hedges bigint, merge_partitions bigint
         """,
         session ->
             Stream.concat(
@@ -90,6 +91,9 @@ final class QueryHistory {
         statistics.getCount(Counter.BYTES_READ),
         statistics.getCount(Counter.CACHE_HITS),
         statistics.getContactedNodeCount(),
-        String.join(", ", statistics.getProjections()));
+        String.join(", ", statistics.getProjections()),
+        statistics.getCount(Counter.RETRIES),
+        statistics.getCount(Counter.HEDGES),
+        statistics.getCount(Counter.MERGE_PARTITIONS));
   }
 }

@@ -67,6 +67,8 @@ public final class MarkerStore {
   private MarkerStore(Path directory) throws IOException {
     this.directory = directory;
     DurableFiles.createDirectories(directory);
+    // A marker counts as stored once it is listed, even if the process died right after its rename.
+    DurableFiles.syncPath(directory);
     for (Path path : MoreFiles.listFiles(directory)) {
       Matcher name = FILE_NAME.matcher(path.getFileName().toString());
       if (name.matches()) {

@@ -50,6 +50,9 @@ final class CommitEditor {
     if (original != null) {
       return original.loadVersion();
     }
+    if (repeatsRemoval()) {
+      return editor.loadVersion;
+    }
     checkPrecondition(
         Objects.equals(editor.previous.openWrites().get(commit.writeId()), commit.tableId()),
         "write %d has expired, aborted or already committed",
@@ -132,6 +135,14 @@ final class CommitEditor {
         SqlState.UNIQUE_VIOLATION,
         "load ID \"%s\" was already used with different content",
         load.loadId());
+  }
+
+  /** Whether the commit only removes a load that is already removed, as after a lost reply. */
+  private boolean repeatsRemoval() {
+    String loadId = commit.removedLoadId();
+    LoadRecord load =
+        loadId == null ? null : editor.previous.getLoads(commit.tableId()).get(loadId);
+    return commit.load() == null && load != null && load.removed();
   }
 
   private @Nullable LoadRecord findRemovedLoad() {

@@ -108,6 +108,9 @@ class CatalogStateTest {
             catalog.submitCommand(
                 prepareRewrite(listParts(BASE), BASE, 10, second).withRemovedLoad("a")))
         .isEqualTo(3);
+    assertThat(catalog.submitCommand(prepareRemoval(List.of()).withRemovedLoad("a"))).isEqualTo(3);
+    assertRejected(prepareRemoval(List.of()).withRemovedLoad("c"), "has no load");
+    assertRejected(prepareLoad("c", "content", BASE).withRemovedLoad("a"), "has no load");
     assertRejected(prepareLoad("a", "content", BASE), "was removed");
     assertThat(catalog.submitCommand(prepareLoad("a", "corrected", BASE))).isEqualTo(4);
   }

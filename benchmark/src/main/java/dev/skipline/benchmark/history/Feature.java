@@ -1,0 +1,40 @@
+package dev.skipline.benchmark.history;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** A mechanism whose use a history must show before it counts as a test of that mechanism. */
+public enum Feature {
+  // Successful queries of the recording clients, from system.queries.
+  INDEX_QUERIES("projections LIKE '%\\_by\\_%'"),
+  ROLLUP_QUERIES("projections LIKE '%\\_hourly%' OR projections LIKE '%\\_daily%'"),
+  CACHED_QUERIES("cache_hits > 0"),
+  HEDGED_QUERIES("hedges > 0"),
+  RETRIED_QUERIES("retries > 0"),
+  DISTRIBUTED_MERGES("merge_partitions > 0"),
+
+  // Changes between samples of the other system tables.
+  COMPACTED_PARTS(null),
+  ROWS_REMOVED_BY_RETENTION(null),
+  REMOVED_OR_REPLACED_LOADS(null),
+  ADDED_NODES(null),
+  REMOVED_NODES(null),
+  REBALANCED_SEGMENTS(null),
+  DRAINED_SEGMENTS(null),
+  REPAIRED_SEGMENTS(null);
+
+  private final @Nullable String queryCondition;
+
+  Feature(@Nullable String queryCondition) {
+    this.queryCondition = queryCondition;
+  }
+
+  /** Returns the SQL predicate on {@code system.queries}; null if no query shows the feature. */
+  @Nullable String getQueryCondition() {
+    return queryCondition;
+  }
+
+  String getLabel() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
