@@ -7,9 +7,9 @@ import dev.skipline.cluster.catalog.state.StorageNodeInfo;
 import dev.skipline.cluster.read.ReadProtocol;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcClient;
-import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.storage.part.Part;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -102,21 +102,11 @@ public final class Router {
   }
 
   boolean isWideGrouping(ScanOutput.Groups groups) {
-    return wideGroupings.getIfPresent(listGroupingValues(groups)) != null;
+    return wideGroupings.getIfPresent(GroupQuery.listGroupingValues(groups)) != null;
   }
 
   void recordWideGrouping(ScanOutput.Groups groups) {
-    wideGroupings.put(listGroupingValues(groups), true);
-  }
-
-  /** Returns the arguments of the DISTINCT aggregates, or the keys if there are none. */
-  private static List<Expression> listGroupingValues(ScanOutput.Groups groups) {
-    List<Expression> values =
-        groups.aggregates().stream()
-            .filter(AggregateCall::distinct)
-            .flatMap(call -> call.arguments().stream())
-            .toList();
-    return values.isEmpty() ? groups.keys() : values;
+    wideGroupings.put(GroupQuery.listGroupingValues(groups), true);
   }
 
   RpcClient getClient() {

@@ -1,5 +1,6 @@
 package dev.skipline.core.filter;
 
+import com.google.common.math.LongMath;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
@@ -105,6 +106,26 @@ public record LongDomain(long[] bounds, boolean includesNull) implements Domain 
   @Override
   public LongDomain union(Domain other) {
     return complement().intersect(other.complement()).complement();
+  }
+
+  /**
+   * Returns the aligned intervals of {@code unit} keys that it contains whole; open ends stay open.
+   */
+  public LongDomain retainWholeUnits(long unit) {
+    LongArrayList whole = new LongArrayList();
+    for (int i = 0; i < bounds.length; i += 2) {
+      long low = bounds[i];
+      long high = bounds[i + 1];
+      low = low == Long.MIN_VALUE ? low : LongMath.saturatedAdd(low, Math.floorMod(-low, unit));
+      high =
+          high == Long.MAX_VALUE
+              ? high
+              : LongMath.saturatedSubtract(high, Math.floorMod(high + 1, unit));
+      if (low < high) {
+        addRange(whole, low, high);
+      }
+    }
+    return new LongDomain(whole.toLongArray(), includesNull);
   }
 
   /** Returns the index in {@code bounds} of the first range that ends at or after {@code key}. */

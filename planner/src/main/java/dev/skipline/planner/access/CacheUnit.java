@@ -20,15 +20,18 @@ import java.util.function.Function;
  * Parts whose merged partial aggregate is one cache entry. A single part is reusable by every
  * window that covers it. But storage nodes return a partial per unit, so a plan with large partials
  * gets one <i>block</i> per calendar month for the settled days that its window covers completely.
- *
- * @param reusable whether its plan has no time predicate, so that other windows have the same unit
  */
-record CacheUnit(ResultCache.Key key, List<PartRead> reads, boolean reusable) {
+record CacheUnit(ResultCache.Key key, List<PartRead> reads) {
   /** From this length on, partials of unknown size are assumed to be large. */
   private static final int LONG_WINDOW_DAYS = 14;
 
   /** Late rows and compaction still change the parts of a table's last days. */
   private static final int UNSETTLED_DAYS = 3;
+
+  /**
+   * Days that settle after a block was cached stay single parts, until there are more than this.
+   */
+  private static final int MAX_APPENDED_DAYS = 4;
 
   private record Block(Filter filter, LocalDate month) {}
 
@@ -43,25 +46,29 @@ record CacheUnit(ResultCache.Key key, List<PartRead> reads, boolean reusable) {
     if (reads.isEmpty()) {
       return units;
     }
-    Map<Filter, Function<List<PartRead>, CacheUnit>> factories = new HashMap<>();
+    Map<Filter, ResultCache.Plan> plans = new HashMap<>();
     Function<List<PartRead>, CacheUnit> createUnit =
         members ->
-            factories
-                .computeIfAbsent(
-                    members.getFirst().filter(),
-                    filter -> createFactory(cache, table, filter, output))
-                .apply(members);
+            new CacheUnit(
+                new ResultCache.Key(
+                    plans.computeIfAbsent(
+                        members.getFirst().filter(),
+                        filter -> cache.createPartialPlan(filter, output)),
+                    PartRead.listIds(members)),
+                members);
     boolean isLong =
         (long) reads.getLast().part().day() - reads.getFirst().part().day() >= LONG_WINDOW_DAYS;
     List<PartRead> singleReads = new ArrayList<>();
     if (isLong || size == ResultCache.PartialSize.LARGE) {
       for (List<PartRead> block : collectBlocks(table, reads, singleReads)) {
         CacheUnit unit = createUnit.apply(block);
-        if (size != ResultCache.PartialSize.SMALL || cache.hasEntry(unit.key)) {
-          units.add(unit);
-        } else {
-          singleReads.addAll(block);
+        boolean isSmall = size == ResultCache.PartialSize.SMALL;
+        int length = unit.findCachedPrefix(cache, isSmall ? Integer.MAX_VALUE : MAX_APPENDED_DAYS);
+        length = length == 0 && !isSmall ? block.size() : length;
+        if (length > 0) {
+          units.add(createUnit.apply(block.subList(0, length)));
         }
+        singleReads.addAll(block.subList(length, block.size()));
       }
     } else {
       singleReads = reads;
@@ -70,14 +77,19 @@ record CacheUnit(ResultCache.Key key, List<PartRead> reads, boolean reusable) {
     return units;
   }
 
-  private static Function<List<PartRead>, CacheUnit> createFactory(
-      ResultCache cache, Table table, Filter filter, ScanOutput output) {
-    ResultCache.Plan plan = cache.createPartialPlan(filter, output);
-    boolean reusable =
-        output instanceof ScanOutput.MergedGroups
-            || !Filters.collectColumns(filter).contains(table.schema().timeColumnId());
-    return reads ->
-        new CacheUnit(new ResultCache.Key(plan, PartRead.listIds(reads)), reads, reusable);
+  /** Returns the most leading reads that are cached as one unit and omit only whole days, or 0. */
+  private int findCachedPrefix(ResultCache cache, int maxOmittedDays) {
+    int length = reads.size();
+    for (int omittedDays = 0; length > 0 && omittedDays <= maxOmittedDays; omittedDays++) {
+      if (cache.hasEntry(new ResultCache.Key(key.plan(), key.partIds().subList(0, length)))) {
+        return length;
+      }
+      int day = reads.get(length - 1).part().day();
+      while (length > 0 && reads.get(length - 1).part().day() == day) {
+        length--;
+      }
+    }
+    return 0;
   }
 
   /** Returns the reads of each block, and adds all others to {@code singleReads}. */

@@ -1,5 +1,6 @@
 package dev.skipline.planner.access;
 
+import dev.skipline.core.filter.Filter;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.plan.ScanOutput;
@@ -7,6 +8,7 @@ import dev.skipline.planner.database.QueryContext;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -77,10 +79,21 @@ final class GroupCollector implements AutoCloseable {
     }
   }
 
-  /** Returns the reads that another query was computing and gave up. */
+  /**
+   * Returns the reads still to scan: partial hours, and those that another query gave up computing.
+   */
   private List<PartRead> addThroughCache(List<PartRead> reads, ScanOutput output) {
+    List<PartRead> uncached = new ArrayList<>();
+    ResultCache.PartialSize size = cache.getPartialSize(groups);
     List<CacheUnit> units =
-        CacheUnit.divideReads(cache, pruner.table(), reads, output, cache.getPartialSize(groups));
+        CacheUnit.divideReads(
+            cache,
+            pruner.table(),
+            size == ResultCache.PartialSize.LARGE
+                ? reads
+                : EdgeSplitter.splitReads(pruner.table(), reads, uncached),
+            output,
+            size);
     List<ResultCache.Entry> entries = new ArrayList<>(units.size());
     try {
       List<EntryBuilder> builders = new ArrayList<>();
@@ -91,12 +104,11 @@ final class GroupCollector implements AutoCloseable {
         }
       }
       if (!builders.isEmpty()) {
-        fillEntries(builders, output);
+        fillEntries(builders, uncached, output);
       }
     } finally {
       entries.forEach(ResultCache.Entry::abandon);
     }
-    List<PartRead> uncached = new ArrayList<>();
     for (int i = 0; i < units.size(); i++) {
       List<Batch> partials =
           entries.get(i).isOwned() ? List.of() : entries.get(i).awaitResult(context);
@@ -109,11 +121,17 @@ final class GroupCollector implements AutoCloseable {
     return uncached;
   }
 
-  /** Takes the entries that another broker has shared, and computes and shares the others. */
-  private void fillEntries(List<EntryBuilder> builders, ScanOutput output) {
+  /**
+   * Takes the entries that another broker has shared, and computes and shares the others. If that
+   * takes a scan, it also scans and clears {@code fringes}.
+   */
+  private void fillEntries(List<EntryBuilder> builders, List<PartRead> fringes, ScanOutput output) {
     SharedPartials shared =
         SharedPartials.fetchUnits(
-            pruner.storage(), builders.stream().map(builder -> builder.unit).toList(), context);
+            pruner,
+            hashQueryShape(builders.getFirst().unit, output),
+            builders.stream().map(builder -> builder.unit).toList(),
+            context);
     List<EntryBuilder> missing = new ArrayList<>();
     for (EntryBuilder builder : builders) {
       List<Batch> partials = shared == null ? null : shared.findPartials(builder.unit);
@@ -126,7 +144,8 @@ final class GroupCollector implements AutoCloseable {
       }
     }
     if (!missing.isEmpty()) {
-      computeEntries(missing, output);
+      computeEntries(missing, fringes, output);
+      fringes.clear();
       cache.recordPartialBytes(groups, largestPartialBytes);
     }
     if (shared != null) {
@@ -134,7 +153,24 @@ final class GroupCollector implements AutoCloseable {
     }
   }
 
-  private void computeEntries(List<EntryBuilder> builders, ScanOutput output) {
+  /** Returns a hash that is the same for all windows of a query. */
+  private int hashQueryShape(CacheUnit unit, ScanOutput output) {
+    Integer timeColumnId = pruner.table().schema().timeColumnId();
+    Filter filter =
+        output instanceof ScanOutput.MergedGroups
+            ? Filter.ALL
+            : Filters.replaceLeaves(
+                unit.reads().getFirst().filter(),
+                leaf ->
+                    leaf instanceof Filter.InDomain domain
+                            && Objects.equals(domain.column().column(), timeColumnId)
+                        ? Filter.ALL
+                        : leaf);
+    return cache.createPartialPlan(filter, output).digest().asInt();
+  }
+
+  private void computeEntries(
+      List<EntryBuilder> builders, List<PartRead> fringes, ScanOutput output) {
     List<PartRead> reads = new ArrayList<>();
     IntArrayList resultGroups = new IntArrayList();
     for (int i = 0; i < builders.size(); i++) {
@@ -143,12 +179,20 @@ final class GroupCollector implements AutoCloseable {
         resultGroups.add(i);
       }
     }
+    reads.addAll(fringes);
+    fringes.forEach(_ -> resultGroups.add(builders.size()));
     boolean receivedAll =
         drainStream(
             pruner
                 .storage()
                 .startScan(pruner.planTasks(reads, resultGroups::getInt), output, context),
-            partial -> builders.get(partial.resultGroup()).addPartial(partial));
+            partial -> {
+              if (partial.resultGroup() < builders.size()) {
+                builders.get(partial.resultGroup()).addPartial(partial);
+              } else {
+                merger.addPartial(partial.batch());
+              }
+            });
     largestPartialBytes = receivedAll ? largestPartialBytes : Long.MAX_VALUE;
     for (EntryBuilder builder : builders) {
       builder.complete &= receivedAll;

@@ -1,5 +1,7 @@
 package dev.skipline.planner.access;
 
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.plan.ScanOutput;
@@ -12,6 +14,18 @@ import java.util.List;
  * be returned.
  */
 public record GroupQuery(ScanOutput.Groups groups, List<SortKey> order, long limit) {
+  /**
+   * Returns what decides a partial's size: the arguments of DISTINCT aggregates, or else the keys.
+   */
+  public static List<Expression> listGroupingValues(ScanOutput.Groups groups) {
+    List<Expression> values =
+        groups.aggregates().stream()
+            .filter(AggregateCall::distinct)
+            .flatMap(call -> call.arguments().stream())
+            .toList();
+    return values.isEmpty() ? groups.keys() : values;
+  }
+
   public List<Batch> buildFinalBatches(PartialMerger merger, QueryContext context) {
     return merger.buildFinalBatches(order, limit, context::checkCancellation);
   }

@@ -77,17 +77,18 @@ public final class ResultCache {
   }
 
   PartialSize getPartialSize(ScanOutput.Groups groups) {
-    return groups.keys().isEmpty()
+    return GroupQuery.listGroupingValues(groups).isEmpty()
         ? PartialSize.SMALL
-        : Objects.requireNonNullElse(partialSizes.getIfPresent(groups.keys()), PartialSize.UNKNOWN);
+        : Objects.requireNonNullElse(
+            partialSizes.getIfPresent(GroupQuery.listGroupingValues(groups)), PartialSize.UNKNOWN);
   }
 
   /** A selective filter makes any grouping small, so one large partial outweighs all small ones. */
   void recordPartialBytes(ScanOutput.Groups groups, long byteCount) {
     if (byteCount >= MIN_LARGE_PARTIAL_BYTES) {
-      partialSizes.put(groups.keys(), PartialSize.LARGE);
+      partialSizes.put(GroupQuery.listGroupingValues(groups), PartialSize.LARGE);
     } else {
-      partialSizes.asMap().putIfAbsent(groups.keys(), PartialSize.SMALL);
+      partialSizes.asMap().putIfAbsent(GroupQuery.listGroupingValues(groups), PartialSize.SMALL);
     }
   }
 

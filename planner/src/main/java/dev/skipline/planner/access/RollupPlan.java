@@ -2,7 +2,6 @@ package dev.skipline.planner.access;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.math.LongMath;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Filter;
@@ -15,7 +14,6 @@ import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -111,29 +109,10 @@ record RollupPlan(List<Step> steps, Filter remainingFilter) {
     }
     // Parts never span UTC days, so any rollup can answer for whole days.
     return new Coverage(
-        time.type().kind() == TypeKind.DATE ? times : retainWholeDays(times), Filter.ALL);
-  }
-
-  private static LongDomain retainWholeDays(LongDomain times) {
-    LongArrayList bounds = new LongArrayList();
-    for (int i = 0; i < times.bounds().length; i += 2) {
-      long low = times.bounds()[i];
-      long high = times.bounds()[i + 1];
-      low =
-          low == Long.MIN_VALUE
-              ? low
-              : LongMath.saturatedAdd(low, Math.floorMod(-low, Timestamps.MICROS_PER_DAY));
-      high =
-          high == Long.MAX_VALUE
-              ? high
-              : LongMath.saturatedSubtract(
-                  high, Math.floorMod(high + 1, Timestamps.MICROS_PER_DAY));
-      if (low < high) {
-        bounds.add(low);
-        bounds.add(high);
-      }
-    }
-    return new LongDomain(bounds.toLongArray(), times.includesNull());
+        time.type().kind() == TypeKind.DATE
+            ? times
+            : times.retainWholeUnits(Timestamps.MICROS_PER_DAY),
+        Filter.ALL);
   }
 
   private static List<PartRead> selectParts(

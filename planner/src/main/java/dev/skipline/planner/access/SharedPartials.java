@@ -3,13 +3,13 @@ package dev.skipline.planner.access;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.skipline.core.codec.RecordCodec;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Base64;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,18 +40,14 @@ final class SharedPartials {
   private final QueryContext context;
 
   private SharedPartials(
-      SharedCache cache, List<CacheUnit> units, long rowCount, QueryContext context) {
+      SharedCache cache,
+      int partition,
+      List<CacheUnit> units,
+      long rowCount,
+      QueryContext context) {
     this.cache = cache;
     this.context = context;
-    // The window's edges have plans of their own, and fewer rows than the plan of its interior.
-    Map<ResultCache.Plan, Long> rowsByPlan = new HashMap<>();
-    units.forEach(
-        unit -> rowsByPlan.merge(unit.key().plan(), PartRead.sumRows(unit.reads()), Long::sum));
-    partition =
-        Collections.max(rowsByPlan.entrySet(), Map.Entry.comparingByValue())
-            .getKey()
-            .digest()
-            .asInt();
+    this.partition = partition;
     units.forEach(unit -> digests.put(unit.key(), computeDigest(unit.key())));
     // A miss costs a scan, so the wait grows by a nanosecond per row.
     fetchedValues =
@@ -64,13 +60,19 @@ final class SharedPartials {
 
   /** Looks up {@code units}. Returns null if they are not worth sharing. */
   static @Nullable SharedPartials fetchUnits(
-      PartStorage storage, List<CacheUnit> units, QueryContext context) {
-    SharedCache cache = storage.getSharedCache();
-    List<CacheUnit> reusable = units.stream().filter(CacheUnit::reusable).toList();
-    long rowCount = reusable.stream().mapToLong(unit -> PartRead.sumRows(unit.reads())).sum();
-    return cache == null || rowCount < MIN_ROWS
+      PartPruner pruner, int partition, List<CacheUnit> units, QueryContext context) {
+    SharedCache cache = pruner.storage().getSharedCache();
+    long rowCount = units.stream().mapToLong(unit -> PartRead.sumRows(unit.reads())).sum();
+    // An index serves lookups, which read few of its rows.
+    boolean readsIndex =
+        pruner.table().schema().projections().stream()
+            .anyMatch(projection ->
+                projection instanceof Projection.Index
+                    && projection.id()
+                        == units.getFirst().reads().getFirst().part().projectionId());
+    return cache == null || rowCount < MIN_ROWS || readsIndex
         ? null
-        : new SharedPartials(cache, reusable, rowCount, context);
+        : new SharedPartials(cache, partition, units, rowCount, context);
   }
 
   private static String computeDigest(ResultCache.Key key) {
