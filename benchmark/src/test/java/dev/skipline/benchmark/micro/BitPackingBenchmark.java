@@ -42,13 +42,13 @@ public class BitPackingBenchmark extends Microbenchmark {
 
   @Benchmark
   public void unpackLongs() {
-    UnpackKernels.unpackLongs(packed, width, COUNT, 0, values, 0);
+    UnpackKernels.unpackLongs(packed, 0, width, COUNT, 0, values, 0);
   }
 
   @Benchmark
   public void unpackInts() {
     UnpackKernels.unpackInts(
-        packed, Math.min(width, UnpackKernels.MAX_INT_WIDTH), COUNT, 0, ints, 0);
+        packed, 0, Math.min(width, UnpackKernels.MAX_INT_WIDTH), COUNT, 0, ints, 0);
   }
 
   @Benchmark

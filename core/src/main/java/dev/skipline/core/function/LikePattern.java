@@ -3,6 +3,7 @@ package dev.skipline.core.function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.TextDomain;
@@ -92,6 +93,12 @@ public final class LikePattern {
   /** Whether the pattern matches every string of {@link #getDomain}. */
   public boolean isDomainExact() {
     return literalLengths[0] == Arrays.stream(segments).mapToInt(segment -> segment.length).sum();
+  }
+
+  /** Returns the longest bytes that every match of a case-sensitive pattern is known to contain. */
+  public byte[] getLongestLiteral() {
+    int index = Ints.indexOf(literalLengths, Ints.max(literalLengths));
+    return Arrays.copyOf(segments[index], literalLengths[index]);
   }
 
   public boolean matches(byte[] text, int start, int end) {

@@ -10,40 +10,94 @@ import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pre-aggregates one chunk by dense key code, so that a row costs no group lookup and no overflow
- * check. A code has up to {@link #MAX_REPLICAS} slots that consecutive rows use in turn; otherwise
- * each row of a frequent code would wait for the store of the row before it.
+ * Pre-aggregates rows by dense key code, so that a row costs no group lookup and no overflow check.
+ * A code has up to {@link #MAX_REPLICAS} slots that consecutive rows use in turn; otherwise each
+ * row of a frequent code would wait for the store of the row before it. The slots are kept from
+ * chunk to chunk while the codes keep their meaning.
  */
 public final class DenseAggregator {
   static final int MAX_REPLICAS = 8;
 
+  /** The most rows between two flushes. */
+  static final int MAX_ROW_COUNT = 1 << 20;
+
   /** Keeps replicated states within the L1 cache. */
   private static final int MAX_REPLICATED_SLOTS = 1024;
 
-  private static final int MIN_ROW_COUNT = 256;
+  private static final int MAX_CODE_COUNT = 1 << 17;
+  private static final int MIN_ROW_COUNT = 128;
+  private static final int MIN_ROWS_PER_CODE = 4;
 
-  /** The codes that have rows, and for each input the states of those codes. */
-  public record Result(int[] codes, List<Batch> states) {}
+  /** Up to this many codes are counted faster by one SIMD pass each than by a scalar pass. */
+  private static final int MAX_SIMD_COUNTED_CODES = 12;
 
-  private final List<@Nullable SlotAccumulator> accumulatorsByInput = new ArrayList<>();
-  private final List<SlotAccumulator> active = new ArrayList<>();
+  private final Aggregator aggregator;
+  private final UnaryOperator<int[]> groupsByCodes;
+  private final List<SlotAccumulator> accumulators = new ArrayList<>();
+  private int[] inputs = {};
+  private boolean supportsInputs = true;
   private int codeCount;
   private int replicaCount;
 
-  /** An active sum, which counts the rows for free. */
+  /** The rows announced since the slots were reset; 0 if the slots are not in use. */
+  private int heldRowCount;
+
+  /** The rows announced since the codes changed. */
+  private long offeredRowCount;
+
+  /** A sum, which counts the rows for free. */
   private @Nullable LongSumSlots countingSum;
 
   private long[] packedCounts = {};
 
-  public DenseAggregator(Aggregator aggregator) {
-    for (int input = 0, count = aggregator.getInputs().size(); input < count; input++) {
-      accumulatorsByInput.add(
-          aggregator.mergesInput() ? null : createAccumulator(aggregator.getStateType(input)));
+  /** {@code groupsByCodes} returns the group ID of each of the given codes. */
+  public DenseAggregator(Aggregator aggregator, UnaryOperator<int[]> groupsByCodes) {
+    this.aggregator = aggregator;
+    this.groupsByCodes = groupsByCodes;
+  }
+
+  /**
+   * Prepares for {@code rowCount} rows of the aggregator's inputs {@code newInputs}, and returns
+   * false if an input is unsupported or the codes are too many for the rows. The caller must call
+   * {@link #flushStates} before the number or the meaning of the codes changes.
+   */
+  public boolean beginRows(int[] newInputs, int newCodeCount, int rowCount) {
+    if (!Arrays.equals(inputs, newInputs)) {
+      mergeSlots();
+      createAccumulators(newInputs);
+    } else if (heldRowCount + rowCount > MAX_ROW_COUNT) {
+      mergeSlots();
     }
+    offeredRowCount += rowCount;
+    if (heldRowCount == 0) {
+      if (!supportsInputs
+          || newCodeCount > MAX_CODE_COUNT
+          || offeredRowCount < Math.max(MIN_ROW_COUNT, MIN_ROWS_PER_CODE * newCodeCount)) {
+        return false;
+      }
+      resetSlots(newCodeCount, rowCount);
+    }
+    heldRowCount += rowCount;
+    return true;
+  }
+
+  private void createAccumulators(int[] newInputs) {
+    inputs = newInputs;
+    accumulators.clear();
+    countingSum = null;
+    for (int input : inputs) {
+      SlotAccumulator accumulator =
+          aggregator.mergesInput() ? null : createAccumulator(aggregator.getStateType(input));
+      if (accumulator != null) {
+        accumulators.add(accumulator);
+        countingSum = accumulator instanceof LongSumSlots sum ? sum : countingSum;
+      }
+    }
+    supportsInputs = accumulators.size() == inputs.length;
   }
 
   private static @Nullable SlotAccumulator createAccumulator(StateType type) {
@@ -61,68 +115,83 @@ public final class DenseAggregator {
     };
   }
 
-  /** Starts a chunk, unless an input is unsupported or the codes are too many for the rows. */
-  public boolean beginChunk(int[] inputs, int newCodeCount, int rowCount) {
-    if (rowCount < MIN_ROW_COUNT || newCodeCount > rowCount / 2) {
-      return false;
-    }
+  private void resetSlots(int newCodeCount, int rowCount) {
     codeCount = newCodeCount;
     replicaCount =
-        Math.clamp(
-            Integer.highestOneBit(Math.min(MAX_REPLICATED_SLOTS, rowCount / 16) / codeCount),
-            1,
-            MAX_REPLICAS);
-    active.clear();
-    countingSum = null;
-    for (int input : inputs) {
-      SlotAccumulator accumulator = accumulatorsByInput.get(input);
-      if (accumulator == null) {
-        return false;
-      }
+        codeCount == 1
+            ? MAX_REPLICAS
+            : Math.clamp(
+                Integer.highestOneBit(Math.min(MAX_REPLICATED_SLOTS, rowCount / 4) / codeCount),
+                1,
+                MAX_REPLICAS);
+    for (SlotAccumulator accumulator : accumulators) {
       accumulator.resetSlots(codeCount * replicaCount);
-      active.add(accumulator);
-      countingSum = accumulator instanceof LongSumSlots sum ? sum : countingSum;
     }
     if (countingSum == null) {
       packedCounts = SlotAccumulator.fillSlots(packedCounts, codeCount * replicaCount, 0);
     }
-    return true;
   }
 
   /**
-   * Adds a block of rows.
+   * Adds a block of rows, or changes nothing and returns false if a value needs an overflow check.
    *
    * @param codes the code of each row, which is overwritten; null if there is only one code
-   * @param valuesByInput the values by index into the chunk's inputs; null for {@code count(*)}
+   * @param values the values of each input; no column for {@code count(*)}
    */
-  public void addRows(
-      int @Nullable [] codes, int rowCount, IntFunction<@Nullable Vector> valuesByInput) {
-    if (codes != null && replicaCount > 1) {
+  public boolean addRows(int @Nullable [] codes, int rowCount, List<Batch> values) {
+    boolean hasValues = false;
+    for (int input = 0; input < inputs.length; input++) {
+      for (Vector vector : values.get(input).columns()) {
+        if (!accumulators.get(input).acceptsValues(vector)) {
+          return false;
+        }
+        hasValues = true;
+      }
+    }
+    long countUnit = 1L << LongSumSlots.COUNT_SHIFT;
+    boolean needsCount = countingSum == null;
+    if (needsCount && codes != null && codeCount <= MAX_SIMD_COUNTED_CODES) {
+      for (int code = 0, remaining = rowCount; remaining > 0; code++) {
+        int count =
+            code == codeCount - 1 ? remaining : DenseKernels.countEqual(codes, rowCount, code);
+        packedCounts[code * replicaCount] += count * countUnit;
+        remaining -= count;
+      }
+      needsCount = false;
+    }
+    if (codes != null && replicaCount > 1 && (needsCount || hasValues)) {
       DenseKernels.spreadOverReplicas(codes, rowCount, replicaCount);
     }
-    if (countingSum == null) {
-      DenseKernels.addConstant(codes, rowCount, 1L << LongSumSlots.COUNT_SHIFT, packedCounts);
+    if (needsCount) {
+      DenseKernels.addConstant(codes, rowCount, countUnit, packedCounts);
     }
-    for (int input = 0; input < active.size(); input++) {
-      Vector values = valuesByInput.apply(input);
-      if (values != null) {
-        active.get(input).addValues(codes, values);
+    for (int input = 0; input < inputs.length; input++) {
+      for (Vector vector : values.get(input).columns()) {
+        accumulators.get(input).addValues(codes, vector);
       }
     }
+    return true;
   }
 
-  /** Returns the chunk's states, or null if its rows must be aggregated the general way. */
-  public @Nullable Result endChunk() {
-    OccupiedCodes occupied = findOccupiedCodes();
-    List<Batch> states = new ArrayList<>(active.size());
-    for (SlotAccumulator accumulator : active) {
-      List<Vector> columns = accumulator.buildStates(occupied);
-      if (columns == null) {
-        return null;
-      }
-      states.add(new Batch(occupied.getCount(), columns));
+  /** Moves the states to the aggregator. */
+  public void flushStates() {
+    mergeSlots();
+    offeredRowCount = 0;
+  }
+
+  private void mergeSlots() {
+    if (heldRowCount == 0) {
+      return;
     }
-    return new Result(occupied.codes(), states);
+    heldRowCount = 0;
+    OccupiedCodes occupied = findOccupiedCodes();
+    int[] groupIds = groupsByCodes.apply(occupied.codes());
+    for (int input = 0; input < inputs.length; input++) {
+      aggregator.mergeStates(
+          inputs[input],
+          groupIds,
+          new Batch(occupied.getCount(), accumulators.get(input).buildStates(occupied)));
+    }
   }
 
   private OccupiedCodes findOccupiedCodes() {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Compensated sums of finite doubles. */
 final class DoubleSumSlots extends SlotAccumulator {
+  /** No sum of {@link DenseAggregator#MAX_ROW_COUNT} values of this magnitude overflows. */
+  private static final double MAX_MAGNITUDE = Double.MAX_VALUE / 2 / DenseAggregator.MAX_ROW_COUNT;
+
   private double[] sums = {};
   private double[] errors = {};
   private double[] buffer = {};
@@ -37,9 +40,13 @@ final class DoubleSumSlots extends SlotAccumulator {
     DenseKernels.addDoubles(slots, values, vector.size(), sums, errors);
   }
 
-  /** Returns null for a sum that is not finite, since only its rows tell whether it overflowed. */
   @Override
-  @Nullable List<Vector> buildStates(OccupiedCodes occupied) {
+  boolean acceptsValues(Vector vector) {
+    return DenseKernels.areWithin(((DoubleVector) vector).values(), vector.size(), MAX_MAGNITUDE);
+  }
+
+  @Override
+  List<Vector> buildStates(OccupiedCodes occupied) {
     int count = occupied.getCount();
     double[] totalSums = new double[count];
     double[] totalErrors = new double[count];
@@ -49,9 +56,6 @@ final class DoubleSumSlots extends SlotAccumulator {
         totalErrors[i] +=
             errors[slot] + DenseKernels.computeRoundingError(totalSums[i], sums[slot]);
         totalSums[i] += sums[slot];
-      }
-      if (!Double.isFinite(totalSums[i])) {
-        return null;
       }
     }
     return List.of(

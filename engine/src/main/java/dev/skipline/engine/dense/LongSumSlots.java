@@ -7,12 +7,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sums and row counts in one addition per row. A chunk has at most 2^16 rows, so a long holds their
- * count above a sum of 30-bit values; the higher bits of wider values are summed separately.
+ * Sums and row counts in one addition per row. The slots hold at most 2^20 rows, so a long holds
+ * their count above a sum of 22-bit values; the higher bits of wider values are summed separately.
  */
 final class LongSumSlots extends SlotAccumulator {
-  static final int COUNT_SHIFT = 47;
-  private static final int NARROW_BITS = 30;
+  static final int COUNT_SHIFT = 43;
+  private static final int NARROW_BITS = 22;
 
   private long[] packedSums = {};
   private long[] highSums = {};

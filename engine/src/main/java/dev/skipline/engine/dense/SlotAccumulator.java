@@ -10,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One aggregate state for the slots of a {@link DenseAggregator}, over at most one chunk of rows.
- * This base class counts NULLs, which is all that {@code count} needs.
+ * One aggregate state for the slots of a {@link DenseAggregator}, between two flushes. This base
+ * class counts NULLs, which is all that {@code count} needs.
  */
 class SlotAccumulator {
   private long[] nullCounts = {};
@@ -49,8 +49,13 @@ class SlotAccumulator {
     }
   }
 
-  /** Returns the state columns of {@code occupied}, or null if the slots cannot give them. */
-  @Nullable List<Vector> buildStates(OccupiedCodes occupied) {
+  /** Whether the slots can hold {@code values} with no overflow check. */
+  boolean acceptsValues(Vector values) {
+    return true;
+  }
+
+  /** Returns the state columns of {@code occupied}. */
+  List<Vector> buildStates(OccupiedCodes occupied) {
     return List.of(LongVector.of(countValues(occupied)));
   }
 

@@ -1,7 +1,6 @@
 package dev.skipline.engine.scan;
 
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.vector.Batch;
@@ -12,155 +11,223 @@ import dev.skipline.engine.aggregate.StateType;
 import dev.skipline.engine.dense.DenseAggregator;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Feeds the selected rows of chunks to an aggregator, in one pass for each distinct FILTER. */
+/**
+ * Feeds the selected rows of chunks to an aggregator. Rows are divided by bitmap before anything is
+ * decoded: by FILTER, then into {@link UniformSubsets} and the rest, then by the NULLs of each
+ * sparse column.
+ */
 final class ChunkAggregator {
-  private static final Domain NOT_NULL = LongDomain.ofRange(Long.MIN_VALUE, Long.MAX_VALUE);
+  private static final int NO_GROUP = -1;
 
+  /** A column with a NULL in this many rows gets its own pass over the other rows. */
+  private static final int MAX_ROWS_PER_NULL = 8;
+
+  /** {@code slots} serves the input when it has its own pass. */
   private record Input(
-      int index, List<ChunkExpression> values, @Nullable FirstOccurrences occurrences) {}
+      int index,
+      List<ChunkExpression> values,
+      @Nullable FirstOccurrences occurrences,
+      Slots slots) {}
 
-  private record FilteredInputs(ChunkFilter filter, List<Input> inputs) {}
+  private record InputSet(@Nullable ChunkFilter filter, List<Input> inputs, Slots slots) {}
+
+  /** The pre-aggregation of one pass, for rows with any keys and for those of one group. */
+  private record Slots(DenseAggregator byCode, DenseAggregator uniform) {}
 
   private final Aggregator aggregator;
   private final ChunkReader reader;
   private final GroupAssigner groups;
-  private final DenseAggregator dense;
-  private final List<Input> unfilteredInputs = new ArrayList<>();
-  private final Map<Expression, FilteredInputs> filteredInputs = new LinkedHashMap<>();
+  private final Map<Expression, InputSet> inputSets = new LinkedHashMap<>();
+  private final List<DenseAggregator> slotsByCode = new ArrayList<>();
+  private final int[] uniformGroup = new int[1];
 
   ChunkAggregator(Aggregator aggregator, ChunkReader reader) {
     this.aggregator = aggregator;
     this.reader = reader;
-    groups = new GroupAssigner(aggregator, reader);
-    dense = new DenseAggregator(aggregator);
+    groups = new GroupAssigner(aggregator, reader, this::flushStates);
+    // The unfiltered pass creates the groups, even if it has no input.
+    inputSets.put(Expression.TRUE, new InputSet(null, new ArrayList<>(), createSlots()));
     int index = 0;
     for (AggregateInput input : aggregator.getInputs()) {
-      List<Input> inputs =
-          input.filter().equals(Expression.TRUE)
-              ? unfilteredInputs
-              : filteredInputs.computeIfAbsent(input.filter(), this::compileFilter).inputs;
       StateType.Kind kind = aggregator.getStateType(index).kind();
       boolean isDistinct =
           kind == StateType.Kind.DISTINCT_VALUES || kind == StateType.Kind.DISTINCT_SKETCH;
-      inputs.add(
-          new Input(
-              index++,
-              ChunkExpression.compileAll(input.values(), reader),
-              isDistinct ? new FirstOccurrences() : null));
+      inputSets
+          .computeIfAbsent(input.filter(), this::compileFilter)
+          .inputs
+          .add(
+              new Input(
+                  index++,
+                  ChunkExpression.compileAll(input.values(), reader),
+                  isDistinct ? new FirstOccurrences() : null,
+                  createSlots()));
     }
   }
 
-  private FilteredInputs compileFilter(Expression predicate) {
-    return new FilteredInputs(
-        new ChunkFilter(FilterTranslator.translate(predicate), reader), new ArrayList<>());
+  private InputSet compileFilter(Expression predicate) {
+    return new InputSet(
+        new ChunkFilter(FilterTranslator.translate(predicate), reader),
+        new ArrayList<>(),
+        createSlots());
   }
 
+  private Slots createSlots() {
+    slotsByCode.add(
+        new DenseAggregator(aggregator, codes -> groups.mapCombinations(codes, codes.length)));
+    return new Slots(slotsByCode.getLast(), new DenseAggregator(aggregator, _ -> uniformGroup));
+  }
+
+  /** Adds rows of the current chunk, which the aggregator may lack until {@link #flushStates}. */
   void addRows(RowSelection selection) {
     groups.prepareChunk(selection.countRows());
-    aggregateRows(selection, unfilteredInputs);
-    for (FilteredInputs filtered : filteredInputs.values()) {
-      RowSelection matches = selection.getScratch();
-      matches.copyFrom(selection);
-      matches.retainPages(filtered.filter.prunePages(matches.getPages()));
-      filtered.filter.retainMatches(matches);
-      if (!matches.isEmpty()) {
-        aggregateRows(matches, filtered.inputs);
+    for (InputSet inputSet : inputSets.values()) {
+      RowSelection matches = selection;
+      if (inputSet.filter != null) {
+        matches = selection.getScratch();
+        matches.copyPages(selection, inputSet.filter.prunePages(selection.getPages()));
+        inputSet.filter.retainMatches(matches);
       }
+      divideByKey(matches, inputSet);
+    }
+    if (groups.decodesFromChunk()) {
+      flushStates();
     }
   }
 
-  private void aggregateRows(RowSelection selection, List<Input> inputs) {
+  /** Completes the aggregator. This reads no segment. */
+  void flushStates() {
+    slotsByCode.forEach(DenseAggregator::flushStates);
+  }
+
+  private void divideByKey(RowSelection selection, InputSet inputSet) {
+    CodedValues key = reader.isPruningEnabled() ? groups.findSoleVaryingKey() : null;
+    RowSelection others =
+        key == null
+            ? selection
+            : UniformSubsets.extractSubsets(
+                key,
+                selection,
+                selection.countRows(),
+                (subset, code) ->
+                    divideByInput(
+                        subset, groups.mapCombinations(new int[] {code}, 1)[0], inputSet));
+    if (!others.isEmpty()) {
+      divideByInput(others, groups.getSoleGroup(), inputSet);
+    }
+  }
+
+  /** {@code group} is the group of all rows, or {@link #NO_GROUP}. */
+  private void divideByInput(RowSelection selection, int group, InputSet inputSet) {
     int rowCount = selection.countRows();
-    int soleGroup = groups.getSoleGroup();
-    List<Input> scannedInputs = new ArrayList<>(inputs.size());
-    for (Input input : inputs) {
-      if (soleGroup < 0 || !addSummary(input, soleGroup, rowCount)) {
-        for (ChunkExpression value : input.values) {
-          CodedValues coded = value.prepareChunk(rowCount);
-          if (input.occurrences != null) {
-            input.occurrences.prepareChunk(coded);
-          }
-        }
-        if (soleGroup >= 0 || !aggregateWithoutNulls(selection, rowCount, input)) {
-          scannedInputs.add(input);
+    List<Input> sharingInputs = new ArrayList<>(inputSet.inputs.size());
+    for (Input input : inputSet.inputs) {
+      if (group != NO_GROUP && addSummary(input, group, rowCount)) {
+        continue;
+      }
+      for (ChunkExpression value : input.values) {
+        CodedValues coded = value.prepareChunk(rowCount);
+        if (input.occurrences != null) {
+          input.occurrences.prepareChunk(coded);
         }
       }
+      ColumnReader sparseColumn = findSparseColumn(input, rowCount);
+      if (sparseColumn == null) {
+        sharingInputs.add(input);
+      } else {
+        scanWithoutNulls(selection, group, input, sparseColumn);
+      }
     }
-    if (soleGroup < 0 || !scannedInputs.isEmpty()) {
-      scanInputs(selection, rowCount, scannedInputs);
+    if (group == NO_GROUP || !sharingInputs.isEmpty()) {
+      scanInputs(selection, group, sharingInputs, inputSet.slots, null);
     }
   }
 
-  /** Gives a column with many NULLs a pass over its other rows, and returns whether it did. */
-  private boolean aggregateWithoutNulls(RowSelection selection, int rowCount, Input input) {
+  /** Returns the column of an input that ignores NULLs, if it has enough of them to skip. */
+  private @Nullable ColumnReader findSparseColumn(Input input, int rowCount) {
     ColumnReader column =
         input.values.size() == 1 ? input.values.getFirst().findPlainColumn() : null;
-    StateType type = aggregator.getStateType(input.index);
-    if (column == null
-        || type.boxed()
-        || type.kind() == StateType.Kind.COUNT
-        || !Vectors.hasSortKeys(type.valueType())
-        || rowCount < Math.max(reader.getRowCount() / 4, 64L * groups.getCombinationCount())
-        || column.accessPages(0).getNullCount() < reader.getRowCount() / 3) {
-      return false;
-    }
+    return column != null
+            && !aggregator.getStateType(input.index).boxed()
+            && Vectors.hasSortKeys(column.getType())
+            && groups.isDense()
+            && rowCount >= RowBlock.MIN_BITMAP_ROWS
+            && column.accessPages(0).getNullCount() > reader.getRowCount() / MAX_ROWS_PER_NULL
+        ? column
+        : null;
+  }
+
+  private void scanWithoutNulls(
+      RowSelection selection, int group, Input input, ColumnReader column) {
     RowSelection values = selection.getScratch();
     values.copyFrom(selection);
+    long pages = values.getPages();
     values.retainPages(
-        column
-            .accessPages(values.getPages())
-            .retainMatches(NOT_NULL, values.getPages(), values.getBitmap()));
+        column.accessPages(pages).retainMatches(LongDomain.NOT_NULL, pages, values.getBitmap()));
     if (!values.isEmpty()) {
-      scanInputs(values, values.countRows(), List.of(input));
+      scanInputs(values, group, List.of(input), input.slots, column);
     }
-    return true;
   }
 
-  private void scanInputs(RowSelection selection, int rowCount, List<Input> scannedInputs) {
-    if (aggregateByCode(selection, rowCount, scannedInputs)) {
-      return;
+  /** {@code nonNullColumn}, if given, is that of the only input, and has no NULL in these rows. */
+  private void scanInputs(
+      RowSelection selection,
+      int group,
+      List<Input> inputs,
+      Slots slots,
+      @Nullable ColumnReader nonNullColumn) {
+    int[] indexes = new int[inputs.size()];
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i] = inputs.get(i).index;
     }
+    boolean isUniform = group != NO_GROUP;
+    DenseAggregator dense = isUniform ? slots.uniform : slots.byCode;
+    boolean usesSlots =
+        (isUniform || groups.isDense())
+            && dense.beginRows(
+                indexes, isUniform ? 1 : groups.getCombinationCount(), selection.countRows());
     selection.forEachBlock(block -> {
-      int[] groupIds = groups.assignGroups(block);
-      for (Input input : scannedInputs) {
-        if (input.occurrences == null
-            || !input.occurrences.addRows(aggregator, input.index, block, groupIds)) {
-          aggregator.addRows(input.index, groupIds, readValues(input, block));
-        }
+      List<Batch> values =
+          nonNullColumn == null
+              ? null
+              : List.of(
+                  new Batch(block.getCount(), List.of(nonNullColumn.readTransient(block, false))));
+      if (!usesSlots
+          || !dense.addRows(
+              isUniform ? null : groups.readCombinations(block),
+              block.getCount(),
+              values == null ? readValues(inputs, block) : values)) {
+        addToGroups(
+            block,
+            isUniform ? Vectors.repeatValue(group, block.getCount()) : groups.assignGroups(block),
+            inputs);
       }
     });
+    if (isUniform) {
+      uniformGroup[0] = group;
+      dense.flushStates();
+    }
   }
 
-  /** Aggregates the rows through the {@link DenseAggregator}, and returns whether it could. */
-  private boolean aggregateByCode(RowSelection selection, int rowCount, List<Input> inputs) {
-    int[] indexes = new int[inputs.size()];
-    Arrays.setAll(indexes, i -> inputs.get(i).index);
-    if (!dense.beginChunk(indexes, groups.getCombinationCount(), rowCount)) {
-      return false;
+  private void addToGroups(RowBlock block, int[] groupIds, List<Input> inputs) {
+    for (Input input : inputs) {
+      if (input.occurrences == null
+          || !input.occurrences.addRows(aggregator, input.index, block, groupIds)) {
+        aggregator.addRows(input.index, groupIds, readValues(input, block));
+      }
     }
-    selection.forEachBlock(block ->
-        dense.addRows(
-            groups.getSoleGroup() < 0 ? groups.readCombinations(block) : null,
-            block.getCount(),
-            i ->
-                inputs.get(i).values.isEmpty()
-                    ? null
-                    : inputs.get(i).values.getFirst().readTransient(block)));
-    DenseAggregator.Result result = dense.endChunk();
-    if (result == null) {
-      return false;
+  }
+
+  private static List<Batch> readValues(List<Input> inputs, RowBlock block) {
+    List<Batch> values = new ArrayList<>(inputs.size());
+    for (Input input : inputs) {
+      values.add(readValues(input, block));
     }
-    int[] groupIds = groups.mapCombinations(result.codes(), result.codes().length);
-    for (int i = 0; i < indexes.length; i++) {
-      aggregator.mergeStates(indexes[i], groupIds, result.states().get(i));
-    }
-    return true;
+    return values;
   }
 
   private static Batch readValues(Input input, RowBlock block) {

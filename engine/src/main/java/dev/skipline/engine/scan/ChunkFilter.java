@@ -1,15 +1,19 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.function.LikePattern;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.storage.encoding.CodeSet;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.segment.Segment;
 import dev.skipline.storage.synopsis.Pruner;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Filter} over a {@link ChunkReader}'s current chunk. */
 final class ChunkFilter {
@@ -56,10 +60,7 @@ final class ChunkFilter {
         ColumnReader column = reader.getColumn(leaf.column());
         yield selection -> retainDomain(column, leaf.domain(), selection);
       }
-      case Filter.Residual residual -> {
-        ChunkExpression predicate = new ChunkExpression(residual.predicate(), reader);
-        yield selection -> retainPredicate(predicate, selection);
-      }
+      case Filter.Residual residual -> new PredicateTest(residual.predicate());
       case Filter.And and -> new Conjunction(and.operands());
       case Filter.Or or -> new Disjunction(or.operands().stream().map(this::compileNode).toList());
     };
@@ -79,27 +80,68 @@ final class ChunkFilter {
     }
   }
 
-  private static void retainPredicate(ChunkExpression predicate, RowSelection selection) {
-    if (predicate.prepareChunk(selection.countRows())
-        instanceof CodedValues.Mapped(CodedValues source, LongVector results, _)) {
-      boolean[] matchingCodes = new boolean[results.size()];
-      int matchCount = 0;
-      for (int code = 0; code < matchingCodes.length; code++) {
-        matchingCodes[code] = !results.isNull(code) && results.values()[code] != 0;
-        matchCount += matchingCodes[code] ? 1 : 0;
-      }
-      if (matchCount == 0 || matchCount == matchingCodes.length) {
-        selection.retainPages(matchCount == 0 ? 0 : -1L);
-        return;
-      }
-      if (source instanceof CodedValues.Stored(ColumnReader column)) {
-        long pages = selection.getPages();
-        selection.retainPages(
-            column.accessPages(pages).retainCodes(matchingCodes, pages, selection.getBitmap()));
-        return;
+  /** Any expression; one of a single column is evaluated for each dictionary entry if possible. */
+  private final class PredicateTest implements Node {
+    /** Fewer strings are decoded faster than the tables of a substring search are built. */
+    private static final int MIN_SEARCHED_ROWS = 512;
+
+    private final ChunkExpression predicate;
+    private @Nullable ColumnReader searchedColumn;
+    private byte[] requiredSubstring = {};
+    private @Nullable Object dictionaryKey;
+    private CodeSet matchingCodes = new CodeSet();
+    private int matchingCodeCount;
+
+    PredicateTest(Expression expression) {
+      predicate = new ChunkExpression(expression, reader);
+      if (reader.isPruningEnabled()
+          && expression instanceof Expression.Call call
+          && call.function().equals("like")
+          && call.arguments().getFirst() instanceof Expression.ColumnReference column
+          && call.arguments().get(1) instanceof Expression.Constant(String pattern, _)) {
+        requiredSubstring = new LikePattern(pattern, false).getLongestLiteral();
+        searchedColumn = requiredSubstring.length == 0 ? null : reader.getColumn(column);
       }
     }
-    selection.retainRows(predicate::readTransient);
+
+    @Override
+    public void retainMatches(RowSelection selection) {
+      int rowCount = selection.countRows();
+      long pages = selection.getPages();
+      if (predicate.prepareChunk(rowCount)
+          instanceof CodedValues.Mapped(CodedValues source, LongVector results, Object key)) {
+        if (!key.equals(dictionaryKey)) {
+          dictionaryKey = key;
+          collectMatchingCodes(results);
+        }
+        if (matchingCodeCount == 0 || matchingCodeCount == results.size()) {
+          selection.retainPages(matchingCodeCount == 0 ? 0 : -1L);
+          return;
+        }
+        if (source instanceof CodedValues.Stored(ColumnReader column)) {
+          selection.retainPages(
+              column.accessPages(pages).retainCodes(matchingCodes, pages, selection.getBitmap()));
+          return;
+        }
+      } else if (searchedColumn != null && rowCount >= MIN_SEARCHED_ROWS) {
+        selection.retainPages(
+            searchedColumn
+                .accessPages(pages)
+                .retainPossibleSuperstrings(requiredSubstring, pages, selection.getBitmap()));
+      }
+      selection.retainRows(predicate::readTransient);
+    }
+
+    private void collectMatchingCodes(LongVector results) {
+      matchingCodes = new CodeSet();
+      matchingCodeCount = 0;
+      for (int code = 0; code < results.size(); code++) {
+        if (!results.isNull(code) && results.values()[code] != 0) {
+          matchingCodes.addRange(code, code);
+          matchingCodeCount++;
+        }
+      }
+    }
   }
 
   /** A domain test with the share of rows that it has passed so far. */

@@ -1,11 +1,14 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.encoding.CodeSet;
 import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** An expression's values in one chunk, as a dense code per row and a value per code. */
 interface CodedValues {
@@ -21,6 +24,23 @@ interface CodedValues {
 
   default Vector readDictionary() {
     return decodeCodes(Vectors.createSequence(0, getCodeCount()), getCodeCount());
+  }
+
+  /** Returns the code of every row of {@code pages} if the synopses tell it, or -1. */
+  default int findCommonCode(long pages) {
+    return -1;
+  }
+
+  /**
+   * Returns a code whose rows are worth separating from the others by {@link #retainCode}, or -1.
+   */
+  default int findFrequentCode() {
+    return -1;
+  }
+
+  /** Keeps the rows that have the result of {@link #findFrequentCode}. */
+  default void retainCode(int code, RowSelection selection) {
+    throw new UnsupportedOperationException("these values have no frequent code");
   }
 
   /** The same value in every row. */
@@ -54,13 +74,40 @@ interface CodedValues {
       if (id != ColumnChunk.NO_SHARED_DICTIONARY) {
         return List.of(column.getSegment(), id, getCodeCount());
       }
-      // Codes ascend with the values, so the ends identify a dictionary of consecutive integers.
+      OptionalLong first = findFirstOfConsecutiveValues();
+      return first.isPresent()
+          ? List.of(first, column.accessPages(0).getNullCount() > 0, getCodeCount())
+          : new Object();
+    }
+
+    /** Returns the value of code 0 if the values other than NULL are consecutive integers. */
+    OptionalLong findFirstOfConsecutiveValues() {
       int lastCode = getCodeCount() - (column.accessPages(0).getNullCount() > 0 ? 2 : 1);
       return lastCode >= 0
+              && column.getType().getRepresentation() == Representation.LONG
               && decodeCodes(new int[] {0, lastCode}, 2) instanceof LongVector ends
               && ends.values()[1] - ends.values()[0] == lastCode
-          ? List.of(ends.values()[0], lastCode, getCodeCount())
-          : new Object();
+          ? OptionalLong.of(ends.values()[0])
+          : OptionalLong.empty();
+    }
+
+    @Override
+    public int findCommonCode(long pages) {
+      return column.accessPages(0).findCommonCode(pages);
+    }
+
+    @Override
+    public int findFrequentCode() {
+      return getCodeCount() == 2 ? 0 : column.accessPages(0).findFrequentCode();
+    }
+
+    @Override
+    public void retainCode(int code, RowSelection selection) {
+      CodeSet codes = new CodeSet();
+      codes.addRange(code, code);
+      long pages = selection.getPages();
+      selection.retainPages(
+          column.accessPages(pages).retainCodes(codes, pages, selection.getBitmap()));
     }
 
     @Override
@@ -100,6 +147,21 @@ interface CodedValues {
     @Override
     public void readCodes(RowBlock block, int[] codes) {
       source.readCodes(block, codes);
+    }
+
+    @Override
+    public int findCommonCode(long pages) {
+      return source.findCommonCode(pages);
+    }
+
+    @Override
+    public int findFrequentCode() {
+      return source.findFrequentCode();
+    }
+
+    @Override
+    public void retainCode(int code, RowSelection selection) {
+      source.retainCode(code, selection);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.skipline.engine.scan;
 
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
@@ -38,6 +39,10 @@ final class ColumnReader {
     return chunk;
   }
 
+  DataType getType() {
+    return column.type();
+  }
+
   Segment getSegment() {
     return owner.getSegment();
   }
@@ -61,7 +66,7 @@ final class ColumnReader {
     long[] bitmap = block.findBitmap();
     // A read by bitmap leaves a page of unused capacity in the result.
     if (bitmap != null && count >= ColumnChunk.PAGE_ROWS && Vectors.hasSortKeys(column.type())) {
-      return readNumbers(source, block, bitmap, new Buffers());
+      return readNumbers(block, bitmap, true, new Buffers());
     }
     int from = Long.numberOfTrailingZeros(block.getPages()) * ColumnChunk.PAGE_ROWS;
     int to =
@@ -75,11 +80,16 @@ final class ColumnReader {
 
   /** Returns the values of {@code block} in buffers that reading another block overwrites. */
   Vector readTransient(RowBlock block) {
+    return readTransient(block, true);
+  }
+
+  /** Skips the search for NULLs unless {@code mayHaveNulls}. */
+  Vector readTransient(RowBlock block, boolean mayHaveNulls) {
     if (transientValues == null || !block.equals(transientBlock)) {
       long[] bitmap = block.findBitmap();
       transientValues =
           bitmap != null && Vectors.hasSortKeys(column.type())
-              ? readNumbers(accessPages(block.getPages()), block, bitmap, transientBuffers)
+              ? readNumbers(block, bitmap, mayHaveNulls, transientBuffers)
               : readVector(block);
       transientBlock = block;
     }
@@ -95,9 +105,10 @@ final class ColumnReader {
     }
   }
 
-  private Vector readNumbers(ColumnChunk source, RowBlock block, long[] bitmap, Buffers buffers) {
+  private Vector readNumbers(RowBlock block, long[] bitmap, boolean mayHaveNulls, Buffers buffers) {
+    ColumnChunk source = accessPages(block.getPages());
     boolean[] nulls = null;
-    if (source.getNullCount() > 0) {
+    if (mayHaveNulls && source.getNullCount() > 0) {
       buffers.nulls = BooleanArrays.grow(buffers.nulls, block.getCapacity(), 0);
       nulls = buffers.nulls;
     }

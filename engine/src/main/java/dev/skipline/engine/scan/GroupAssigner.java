@@ -26,46 +26,64 @@ final class GroupAssigner {
   private final List<ChunkExpression> keys;
   private final @Nullable CodedValues[] codedKeys;
   private final @Nullable CodedValues[] internedKeys;
+  private final IntegerCoder[] integerCoders;
+  private final Runnable codeChangeListener;
   private int combinationCount;
   private boolean isDense;
   private int soleGroup;
   private int[] groupsByCombination = {};
 
-  /** Identifies the dictionaries for which {@link #groupsByCombination} was filled. */
+  /** Identifies the current dictionaries; null if they have too many combinations. */
   private @Nullable List<Object> dictionaryKeys;
+
+  private long dictionaryRowCount;
 
   private int[] groupIds = {};
   private int[] combinations = {};
   private int[] codes = {};
 
-  GroupAssigner(Aggregator aggregator, ChunkReader reader) {
+  /** {@code codeChangeListener} runs while the outgoing combinations can still be mapped. */
+  GroupAssigner(Aggregator aggregator, ChunkReader reader, Runnable codeChangeListener) {
+    this.codeChangeListener = codeChangeListener;
     this.aggregator = aggregator;
     keys = ChunkExpression.compileAll(aggregator.getKeys(), reader);
     codedKeys = new CodedValues[keys.size()];
     internedKeys = new CodedValues[keys.size()];
+    integerCoders = new IntegerCoder[keys.size()];
+    Arrays.setAll(integerCoders, _ -> new IntegerCoder());
   }
 
   /** Prepares for {@code rowCount} rows, at least one, of the reader's current chunk. */
   void prepareChunk(int rowCount) {
+    @Nullable CodedValues[] chunkKeys = new CodedValues[codedKeys.length];
     double product = 1;
-    for (int key = 0; key < codedKeys.length; key++) {
+    for (int key = 0; key < chunkKeys.length; key++) {
       CodedValues coded = keys.get(key).prepareChunk(rowCount);
-      codedKeys[key] = coded;
+      if (coded instanceof CodedValues.Stored stored) {
+        coded = integerCoders[key].recodeChunk(stored, rowCount);
+      }
+      chunkKeys[key] = coded;
       product *= coded == null ? Double.POSITIVE_INFINITY : coded.getCodeCount();
     }
+    List<Object> newKeys = product > MAX_COMBINATIONS ? null : listDictionaryKeys(chunkKeys);
+    if (newKeys == null || !newKeys.equals(dictionaryKeys)) {
+      codeChangeListener.run();
+      dictionaryKeys = newKeys;
+      dictionaryRowCount = 0;
+      isDense = false;
+    }
+    System.arraycopy(chunkKeys, 0, codedKeys, 0, chunkKeys.length);
     combinationCount = (int) product;
-    isDense = combinationCount <= Math.min(MAX_COMBINATIONS, MAX_COMBINATIONS_PER_ROW * rowCount);
-    soleGroup = combinationCount == 1 ? addCombinations(new int[1], 1)[0] : UNASSIGNED;
+    dictionaryRowCount += rowCount;
+    if (!isDense
+        && combinationCount
+            <= Math.min(MAX_COMBINATIONS, MAX_COMBINATIONS_PER_ROW * dictionaryRowCount)) {
+      isDense = true;
+      groupsByCombination = IntArrays.grow(groupsByCombination, combinationCount, 0);
+      Arrays.fill(groupsByCombination, 0, combinationCount, UNASSIGNED);
+    }
+    soleGroup = combinationCount == 1 ? mapCombinations(new int[1], 1)[0] : UNASSIGNED;
     if (isDense) {
-      List<Object> newKeys = new ArrayList<>(codedKeys.length);
-      for (CodedValues coded : codedKeys) {
-        newKeys.add(requireNonNull(coded).getDictionaryKey());
-      }
-      if (!newKeys.equals(dictionaryKeys)) {
-        dictionaryKeys = newKeys;
-        groupsByCombination = IntArrays.grow(groupsByCombination, combinationCount, 0);
-        Arrays.fill(groupsByCombination, 0, combinationCount, UNASSIGNED);
-      }
       return;
     }
     for (int key = 0; key < codedKeys.length; key++) {
@@ -74,6 +92,39 @@ final class GroupAssigner {
               ? internDictionary(key, mapped)
               : null;
     }
+  }
+
+  private static List<Object> listDictionaryKeys(@Nullable CodedValues[] chunkKeys) {
+    List<Object> newKeys = new ArrayList<>(chunkKeys.length);
+    for (CodedValues coded : chunkKeys) {
+      newKeys.add(requireNonNull(coded).getDictionaryKey());
+    }
+    return newKeys;
+  }
+
+  /** Whether {@link #readCombinations} and {@link #mapCombinations} serve the current chunk. */
+  boolean isDense() {
+    return isDense;
+  }
+
+  /** Whether mapping a new combination reads the current chunk. */
+  boolean decodesFromChunk() {
+    for (CodedValues coded : codedKeys) {
+      if (coded instanceof CodedValues.Stored) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the key whose codes are the combinations, because every other key has one code. */
+  @Nullable CodedValues findSoleVaryingKey() {
+    for (int key = 0; isDense && soleGroup < 0 && key < codedKeys.length; key++) {
+      if (requireNonNull(codedKeys[key]).getCodeCount() == combinationCount) {
+        return codedKeys[key];
+      }
+    }
+    return null;
   }
 
   private CodedValues internDictionary(int key, CodedValues.Mapped values) {

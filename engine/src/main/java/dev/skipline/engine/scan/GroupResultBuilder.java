@@ -104,6 +104,7 @@ final class GroupResultBuilder implements ResultBuilder {
       if (groupCount < selectGroupLimit((double) rowCount / groupCount)) {
         return;
       }
+      chunkAggregator.flushStates();
       long totalGroupCount = moveToPartitions();
       if (totalGroupCount >= 0 && totalGroupCount < MAX_TABLE_GROUPS / 2) {
         maxGroupCount = MAX_TABLE_GROUPS;
@@ -133,6 +134,7 @@ final class GroupResultBuilder implements ResultBuilder {
 
     @Override
     public void flushRows() {
+      chunkAggregator.flushStates();
       if (skipsTable) {
         moveToPartitions();
       }

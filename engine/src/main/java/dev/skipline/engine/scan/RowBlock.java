@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Selected rows of a chunk, usually few enough for their decoded columns to stay in the cache. */
 final class RowBlock {
-  static final int MAX_ROWS = 2 * PAGE_ROWS;
+  static final int MAX_ROWS = 4 * PAGE_ROWS;
 
   /** Fewer rows are read by row number, which needs no page of slack in the output. */
-  private static final int MIN_BITMAP_ROWS = 64;
+  static final int MIN_BITMAP_ROWS = 64;
 
   private final long @Nullable [] bitmap;
   private final long pages;

@@ -6,6 +6,7 @@ import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.storage.encoding.BitmapKernels;
 import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -51,7 +52,12 @@ final class RowSelection {
   }
 
   void copyFrom(RowSelection source) {
-    pages = source.pages;
+    copyPages(source, -1L);
+  }
+
+  /** Selects the rows that {@code source} has in {@code copiedPages}. */
+  void copyPages(RowSelection source, long copiedPages) {
+    pages = source.pages & copiedPages;
     System.arraycopy(
         source.bitmap, getFirstWord(), bitmap, getFirstWord(), getEndWord() - getFirstWord());
   }
@@ -101,8 +107,10 @@ final class RowSelection {
 
   int countRows() {
     int count = 0;
-    for (long rest = pages; rest != 0; rest &= rest - 1) {
-      count += countPageRows(Long.numberOfTrailingZeros(rest));
+    for (long rest = pages; rest != 0; rest &= rest + Long.lowestOneBit(rest)) {
+      int firstPage = Long.numberOfTrailingZeros(rest);
+      int endPage = firstPage + Long.numberOfTrailingZeros(~(rest >>> firstPage));
+      count += BitmapKernels.countBits(bitmap, firstPage * PAGE_WORDS, endPage * PAGE_WORDS);
     }
     return count;
   }
@@ -121,11 +129,7 @@ final class RowSelection {
   }
 
   private int countPageRows(int page) {
-    int count = 0;
-    for (int word = 0; word < PAGE_WORDS; word++) {
-      count += Long.bitCount(bitmap[page * PAGE_WORDS + word]);
-    }
-    return count;
+    return BitmapKernels.countBits(bitmap, page * PAGE_WORDS, (page + 1) * PAGE_WORDS);
   }
 
   private void dropEmptyPages() {

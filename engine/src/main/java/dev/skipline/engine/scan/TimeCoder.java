@@ -109,8 +109,8 @@ final class TimeCoder {
       }
     }
 
-    /** Returns the bucket that holds all rows of {@code pages}, or -1. */
-    private int findCommonCode(long pages) {
+    @Override
+    public int findCommonCode(long pages) {
       long code = count == 1 ? 0 : -1;
       for (long rest = pages; count > 1 && rest != 0; rest &= rest - 1) {
         if (!(column.accessPages(0).getPageSynopses().getExtremes(Long.numberOfTrailingZeros(rest))

@@ -45,6 +45,40 @@ public final class DenseKernels {
     }
   }
 
+  /** Returns how many of {@code codes[0..count)} equal {@code expected}. */
+  public static int countEqual(int[] codes, int count, int expected) {
+    int total = 0;
+    int i = 0;
+    for (; i <= count - INT_LANES; i += INT_LANES) {
+      total += IntVector.fromArray(INTS, codes, i).eq(expected).trueCount();
+    }
+    for (; i < count; i++) {
+      total += codes[i] == expected ? 1 : 0;
+    }
+    return total;
+  }
+
+  /** Whether no value is NaN or has a magnitude above {@code limit}. */
+  public static boolean areWithin(double[] values, int count, double limit) {
+    // The bits of magnitudes have their order, with NaN as the greatest.
+    long limitBits = Double.doubleToRawLongBits(limit);
+    LongVector signs = LongVector.zero(LONGS);
+    int i = 0;
+    for (; i <= count - LONG_LANES; i += LONG_LANES) {
+      signs =
+          signs.or(
+              DoubleVector.fromArray(DOUBLES, values, i)
+                  .reinterpretAsLongs()
+                  .and(Long.MAX_VALUE)
+                  .add(Long.MAX_VALUE - limitBits));
+    }
+    boolean isWithin = signs.reduceLanes(VectorOperators.OR) >= 0;
+    for (; i < count; i++) {
+      isWithin &= Math.abs(values[i]) <= limit;
+    }
+    return isWithin;
+  }
+
   public static void addConstant(int @Nullable [] slots, int count, long addend, long[] states) {
     if (slots == null) {
       states[0] += addend * count;

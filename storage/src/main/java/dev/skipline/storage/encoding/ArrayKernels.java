@@ -106,6 +106,13 @@ final class ArrayKernels {
     }
   }
 
+  /** Writes {@code values[i] + addend} to {@code output[offset + i]}. */
+  static void widenInts(int[] values, int count, long addend, long[] output, int offset) {
+    for (int i = 0; i < count; i++) {
+      output[offset + i] = values[i] + addend;
+    }
+  }
+
   /** Sets {@code output[i]} to whether {@code values[i]} equals {@code expected}. */
   static void markEqual(long[] values, int count, long expected, boolean[] output) {
     int i = 0;

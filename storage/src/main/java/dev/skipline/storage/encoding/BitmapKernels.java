@@ -10,7 +10,9 @@ import static dev.skipline.storage.encoding.Species.LONGS;
 import static dev.skipline.storage.encoding.Species.LONG_LANES;
 
 import dev.skipline.storage.io.BitPacker;
+import dev.skipline.storage.io.LittleEndian;
 import java.util.stream.IntStream;
+import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
@@ -21,6 +23,30 @@ public final class BitmapKernels {
   private static final int[] BIT_INDEXES = IntStream.range(0, Long.SIZE).toArray();
 
   private BitmapKernels() {}
+
+  /** Writes {@code flags[0..64 * wordCount)} as bits from {@code firstWord} on. */
+  static void packFlags(boolean[] flags, int wordCount, long[] bitmap, int firstWord) {
+    for (int word = 0; word < wordCount; word++) {
+      long bits = 0;
+      for (int bit = 0; bit < Long.SIZE; bit += BYTE_LANES) {
+        bits |= VectorMask.fromArray(BYTES, flags, word * Long.SIZE + bit).toLong() << bit;
+      }
+      bitmap[firstWord + word] = bits;
+    }
+  }
+
+  /** Copies {@code wordCount} little-endian words. */
+  static void convertToWords(byte[] bytes, int wordCount, long[] words) {
+    int word = 0;
+    for (; word <= wordCount - LONG_LANES; word += LONG_LANES) {
+      ByteVector.fromArray(BYTES, bytes, word * Long.BYTES)
+          .reinterpretAsLongs()
+          .intoArray(words, word);
+    }
+    for (; word < wordCount; word++) {
+      words[word] = LittleEndian.getLong(bytes, word * Long.BYTES);
+    }
+  }
 
   /**
    * Appends {@code firstIndex} plus the number of each set bit of {@code bits} to {@code
@@ -147,11 +173,42 @@ public final class BitmapKernels {
   }
 
   static int countPageRows(long[] bitmap, int page) {
-    int count = 0;
-    for (int word = 0; word < PAGE_WORDS; word++) {
-      count += Long.bitCount(bitmap[page * PAGE_WORDS + word]);
+    return countBits(bitmap, page * PAGE_WORDS, (page + 1) * PAGE_WORDS);
+  }
+
+  /** Returns the number of set bits in {@code words[from..to)}. */
+  public static int countBits(long[] words, int from, int to) {
+    LongVector counts = LongVector.zero(LONGS);
+    int word = from;
+    for (; word <= to - LONG_LANES; word += LONG_LANES) {
+      counts =
+          counts.add(LongVector.fromArray(LONGS, words, word).lanewise(VectorOperators.BIT_COUNT));
+    }
+    int count = (int) counts.reduceLanes(VectorOperators.ADD);
+    for (; word < to; word++) {
+      count += Long.bitCount(words[word]);
     }
     return count;
+  }
+
+  /**
+   * Keeps the selected rows of a page whose element of {@code values}, a page long and in the order
+   * of those rows, is not zero. Returns whether a row remains.
+   */
+  static boolean retainNonZero(long[] values, long[] bitmap, int page) {
+    long remaining = 0;
+    for (int word = page * PAGE_WORDS, next = 0; word < (page + 1) * PAGE_WORDS; word++) {
+      long nonZero = 0;
+      for (int bit = 0; bit < Long.SIZE; bit += LONG_LANES) {
+        nonZero |=
+            LongVector.fromArray(LONGS, values, next + bit).compare(VectorOperators.NE, 0).toLong()
+                << bit;
+      }
+      next += Long.bitCount(bitmap[word]);
+      bitmap[word] = Long.expand(nonZero, bitmap[word]);
+      remaining |= bitmap[word];
+    }
+    return remaining != 0;
   }
 
   /**
@@ -169,21 +226,11 @@ public final class BitmapKernels {
     return hasRows;
   }
 
-  /** Lists the selected rows of a page that has few of them. */
-  static void listPageRows(long[] bitmap, int page, int[] rows) {
-    int count = 0;
-    for (int word = page * PAGE_WORDS; word < (page + 1) * PAGE_WORDS; word++) {
-      for (long bits = bitmap[word]; bits != 0; bits &= bits - 1) {
-        rows[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-      }
-    }
-  }
-
-  /** Moves the selected ones among a page's values, which start at {@code offset}, to the front. */
-  static void compressPage(long[] bitmap, int page, long[] values, int offset) {
+  /** Moves the selected values of {@code range}, which starts at {@code offset}, to the front. */
+  static void compressValues(SelectedRange range, long[] values, int offset) {
     int next = offset;
-    for (int word = 0; word < PAGE_WORDS; word++) {
-      long bits = bitmap[page * PAGE_WORDS + word];
+    for (int word = 0, wordCount = range.getWordCount(); word < wordCount; word++) {
+      long bits = range.words()[range.firstWord() + word];
       int first = offset + word * Long.SIZE;
       if (HAS_COMPRESS) {
         for (int bit = 0; bit < Long.SIZE; bit += LONG_LANES) {
@@ -201,10 +248,10 @@ public final class BitmapKernels {
     }
   }
 
-  static void compressPage(long[] bitmap, int page, int[] values, int offset) {
+  static void compressValues(SelectedRange range, int[] values, int offset) {
     int next = offset;
-    for (int word = 0; word < PAGE_WORDS; word++) {
-      long bits = bitmap[page * PAGE_WORDS + word];
+    for (int word = 0, wordCount = range.getWordCount(); word < wordCount; word++) {
+      long bits = range.words()[range.firstWord() + word];
       int first = offset + word * Long.SIZE;
       if (HAS_COMPRESS) {
         for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
@@ -231,12 +278,6 @@ public final class BitmapKernels {
     for (int i = 0; i < count; i++) {
       flags[i] = table[indexes[i]];
     }
-    for (int word = 0; word * Long.SIZE < count; word++) {
-      long bits = 0;
-      for (int bit = 0; bit < Long.SIZE; bit += BYTE_LANES) {
-        bits |= VectorMask.fromArray(BYTES, flags, word * Long.SIZE + bit).toLong() << bit;
-      }
-      bitmap[firstWord + word] = bits;
-    }
+    packFlags(flags, Math.ceilDiv(count, Long.SIZE), bitmap, firstWord);
   }
 }

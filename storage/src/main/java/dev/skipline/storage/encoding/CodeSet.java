@@ -8,7 +8,7 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** A set of codes, as ascending, disjoint, non-adjacent inclusive ranges. */
-final class CodeSet {
+public final class CodeSet {
   private static final int MAX_TABLE_WIDTH = 17;
 
   private long[] bounds = new long[4];
@@ -21,7 +21,7 @@ final class CodeSet {
   private boolean[] flags = BooleanArrays.EMPTY_ARRAY;
 
   /** Adds a range, unless it is empty. Neither bound may be below that of an earlier range. */
-  void addRange(long low, long high) {
+  public void addRange(long low, long high) {
     if (low > high) {
       return;
     }

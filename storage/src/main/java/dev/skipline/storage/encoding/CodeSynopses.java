@@ -108,6 +108,18 @@ final class CodeSynopses implements Synopses {
     return chunk.decodeBounds(getLow(unit), hasValues(unit) ? getHigh(unit) : codes.nullCode());
   }
 
+  /** Returns the code, not NULL's, of every row in {@code units}, or -1. */
+  long findCommonCode(long units) {
+    long code = getLow(Long.numberOfTrailingZeros(units));
+    for (long rest = units; rest != 0; rest &= rest - 1) {
+      int unit = Long.numberOfTrailingZeros(rest);
+      if (getLow(unit) != code || getHigh(unit) != code) {
+        return -1;
+      }
+    }
+    return (units & nullUnits) == 0 ? code : -1;
+  }
+
   private boolean hasValues(int unit) {
     return !codes.isNull(getLow(unit));
   }

@@ -4,6 +4,7 @@ import dev.skipline.core.filter.Domain;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.Synopses;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a column chunk reader that depends only on the codes, not on their values. */
@@ -86,21 +87,24 @@ abstract sealed class CodedChunk implements ColumnChunk
 
   @Override
   public long retainMatches(Domain domain, long pages, long[] bitmap) {
-    return retainCodeSet(translateDomain(domain).possible(), pages, bitmap);
+    return retainCodes(translateDomain(domain).possible(), pages, bitmap);
   }
 
   @Override
-  public final long retainCodes(boolean[] matchingCodes, long pages, long[] bitmap) {
-    CodeSet matching = new CodeSet();
-    for (int code = 0, codeCount = getCodeCount(); code < codeCount; code++) {
-      if (matchingCodes[code]) {
-        matching.addRange(code, code);
-      }
-    }
-    return retainCodeSet(matching, pages, bitmap);
+  public final int findCommonCode(long pages) {
+    return (int) getPageSynopses().findCommonCode(pages);
   }
 
-  private long retainCodeSet(CodeSet matching, long pages, long[] bitmap) {
+  @Override
+  public final int findFrequentCode() {
+    return codes.sequence() instanceof PatchedSequence patched
+            && 2 * patched.getExceptionCount() < getRowCount()
+        ? (int) patched.findFrameValue().orElse(-1)
+        : -1;
+  }
+
+  @Override
+  public final long retainCodes(CodeSet matching, long pages, long[] bitmap) {
     long possiblePages = getPageSynopses().findPossibleUnits(matching, pages);
     long fullPages = getPageSynopses().findFullUnits(matching, possiblePages);
     long remainingPages = 0;
@@ -161,10 +165,37 @@ abstract sealed class CodedChunk implements ColumnChunk
   final long[] findPageMatches(CodeSet matching, int firstPage, int endPage) {
     long[] matches = ReadBuffers.get().matches;
     int to = Math.min(getRowCount(), endPage * PAGE_ROWS);
-    codes
-        .sequence()
-        .findMatches(matching, firstPage * PAGE_ROWS, to, matches, firstPage * PAGE_WORDS);
+    int from = firstPage * PAGE_ROWS;
+    if (codes.sequence() instanceof PatchedSequence patched
+        && isDecidedByPositions(patched, matching)) {
+      boolean matchesFrame = matching.contains(patched.findFrameValue().orElseThrow());
+      patched.markExceptions(matchesFrame, from, to, matches, firstPage * PAGE_WORDS);
+    } else {
+      codes.sequence().findMatches(matching, from, to, matches, firstPage * PAGE_WORDS);
+    }
     return matches;
+  }
+
+  /** Whether {@code matching} has either a sparse sequence's frequent code or all its others. */
+  private boolean isDecidedByPositions(PatchedSequence sequence, CodeSet matching) {
+    OptionalLong frameValue = sequence.findFrameValue();
+    if (frameValue.isEmpty()) {
+      return false;
+    }
+    long frequent = frameValue.getAsLong();
+    boolean matchesOthers = !matching.contains(frequent);
+    if (codes.isNull(frequent)) {
+      return hasOutcome(matching, codes.minCode(), codes.maxCode(), matchesOthers);
+    }
+    return (codes.nullCount() == 0 || matching.contains(codes.nullCode()) == matchesOthers)
+        && (frequent == codes.minCode()
+            || hasOutcome(matching, codes.minCode(), frequent - 1, matchesOthers))
+        && (frequent == codes.maxCode()
+            || hasOutcome(matching, frequent + 1, codes.maxCode(), matchesOthers));
+  }
+
+  private static boolean hasOutcome(CodeSet matching, long low, long high, boolean expected) {
+    return expected ? matching.containsAll(low, high) : !matching.intersects(low, high);
   }
 
   /** Returns the codes of a range of rows in a temporary array. */

@@ -92,6 +92,20 @@ public interface ColumnChunk {
   /** Returns the value of every code. */
   Vector readDictionary();
 
-  /** Like {@link #retainMatches}, for the rows whose code is true in {@code matchingCodes}. */
-  long retainCodes(boolean[] matchingCodes, long pages, long[] bitmap);
+  /** Like {@link #retainMatches}, for the rows whose code is in {@code matching}. */
+  long retainCodes(CodeSet matching, long pages, long[] bitmap);
+
+  /** Returns the dense code that the synopses give to every row of {@code pages}, or -1. */
+  int findCommonCode(long pages);
+
+  /** Returns the dense code of most rows if the encoding tells it, or -1. */
+  int findFrequentCode();
+
+  /**
+   * Like {@link #retainMatches}, for the strings that contain {@code substring}, which is not
+   * empty. Other rows stay too, unless the encoding can rule them out without decoding them.
+   */
+  default long retainPossibleSuperstrings(byte[] substring, long pages, long[] bitmap) {
+    return pages;
+  }
 }

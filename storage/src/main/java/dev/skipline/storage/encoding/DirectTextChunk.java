@@ -92,6 +92,17 @@ final class DirectTextChunk extends CodedChunk {
   }
 
   @Override
+  public long retainPossibleSuperstrings(byte[] substring, long pages, long[] bitmap) {
+    if (!(strings instanceof PatternText text)) {
+      return pages;
+    }
+    CodeSet values = new CodeSet();
+    values.addRange(codes.minCode(), codes.maxCode());
+    return text.createSearch(substring)
+        .retainMatches(retainCodes(values, pages, bitmap), bitmap, getRowCount());
+  }
+
+  @Override
   public Vector readVector(int from, int to) {
     if (getNullCount() == 0) {
       return strings.readRange(from, to);

@@ -2,6 +2,8 @@ package dev.skipline.storage.encoding;
 
 import dev.skipline.core.type.SortKeys;
 import dev.skipline.storage.io.Corruption;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
 
 /**
  * A lossless mapping between the doubles of one chunk and integer keys in the same order. Key 0 is
@@ -14,6 +16,10 @@ import dev.skipline.storage.io.Corruption;
 record DoubleFormat(boolean isFloat, int scale) {
   private static final int BITS = 15;
   private static final int SAMPLE_SIZE = 32;
+
+  /** The significand bits that a double has more than a float. */
+  private static final int FLOAT_SHIFT = Double.PRECISION - Float.PRECISION;
+
   private static final double[] POWERS_OF_TEN = {
     1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14
   };
@@ -66,25 +72,40 @@ record DoubleFormat(boolean isFloat, int scale) {
     return isFloat ? (float) value : value;
   }
 
-  /** Does {@link #decodeKey} in loops simple enough for auto-vectorization. */
+  /** The SIMD form of {@link #decodeKey}. */
   void decodeKeys(long[] keys, int count, double[] output) {
-    if (scale == BITS) {
-      for (int i = isFloat ? 0 : ArrayKernels.convertSortKeys(keys, count, output);
-          i < count;
-          i++) {
-        output[i] = decodeKey(keys[i]);
-      }
-      return;
+    int i =
+        scale != BITS
+            ? decodeDecimals(keys, count, output)
+            : isFloat ? 0 : ArrayKernels.convertSortKeys(keys, count, output);
+    for (; i < count; i++) {
+      output[i] = decodeKey(keys[i]);
     }
+  }
+
+  /**
+   * Decodes whole vectors of keys and returns their number. A quotient is 0 or in the range of
+   * normal floats, so rounding its bits to the nearest even multiple of 2^29 rounds it to a float.
+   */
+  private int decodeDecimals(long[] keys, int count, double[] output) {
+    long droppedBits = isFloat ? (1L << FLOAT_SHIFT) - 1 : 0;
     double divisor = POWERS_OF_TEN[scale];
-    for (int i = 0; i < count; i++) {
-      output[i] = (double) keys[i] / divisor;
+    int i = 0;
+    for (; i <= count - Species.LONG_LANES; i += Species.LONG_LANES) {
+      LongVector bits =
+          LongVector.fromArray(Species.LONGS, keys, i)
+              .add(ROUNDING_BIAS_BITS)
+              .reinterpretAsDoubles()
+              .sub(ROUNDING_BIAS)
+              .div(divisor)
+              .reinterpretAsLongs();
+      bits.add(droppedBits >>> 1)
+          .add(bits.lanewise(VectorOperators.LSHR, FLOAT_SHIFT).and(droppedBits & 1))
+          .and(~droppedBits)
+          .reinterpretAsDoubles()
+          .intoArray(output, i);
     }
-    if (isFloat) {
-      for (int i = 0; i < count; i++) {
-        output[i] = (float) output[i];
-      }
-    }
+    return i;
   }
 
   private boolean fitsSample(double[] values, int count) {

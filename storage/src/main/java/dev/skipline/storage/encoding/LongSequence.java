@@ -76,50 +76,92 @@ abstract sealed class LongSequence
    */
   final int selectLongs(long pages, long[] bitmap, int length, long addend, long[] output) {
     int count = 0;
-    for (long rest = pages; rest != 0; rest &= rest - 1) {
-      int page = Long.numberOfTrailingZeros(rest);
-      int from = page * ColumnChunk.PAGE_ROWS;
-      int pageLength = Math.min(ColumnChunk.PAGE_ROWS, length - from);
-      int selectedCount = BitmapKernels.countPageRows(bitmap, page);
-      if (prefersBulkRead(selectedCount, pageLength)) {
-        readLongs(from, from + pageLength, addend, output, count);
-        if (selectedCount < pageLength) {
-          BitmapKernels.compressPage(bitmap, page, output, count);
-        }
-      } else {
-        int[] indexes = ReadBuffers.get().ints;
-        BitmapKernels.listPageRows(bitmap, page, indexes);
-        for (int i = 0; i < selectedCount; i++) {
-          output[count + i] = get(indexes[i]) + addend;
-        }
-      }
-      count += selectedCount;
+    for (long rest = pages; rest != 0; ) {
+      SelectedRange range = findFirstRange(rest, bitmap, length);
+      selectLongs(range, addend, output, count);
+      count += range.count();
+      rest &= ~ColumnChunk.getAllPages(range.to());
     }
     return count;
   }
 
   final int selectInts(long pages, long[] bitmap, int length, int[] output) {
     int count = 0;
-    for (long rest = pages; rest != 0; rest &= rest - 1) {
-      int page = Long.numberOfTrailingZeros(rest);
-      int from = page * ColumnChunk.PAGE_ROWS;
-      int pageLength = Math.min(ColumnChunk.PAGE_ROWS, length - from);
-      int selectedCount = BitmapKernels.countPageRows(bitmap, page);
-      if (prefersBulkRead(selectedCount, pageLength)) {
-        readInts(from, from + pageLength, output, count);
-        if (selectedCount < pageLength) {
-          BitmapKernels.compressPage(bitmap, page, output, count);
-        }
-      } else {
-        int[] indexes = ReadBuffers.get().ints;
-        BitmapKernels.listPageRows(bitmap, page, indexes);
-        for (int i = 0; i < selectedCount; i++) {
-          output[count + i] = (int) get(indexes[i]);
-        }
-      }
-      count += selectedCount;
+    for (long rest = pages; rest != 0; ) {
+      SelectedRange range = findFirstRange(rest, bitmap, length);
+      selectInts(range, output, count);
+      count += range.count();
+      rest &= ~ColumnChunk.getAllPages(range.to());
     }
     return count;
+  }
+
+  private static SelectedRange findFirstRange(long pages, long[] bitmap, int length) {
+    int firstPage = Long.numberOfTrailingZeros(pages);
+    int from = firstPage * ColumnChunk.PAGE_ROWS;
+    int runLength = Long.numberOfTrailingZeros(~(pages >>> firstPage)) * ColumnChunk.PAGE_ROWS;
+    int to = Math.min(length, from + Math.min(runLength, SelectedRange.MAX_ROWS));
+    return SelectedRange.of(bitmap, from / Long.SIZE, from, to);
+  }
+
+  /** Writes the selected values to {@code output[offset..]}, and may change one more page. */
+  final void selectLongs(SelectedRange range, long addend, long[] output, int offset) {
+    if (range.count() == range.getLength()) {
+      readLongs(range.from(), range.to(), addend, output, offset);
+    } else if (prefersBulkRead(range)) {
+      selectLongsInBulk(range, addend, output, offset);
+    } else {
+      int[] indexes = range.listIndexes();
+      for (int i = 0; i < range.count(); i++) {
+        output[offset + i] = get(indexes[i]) + addend;
+      }
+    }
+  }
+
+  final void selectInts(SelectedRange range, int[] output, int offset) {
+    if (range.count() == range.getLength()) {
+      readInts(range.from(), range.to(), output, offset);
+    } else if (prefersBulkRead(range)) {
+      selectIntsInBulk(range, output, offset);
+    } else {
+      int[] indexes = range.listIndexes();
+      for (int i = 0; i < range.count(); i++) {
+        output[offset + i] = (int) get(indexes[i]);
+      }
+    }
+  }
+
+  private boolean prefersBulkRead(SelectedRange range) {
+    return range.count() >= MIN_BULK_COUNT
+        && range.count() * getRandomAccessCost() >= range.getLength();
+  }
+
+  /** See {@link #RANDOM_ACCESS_COST}. */
+  int getRandomAccessCost() {
+    return RANDOM_ACCESS_COST;
+  }
+
+  /** Decodes each page in place and drops the unselected values. */
+  void selectLongsInBulk(SelectedRange range, long addend, long[] output, int offset) {
+    for (int start = range.from(), next = offset;
+        start < range.to();
+        start += ColumnChunk.PAGE_ROWS) {
+      SelectedRange page = range.slicePage(start);
+      readLongs(start, page.to(), addend, output, next);
+      BitmapKernels.compressValues(page, output, next);
+      next += page.count();
+    }
+  }
+
+  void selectIntsInBulk(SelectedRange range, int[] output, int offset) {
+    for (int start = range.from(), next = offset;
+        start < range.to();
+        start += ColumnChunk.PAGE_ROWS) {
+      SelectedRange page = range.slicePage(start);
+      readInts(start, page.to(), output, next);
+      BitmapKernels.compressValues(page, output, next);
+      next += page.count();
+    }
   }
 
   /** Reads the values at the strictly ascending {@code indexes[0..count)}. */

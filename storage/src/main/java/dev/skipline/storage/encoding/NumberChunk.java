@@ -170,7 +170,8 @@ final class NumberChunk extends CodedChunk {
 
   @Override
   public int readDoubles(long pages, long[] bitmap, double[] output, boolean @Nullable [] nulls) {
-    long[] keys = ReadBuffers.get().getCodes(Long.bitCount(pages) * PAGE_ROWS);
+    long[] keys =
+        ReadBuffers.get().getCodes(Math.min(output.length, (Long.bitCount(pages) + 1) * PAGE_ROWS));
     int count = readLongs(pages, bitmap, keys, nulls);
     requireNonNull(doubleFormat, "a LONG column cannot be read as doubles")
         .decodeKeys(keys, count, output);

@@ -40,10 +40,10 @@ final class PackedSequence extends LongSequence {
     for (; index < to && index % Byte.SIZE != 0; index++) {
       output[offset + index - from] = get(index) + addend;
     }
-    for (; index < to; index += ColumnChunk.PAGE_ROWS) {
-      int count = Math.min(ColumnChunk.PAGE_ROWS, to - index);
+    for (; index < to; index += SelectedRange.MAX_ROWS) {
+      int count = Math.min(SelectedRange.MAX_ROWS, to - index);
       UnpackKernels.unpackLongs(
-          copyPacked(index, count), width, count, base + addend, output, offset + index - from);
+          copyPacked(index, count), 0, width, count, base + addend, output, offset + index - from);
     }
   }
 
@@ -57,11 +57,61 @@ final class PackedSequence extends LongSequence {
     for (; index < to && (index % Byte.SIZE != 0 || width > UnpackKernels.MAX_INT_WIDTH); index++) {
       output[offset + index - from] = (int) get(index);
     }
-    for (; index < to; index += ColumnChunk.PAGE_ROWS) {
-      int count = Math.min(ColumnChunk.PAGE_ROWS, to - index);
+    for (; index < to; index += SelectedRange.MAX_ROWS) {
+      int count = Math.min(SelectedRange.MAX_ROWS, to - index);
       UnpackKernels.unpackInts(
-          copyPacked(index, count), width, count, (int) base, output, offset + index - from);
+          copyPacked(index, count), 0, width, count, (int) base, output, offset + index - from);
     }
+  }
+
+  /** A bulk read is bound by memory bandwidth, so it gets slower with the width. */
+  @Override
+  int getRandomAccessCost() {
+    return 1024 / (width + 4);
+  }
+
+  @Override
+  void selectLongsInBulk(SelectedRange range, long addend, long[] output, int offset) {
+    if (width == 0) {
+      Arrays.fill(output, offset, offset + range.count(), base + addend);
+    } else if (canCompressInts()) {
+      int[] differences = ReadBuffers.get().ints;
+      compressInts(range, 0, differences, 0);
+      ArrayKernels.widenInts(differences, range.count(), base + addend, output, offset);
+    } else {
+      super.selectLongsInBulk(range, addend, output, offset);
+    }
+  }
+
+  @Override
+  void selectIntsInBulk(SelectedRange range, int[] output, int offset) {
+    if (width == 0) {
+      Arrays.fill(output, offset, offset + range.count(), (int) base);
+    } else if (canCompressInts()) {
+      compressInts(range, (int) base, output, offset);
+    } else {
+      super.selectIntsInBulk(range, output, offset);
+    }
+  }
+
+  private boolean canCompressInts() {
+    return Species.HAS_COMPRESS && width <= UnpackKernels.MAX_INT_WIDTH;
+  }
+
+  private void compressInts(SelectedRange range, int addend, int[] output, int offset) {
+    UnpackKernels.selectInts(
+        copyPacked(range.from(), range.getLength()),
+        width,
+        range.words(),
+        range.firstWord(),
+        range.getWordCount(),
+        addend,
+        output,
+        offset);
+  }
+
+  boolean isConstant() {
+    return width == 0;
   }
 
   @Override
@@ -77,7 +127,7 @@ final class PackedSequence extends LongSequence {
     }
     int firstRange = codes.findRange(base);
     boolean usesTable = codes.findRange(maximum) - firstRange > MAX_RANGE_PASSES;
-    int batchLength = ColumnChunk.PAGE_ROWS * (usesTable ? 1 : Math.ceilDiv(Short.SIZE, width));
+    int batchLength = ColumnChunk.PAGE_ROWS * (usesTable ? 1 : Math.ceilDiv(Long.SIZE, width));
     for (int start = from; start < to; start += batchLength) {
       int count = Math.min(batchLength, to - start);
       int word = firstWord + (start - from) / Long.SIZE;

@@ -2,12 +2,17 @@ package dev.skipline.storage.encoding;
 
 import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ChecksummedFile;
+import java.util.OptionalLong;
 
 /**
  * A narrow frame of reference for all values, and exceptions for those outside it. With a frame of
- * width 0 this is the sparse encoding: one frequent value, often NULL, and the other rows.
+ * width 0 this is the sparse encoding: one frequent value, often NULL, and the other rows. No
+ * exception lies inside the frame.
  */
 final class PatchedSequence extends LongSequence {
+  /** With an exception in this many values, expanding vectors is faster than visiting bits. */
+  private static final int MAX_EXPANDED_SPARSITY = 24;
+
   private final LongSequence frame;
   private final PositionSet positions;
   private final LongSequence exceptions;
@@ -78,6 +83,136 @@ final class PatchedSequence extends LongSequence {
       for (int i = 0; i < count; i++) {
         output[offset + start - from + patches.positions[i]] = (int) patches.values[i];
       }
+    }
+  }
+
+  @Override
+  int getRandomAccessCost() {
+    return 256;
+  }
+
+  @Override
+  void selectLongsInBulk(SelectedRange range, long addend, long[] output, int offset) {
+    ReadBuffers.Level patches = ReadBuffers.get().levels[depth];
+    SelectedRange patched = selectExceptions(range, patches);
+    if (patched.count() == range.count()) {
+      exceptions.selectLongs(patched, addend, output, offset);
+      return;
+    }
+    frame.selectLongsInBulk(range, addend, output, offset);
+    if (patched.count() == 0) {
+      return;
+    }
+    exceptions.selectLongs(patched, addend, patches.values, 0);
+    SelectedRange targets = locateExceptions(range, patched, patches);
+    if (prefersExpansion(targets)) {
+      BitmapKernels.expandValues(
+          patches.values, targets.words(), targets.getWordCount(), output, offset);
+      return;
+    }
+    int[] indexes = targets.listIndexes();
+    for (int i = 0; i < targets.count(); i++) {
+      output[offset + indexes[i]] = patches.values[i];
+    }
+  }
+
+  @Override
+  void selectIntsInBulk(SelectedRange range, int[] output, int offset) {
+    ReadBuffers.Level patches = ReadBuffers.get().levels[depth];
+    SelectedRange patched = selectExceptions(range, patches);
+    if (patched.count() == range.count()) {
+      exceptions.selectInts(patched, output, offset);
+      return;
+    }
+    frame.selectIntsInBulk(range, output, offset);
+    if (patched.count() == 0) {
+      return;
+    }
+    exceptions.selectInts(patched, patches.positions, 0);
+    SelectedRange targets = locateExceptions(range, patched, patches);
+    if (prefersExpansion(targets)) {
+      BitmapKernels.expandValues(
+          patches.positions, targets.words(), targets.getWordCount(), output, offset);
+      return;
+    }
+    int[] indexes = targets.listIndexes();
+    for (int i = 0; i < targets.count(); i++) {
+      output[offset + indexes[i]] = patches.positions[i];
+    }
+  }
+
+  private static boolean prefersExpansion(SelectedRange targets) {
+    return Species.HAS_COMPRESS && targets.count() * MAX_EXPANDED_SPARSITY >= targets.getLength();
+  }
+
+  /** Returns the indexes into {@link #exceptions} of the selected values that are exceptions. */
+  private SelectedRange selectExceptions(SelectedRange range, ReadBuffers.Level patches) {
+    int rank = positions.getRank(range.from());
+    int endRank = rank + positions.readWords(range.from(), range.to(), patches);
+    concatenateBits(
+        range.words(),
+        range.firstWord(),
+        patches.positionWords,
+        0,
+        range.getWordCount(),
+        patches.childMatches,
+        rank % Long.SIZE);
+    return SelectedRange.of(patches.childMatches, 0, rank & -Long.SIZE, endRank);
+  }
+
+  /** Returns which of the selected values are exceptions, after {@link #selectExceptions}. */
+  private static SelectedRange locateExceptions(
+      SelectedRange range, SelectedRange patched, ReadBuffers.Level patches) {
+    concatenateBits(
+        patches.positionWords,
+        0,
+        range.words(),
+        range.firstWord(),
+        range.getWordCount(),
+        patches.outputWords,
+        0);
+    return new SelectedRange(patches.outputWords, 0, 0, range.count(), patched.count());
+  }
+
+  /**
+   * Writes {@code zeroCount} zeros, under 64, and then the bits of {@code words} at {@code masks}.
+   */
+  private static void concatenateBits(
+      long[] words,
+      int firstWord,
+      long[] masks,
+      int firstMask,
+      int wordCount,
+      long[] output,
+      int zeroCount) {
+    output[0] = 0;
+    for (int word = 0, position = zeroCount; word < wordCount; word++) {
+      long mask = masks[firstMask + word];
+      long bits = Long.compress(words[firstWord + word], mask);
+      output[position >>> 6] |= bits << position;
+      output[(position >>> 6) + 1] = (bits >>> 1) >>> ~position;
+      position += Long.bitCount(mask);
+    }
+  }
+
+  /** Returns the value of all but the exceptions, if the frame has only one. */
+  OptionalLong findFrameValue() {
+    return frame instanceof PackedSequence packed && packed.isConstant()
+        ? OptionalLong.of(packed.get(0))
+        : OptionalLong.empty();
+  }
+
+  int getExceptionCount() {
+    return positions.getMemberCount();
+  }
+
+  /** Like {@link #findMatches}, for the exceptions, or the other values if {@code inverted}. */
+  void markExceptions(boolean inverted, int from, int to, long[] bitmap, int firstWord) {
+    ReadBuffers.Level buffers = ReadBuffers.get().levels[depth];
+    positions.readWords(from, to, buffers);
+    long inversion = inverted ? -1L : 0;
+    for (int word = 0, wordCount = Math.ceilDiv(to - from, Long.SIZE); word < wordCount; word++) {
+      bitmap[firstWord + word] = buffers.positionWords[word] ^ inversion;
     }
   }
 

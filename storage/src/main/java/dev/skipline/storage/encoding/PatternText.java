@@ -30,6 +30,10 @@ final class PatternText implements TextSequence {
     }
   }
 
+  PatternSearch createSearch(byte[] substring) {
+    return new PatternSearch(pattern, words, substring);
+  }
+
   TextPattern getPattern() {
     return pattern;
   }

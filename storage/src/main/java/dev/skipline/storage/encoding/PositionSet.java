@@ -137,26 +137,61 @@ final class PositionSet {
   int readWords(int from, int to, ReadBuffers.Level buffers) {
     long[] words = buffers.positionWords;
     int wordCount = Math.ceilDiv(to - from, Long.SIZE);
-    int count = 0;
     if (isBitmap) {
-      byte[] bitmap = copyBitmap(from, to);
-      for (int word = 0; word < wordCount; word++) {
-        words[word] = LittleEndian.getLong(bitmap, word * Long.BYTES);
-        count += Long.bitCount(words[word]);
-      }
+      BitmapKernels.convertToWords(copyBitmap(from, to), wordCount, words);
     } else {
-      Arrays.fill(words, 0, wordCount, 0);
-      for (int start = from; start < to; start += ColumnChunk.PAGE_ROWS) {
-        int batchCount =
-            readListedPositions(
-                start, Math.min(to, start + ColumnChunk.PAGE_ROWS), buffers.positions);
-        for (int i = 0; i < batchCount; i++) {
-          words[(start - from + buffers.positions[i]) >>> 6] |= 1L << buffers.positions[i];
-        }
-        count += batchCount;
+      convertListToWords(from, to, words);
+    }
+    return BitmapKernels.countBits(words, 0, wordCount);
+  }
+
+  private void convertListToWords(int from, int to, long[] words) {
+    int firstGroup = from / GROUP_LENGTH;
+    int groupCount = (to - 1) / GROUP_LENGTH + 1 - firstGroup;
+    int firstRank = getGroupRank(firstGroup);
+    int listStart = (groupCount + 1) * Short.BYTES;
+    ReadBuffers buffers = ReadBuffers.get();
+    byte[] bytes = buffers.packed;
+    file.copyBytes(ranksOffset + firstGroup * Short.BYTES, listStart, bytes, 0);
+    file.copyBytes(
+        membersOffset + firstRank,
+        getGroupRank(firstGroup + groupCount) - firstRank,
+        bytes,
+        listStart);
+    boolean[] flags = buffers.flags;
+    int batchGroups = SelectedRange.MAX_ROWS / GROUP_LENGTH;
+    for (int batch = 0, next = listStart; batch < groupCount; batch += batchGroups) {
+      int count = Math.min(batchGroups, groupCount - batch);
+      Arrays.fill(flags, 0, count * GROUP_LENGTH, false);
+      for (int group = 0; group < count; group++) {
+        int endRank = (char) LittleEndian.getLong(bytes, (batch + group + 1) * Short.BYTES);
+        next = setFlags(bytes, next, listStart + endRank - firstRank, flags, group * GROUP_LENGTH);
+      }
+      BitmapKernels.packFlags(
+          flags, count * GROUP_LENGTH / Long.SIZE, words, batch * GROUP_LENGTH / Long.SIZE);
+    }
+    int wordCount = Math.ceilDiv(to - from, Long.SIZE);
+    if (from % GROUP_LENGTH != 0) {
+      System.arraycopy(words, from % GROUP_LENGTH / Long.SIZE, words, 0, wordCount);
+    }
+    words[wordCount - 1] &= -1L >>> -to;
+  }
+
+  /**
+   * Sets the flag at {@code offset} plus each of {@code lowBytes[from..to)}, and returns {@code
+   * to}. A step takes eight members, repeating the first in place of missing ones, so that a sparse
+   * group has no unpredictable branch.
+   */
+  private static int setFlags(byte[] lowBytes, int from, int to, boolean[] flags, int offset) {
+    for (int next = from; next < to; next += Math.min(Long.BYTES, to - next)) {
+      long members = LittleEndian.getLong(lowBytes, next);
+      long present = -1L >>> -(Math.min(Long.BYTES, to - next) * Byte.SIZE);
+      members = (members & present) | ((members & 0xFF) * 0x0101010101010101L & ~present);
+      for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+        flags[offset + ((int) (members >>> shift) & 0xFF)] = true;
       }
     }
-    return count;
+    return to;
   }
 
   /** Copies the words that overlap the range, with the bits outside it cleared. */

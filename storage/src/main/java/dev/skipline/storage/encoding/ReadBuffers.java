@@ -8,7 +8,10 @@ import java.util.Arrays;
  * package.
  */
 final class ReadBuffers {
-  private static final int CAPACITY = ColumnChunk.PAGE_ROWS;
+  /** A range, a page of slack, and a word for the alignment of each nested range. */
+  private static final int CAPACITY =
+      SelectedRange.MAX_ROWS + ColumnChunk.PAGE_ROWS + LongSequence.MAX_DEPTH * Long.SIZE;
+
   private static final int MAX_WORDS = ColumnChunk.MAX_ROWS / Long.SIZE;
 
   private static final ThreadLocal<ReadBuffers> INSTANCES =
@@ -21,6 +24,7 @@ final class ReadBuffers {
     final int[] positions = new int[CAPACITY + Long.SIZE];
     final long[] positionWords = new long[MAX_WORDS];
     final long[] childMatches = new long[MAX_WORDS + 2];
+    final long[] outputWords = new long[CAPACITY / Long.SIZE];
   }
 
   /**
@@ -31,6 +35,8 @@ final class ReadBuffers {
   final long[] longs = new long[CAPACITY];
   final int[] ints = new int[CAPACITY];
   final boolean[] flags = new boolean[CAPACITY];
+  final long[] blockBases = new long[CAPACITY / BlockedSequence.BLOCK_LENGTH];
+  final byte[] blockWidthSums = new byte[blockBases.length * Short.BYTES + Long.BYTES];
   final long[] matches = new long[MAX_WORDS];
   final Level[] levels = new Level[LongSequence.MAX_DEPTH];
   private long[] codes = {};

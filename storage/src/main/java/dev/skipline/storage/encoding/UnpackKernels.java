@@ -20,6 +20,7 @@ import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorMask;
 
 /**
  * SIMD decoding and filtering of the output of {@link BitPacker}.
@@ -30,7 +31,8 @@ import jdk.incubator.vector.ShortVector;
  * boundary, so its permutation and shifts are the same throughout a loop. No vector is passed to
  * another method, because it would be boxed whenever that method is not inlined.
  *
- * <p>The packed input starts at index 0 and is followed by {@link #PADDING_BYTES} of any content.
+ * <p>The packed input starts at index 0, or at {@code packedOffset}, and is followed by {@link
+ * #PADDING_BYTES} of any content.
  */
 public final class UnpackKernels {
   /** Filters round the count up to 64 values, and the last load reads a whole vector. */
@@ -56,12 +58,20 @@ public final class UnpackKernels {
 
   /** Writes {@code base} plus each of {@code count} values of width 1 to 26 to {@code output}. */
   public static void unpackInts(
-      byte[] packed, int width, int count, int base, int[] output, int outputOffset) {
+      byte[] packed,
+      int packedOffset,
+      int width,
+      int count,
+      int base,
+      int[] output,
+      int outputOffset) {
     ByteVector permutation =
         ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
     IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, 0) * INT_LANES);
     int i = 0;
-    for (int bit = 0; i <= count - INT_LANES; i += INT_LANES, bit += INT_LANES * width) {
+    for (int bit = packedOffset * Byte.SIZE;
+        i <= count - INT_LANES;
+        i += INT_LANES, bit += INT_LANES * width) {
       if (INT_LANES < Byte.SIZE) {
         permutation =
             ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, bit) * BYTE_LANES);
@@ -76,7 +86,44 @@ public final class UnpackKernels {
           .intoArray(output, outputOffset + i);
     }
     for (; i < count; i++) {
-      output[outputOffset + i] = base + (int) BitPacker.getValue(packed, 0, width, i);
+      output[outputOffset + i] = base + (int) BitPacker.getValue(packed, packedOffset, width, i);
+    }
+  }
+
+  /**
+   * Like {@link #unpackInts}, for only the values whose bit is set in {@code wordCount} words from
+   * {@code firstWord}. One more vector of {@code output} may change. Requires {@link
+   * Species#HAS_COMPRESS}.
+   */
+  public static void selectInts(
+      byte[] packed,
+      int width,
+      long[] bitmap,
+      int firstWord,
+      int wordCount,
+      int base,
+      int[] output,
+      int outputOffset) {
+    ByteVector permutation =
+        ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
+    IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, 0) * INT_LANES);
+    int stride = INT_LANES / Byte.SIZE * width;
+    int position = 0;
+    int next = outputOffset;
+    for (int word = 0; word < wordCount; word++) {
+      long bits = bitmap[firstWord + word];
+      for (int lane = 0; lane < Long.SIZE; lane += INT_LANES, position += stride) {
+        long laneBits = (bits >>> lane) & ((1L << INT_LANES) - 1);
+        permutation
+            .selectFrom(ByteVector.fromArray(BYTES, packed, position))
+            .reinterpretAsInts()
+            .lanewise(LSHL, shifts)
+            .lanewise(LSHR, Integer.SIZE - width)
+            .add(base)
+            .compress(VectorMask.fromLong(INTS, laneBits))
+            .intoArray(output, next);
+        next += Long.bitCount(laneBits);
+      }
     }
   }
 
@@ -84,13 +131,21 @@ public final class UnpackKernels {
    * Writes {@code base} plus each of {@code count} values of a positive width to {@code output}.
    */
   public static void unpackLongs(
-      byte[] packed, int width, int count, long base, long[] output, int outputOffset) {
+      byte[] packed,
+      int packedOffset,
+      int width,
+      int count,
+      long base,
+      long[] output,
+      int outputOffset) {
     ByteVector permutation =
         ByteVector.fromArray(BYTES, LONG_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
     LongVector shifts =
         LongVector.fromArray(LONGS, LONG_SHIFTS, getTableRow(width, 0) * LONG_LANES);
     int i = 0;
-    for (int bit = 0; i <= count - LONG_LANES; i += LONG_LANES, bit += LONG_LANES * width) {
+    for (int bit = packedOffset * Byte.SIZE;
+        i <= count - LONG_LANES;
+        i += LONG_LANES, bit += LONG_LANES * width) {
       if (LONG_LANES < Byte.SIZE) {
         permutation =
             ByteVector.fromArray(BYTES, LONG_PERMUTATIONS, getTableRow(width, bit) * BYTE_LANES);
@@ -105,7 +160,7 @@ public final class UnpackKernels {
           .intoArray(output, outputOffset + i);
     }
     for (; i < count; i++) {
-      output[outputOffset + i] = base + BitPacker.getValue(packed, 0, width, i);
+      output[outputOffset + i] = base + BitPacker.getValue(packed, packedOffset, width, i);
     }
   }
 

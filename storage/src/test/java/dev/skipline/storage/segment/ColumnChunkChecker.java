@@ -2,15 +2,19 @@ package dev.skipline.storage.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.RandomColumns;
+import dev.skipline.storage.encoding.CodeSet;
 import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -37,6 +41,9 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
           chunk.get(), from, Math.min(rowCount, from + random.nextInt(2 << (2 * trial + 1))));
       checkGather(chunk.get(), drawRows());
       checkSelection(chunk.get());
+      if (expected instanceof TextVector text) {
+        checkSubstringSearch(chunk.get(), text);
+      }
       checkFilter(chunk.get(), generator.createDomain(expected));
     }
   }
@@ -97,12 +104,50 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
             dictionary.isNull(code + 1)
                 || RandomColumns.compareRows(dictionary, code, dictionary, code + 1) <= 0);
     boolean[] matchingCodes = new boolean[chunk.getCodeCount()];
+    CodeSet matching = new CodeSet();
+    int frequentCode = chunk.findFrequentCode();
+    int mode = generator.getRandom().nextInt(frequentCode < 0 ? 1 : 3);
     for (int code = 0; code < matchingCodes.length; code++) {
-      matchingCodes[code] = generator.getRandom().nextBoolean();
+      matchingCodes[code] =
+          mode == 0 ? generator.getRandom().nextBoolean() : (code == frequentCode) == (mode == 1);
+      if (matchingCodes[code]) {
+        matching.addRange(code, code);
+      }
     }
     checkRetention(
         row -> matchingCodes[codes[row]],
-        (pages, bitmap) -> chunk.retainCodes(matchingCodes, pages, bitmap));
+        (pages, bitmap) -> chunk.retainCodes(matching, pages, bitmap));
+    if (frequentCode >= 0) {
+      assertThat(2 * Arrays.stream(codes).filter(code -> code == frequentCode).count())
+          .isGreaterThan(rowCount);
+    }
+    checkEach(
+        rowCount,
+        "common code",
+        row -> {
+          int commonCode = chunk.findCommonCode(getPageBit(row));
+          return commonCode < 0 || commonCode == codes[row];
+        });
+  }
+
+  /** The search is exact on pattern-encoded strings. */
+  private void checkSubstringSearch(ColumnChunk chunk, TextVector text) {
+    SplittableRandom random = generator.getRandom();
+    IntFunction<byte[]> strings =
+        row ->
+            text.isNull(row)
+                ? new byte[0]
+                : Arrays.copyOfRange(text.bytes(), text.starts()[row], text.ends()[row]);
+    byte[] source = Bytes.concat(strings.apply(random.nextInt(text.size())), new byte[] {'1'});
+    int start = random.nextInt(source.length);
+    byte[] substring =
+        Arrays.copyOfRange(
+            source, start, Math.min(source.length, start + (1 << random.nextInt(6))));
+    if (chunk.toString().startsWith("text pattern")) {
+      checkRetention(
+          row -> Bytes.indexOf(strings.apply(row), substring) >= 0,
+          (pages, bitmap) -> chunk.retainPossibleSuperstrings(substring, pages, bitmap));
+    }
   }
 
   private void checkFilter(ColumnChunk chunk, Domain domain) {
@@ -163,7 +208,10 @@ record ColumnChunkChecker(Supplier<ColumnChunk> opener, Vector expected, RandomC
   private int[] drawRows() {
     SplittableRandom random = generator.getRandom();
     int period = new int[] {1, 1, 2, 20, 400}[random.nextInt(5)];
-    return IntStream.range(0, expected.size()).filter(_ -> random.nextInt(period) == 0).toArray();
+    boolean skipsNulls = random.nextInt(3) == 0;
+    return IntStream.range(0, expected.size())
+        .filter(row -> random.nextInt(period) == 0 && !(skipsNulls && expected.isNull(row)))
+        .toArray();
   }
 
   private int getPageStart(int page) {
