@@ -8,9 +8,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/**
- * Compares the two-pass plan for top-N groups with the full aggregation that pruning off selects.
- */
+/** Compares the plans for top-N groups with the full aggregation that pruning off selects. */
 class TopGroupsTest {
   private static final int ROW_COUNT = 300_000;
 
@@ -48,13 +46,80 @@ class TopGroupsTest {
         }
       }
       assertThat(
-              cluster
-                  .queryRows(
-                      "EXPLAIN (ANALYZE, FORMAT JSON) SELECT id, count(*) FROM t GROUP BY 1 ORDER BY 2 DESC LIMIT 5")
-                  .getFirst())
+              countRowsRead(
+                  cluster, "SELECT id, count(*) FROM t GROUP BY 1 ORDER BY 2 DESC LIMIT 5"))
           .as("two passes and no fallback")
-          .containsPattern("\"rows_read\" ?: ?" + 2 * ROW_COUNT + "\\b");
+          .isEqualTo(2 * ROW_COUNT);
     }
+  }
+
+  /**
+   * Each day is a source of its own, with weights that drift, change sign, overflow or are NULL.
+   */
+  @Test
+  void truncatedTopGroupsEqualFullAggregation() throws Exception {
+    try (TestCluster cluster = TestCluster.start(3, 1);
+        Connection connection = cluster.connect();
+        Connection unpruned = cluster.connect()) {
+      cluster.executeSql(
+          "CREATE TABLE d (time timestamp, steady text, drifting int, amount numeric(10, 2), huge bigint, sparse int) WITH (time_column = 'time')");
+      cluster.executeSql(
+          "CREATE MATERIALIZED VIEW daily AS SELECT date_trunc('day', time), drifting, count(*), sum(amount) FROM d GROUP BY 1, 2");
+      cluster.copyCsv("d", generateDriftingCsv());
+      TestCluster.executeSql(unpruned, "SET skipline.pruning = off");
+      for (String aggregate :
+          List.of(
+              "count(*)",
+              "count(sparse)",
+              "sum(amount)",
+              "sum(-amount)",
+              "sum(huge)",
+              "sum(sparse)")) {
+        for (String key : List.of("steady", "drifting", "drifting + 1")) {
+          for (String ending : List.of("NULLS FIRST, 1 LIMIT 3", "NULLS LAST, 1 LIMIT 60")) {
+            String sql =
+                "SELECT %s, %s, avg(amount) FROM d GROUP BY 1 ORDER BY 2 DESC %s"
+                    .formatted(key, aggregate, ending);
+            assertThat(TestCluster.queryRows(connection, sql))
+                .as(sql)
+                .isEqualTo(TestCluster.queryRows(unpruned, sql));
+          }
+        }
+      }
+      String template = "SELECT %s, count(*), max(huge) FROM d GROUP BY 1 ORDER BY 2 DESC LIMIT 20";
+      assertThat(countRowsRead(cluster, template.formatted("steady"))).isEqualTo(ROW_COUNT);
+      assertThat(countRowsRead(cluster, template.formatted("drifting")))
+          .as("candidates that a day has omitted are read again")
+          .isBetween(ROW_COUNT + 1L, 2L * ROW_COUNT);
+    }
+  }
+
+  private static long countRowsRead(TestCluster cluster, String sql) throws Exception {
+    String plan = cluster.queryRows("EXPLAIN (ANALYZE, FORMAT JSON) " + sql).getFirst();
+    return Long.parseLong(plan.replaceFirst("(?s).*?\"rows_read\" ?: ?(\\d+).*", "$1"));
+  }
+
+  /** Keys are Zipf-distributed. One {@code drifting} key in five changes its rank every day. */
+  private static String generateDriftingCsv() {
+    Random random = new Random(1);
+    StringBuilder csv = new StringBuilder();
+    for (int row = 0; row < ROW_COUNT; row++) {
+      int day = 1 + row % 4;
+      int rank = (int) Math.pow(20_000, random.nextDouble());
+      csv.append(
+              String.join(
+                  ",",
+                  "2026-01-0" + day,
+                  rank == 2 ? "" : "name" + rank,
+                  rank == 3 && day > 1
+                      ? ""
+                      : Integer.toString(rank % 5 == 0 ? (rank + 5000 * day) % 20_000 : rank),
+                  Integer.toString(rank % 7 == day ? -40 : random.nextInt(20)),
+                  Long.toString(rank % 900 == 17 ? random.nextLong() : 1000),
+                  rank % 11 == day && rank < 30 ? "" : "7"))
+          .append('\n');
+    }
+    return csv.toString();
   }
 
   /** One row in ten has one of 500 frequent keys, one of which is NULL. */

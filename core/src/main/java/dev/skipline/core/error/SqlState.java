@@ -67,6 +67,8 @@ public enum SqlState {
   TOO_MANY_CONNECTIONS("53300"),
   PROGRAM_LIMIT_EXCEEDED("54000"),
   STATEMENT_TOO_COMPLEX("54001"),
+  /** Makes a broker choose another plan; no client receives it. */
+  TOO_MANY_GROUPS("54S01"),
   OBJECT_NOT_IN_PREREQUISITE_STATE("55000"),
   QUERY_CANCELED("57014"),
   ADMIN_SHUTDOWN("57P01"),

@@ -14,4 +14,8 @@ public record AggregateCall(
     List<Expression> arguments,
     boolean distinct,
     Expression filter,
-    DataType type) {}
+    DataType type) {
+  public static final AggregateCall COUNT_ROWS =
+      new AggregateCall(
+          AggregateFunction.COUNT, List.of(), false, Expression.TRUE, DataType.BIGINT);
+}

@@ -37,7 +37,7 @@ final class DistinctSketchAccumulator implements Accumulator {
 
   @Override
   public void addValues(int[] groupIds, Batch values) {
-    long[] hashes = ValueHashes.hashRows(values.columns(), values.rowCount());
+    long[] hashes = ValueHashes.hashValues(values.getColumn(0), values.rowCount());
     boolean[] nulls = values.getColumn(0).nulls();
     for (int row = 0; row < hashes.length; row++) {
       if (nulls == null || !nulls[row]) {

@@ -52,6 +52,11 @@ public final class PartialMerger implements AutoCloseable {
     }
   }
 
+  /** Whether a key may repeat in {@link #buildPartialBatches}. */
+  public boolean isPartitioned() {
+    return partitions != null;
+  }
+
   private PartitionedPartials getPartitions() {
     if (partitions == null) {
       partitions = new PartitionedPartials(aggregatorFactory, budget);

@@ -74,14 +74,11 @@ public final class PartialPartitioner {
     if (!splitsByValue(groups)) {
       return groups.keys().isEmpty() ? List.of(selectSoleRow(groups, results, budget)) : results;
     }
-    AggregateCall count =
-        new AggregateCall(
-            AggregateFunction.COUNT, List.of(), false, Expression.TRUE, DataType.BIGINT);
     List<ScanOutput.StoredState> counts =
         IntStream.range(0, groups.aggregates().size())
             .mapToObj(index ->
                 new ScanOutput.StoredState(
-                    count,
+                    AggregateCall.COUNT_ROWS,
                     List.of(new Expression.ColumnReference(index, DataType.BIGINT)),
                     Expression.TRUE))
             .toList();

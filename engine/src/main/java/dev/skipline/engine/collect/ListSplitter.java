@@ -1,7 +1,7 @@
 package dev.skipline.engine.collect;
 
 import dev.skipline.core.vector.TextVector;
-import dev.skipline.engine.group.ValueHashes;
+import dev.skipline.engine.group.KeyHashes;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -48,7 +48,7 @@ public final class ListSplitter {
       // Bits 16 to 31: deduplication uses the lowest and the highest bits of the same hash.
       long hash =
           holdsText
-              ? ValueHashes.hashBytes(list.bytes(), offset, size)
+              ? KeyHashes.hashBytes(list.bytes(), offset, size)
               : (LittleEndian.getLong(list.bytes(), offset) * 0xC4CEB9FE1A85EC53L) >>> 32;
       int partition = (((int) hash >>> 16) * targets.length) >>> 16;
       if (size > targets[partition].length - sizes[partition]) {

@@ -1,6 +1,6 @@
 package dev.skipline.engine.collect;
 
-import dev.skipline.engine.group.ValueHashes;
+import dev.skipline.engine.group.KeyHashes;
 import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
@@ -36,7 +36,7 @@ final class TextDeduplicator extends Deduplicator {
   }
 
   private static int selectPartition(byte[] bytes, int offset, int size, int bits) {
-    return (int) ValueHashes.hashBytes(bytes, offset, size) & ((1 << bits) - 1);
+    return (int) KeyHashes.hashBytes(bytes, offset, size) & ((1 << bits) - 1);
   }
 
   /** A slot holds the high half of a hash, then the offset of its entry plus one. */
@@ -79,7 +79,7 @@ final class TextDeduplicator extends Deduplicator {
       if (count == hashes.length) {
         hashes = memory.growArray(hashes, count + 1L);
       }
-      hashes[count++] = (ValueHashes.hashBytes(entries, offset, size) & (-1L << 32)) + size;
+      hashes[count++] = (KeyHashes.hashBytes(entries, offset, size) & (-1L << 32)) + size;
       offset += size;
     }
     return count;

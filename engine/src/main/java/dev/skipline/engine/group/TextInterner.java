@@ -60,9 +60,7 @@ final class TextInterner implements ValueInterner {
       return;
     }
     hashes = memory.growArray(hashes, rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      hashes[row] = ValueHashes.hashText(text, row) & (-1L << 32);
-    }
+    KeyHashes.hashTexts(text, rowCount, hashes);
     for (int from = 0; from < rowCount; from += BLOCK_ROWS) {
       int to = Math.min(rowCount, from + BLOCK_ROWS);
       if (valueCount > MAX_CACHED_VALUES) {
@@ -100,7 +98,7 @@ final class TextInterner implements ValueInterner {
   }
 
   private int mapText(TextVector text, int row, boolean insert) {
-    long hash = hashes[row];
+    long hash = hashes[row] & (-1L << 32);
     int start = text.starts()[row];
     int end = text.ends()[row];
     int mask = slots.length - 1;

@@ -4,11 +4,10 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.skipline.core.type.Interval;
 import dev.skipline.core.type.SortKeys;
-import dev.skipline.core.vector.DoubleVector;
-import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigDecimal;
@@ -25,53 +24,39 @@ public final class ValueHashes {
 
   private ValueHashes() {}
 
-  /** Returns a well-mixed hash of each of the first {@code rowCount} rows of {@code columns}. */
-  public static long[] hashRows(List<Vector> columns, int rowCount) {
+  /** Returns a well-mixed hash of each of the first {@code rowCount} rows of {@code column}. */
+  public static long[] hashValues(Vector column, int rowCount) {
     long[] hashes = new long[rowCount];
-    for (Vector column : columns) {
-      mixColumn(column, rowCount, hashes);
+    long[] words = toWords(column, rowCount, hashes);
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] = HashCommon.murmurHash3(words[row] + 0x9E3779B97F4A7C15L);
     }
     return hashes;
   }
 
-  /** Updates {@code hashes}, which start as zeros, with one more column. */
-  public static void mixColumn(Vector column, int rowCount, long[] hashes) {
+  /** Reduces each value to one word. The result is {@code buffer} or the column's own array. */
+  static long[] toWords(Vector column, int rowCount, long[] buffer) {
+    if (column instanceof TextVector text) {
+      for (int row = 0; row < rowCount; row++) {
+        buffer[row] = HASHER.hashBytesToLong(text.bytes(), text.starts()[row], text.getLength(row));
+      }
+    } else if (column instanceof ObjectVector objects) {
+      for (int row = 0; row < rowCount; row++) {
+        buffer[row] = hashObject(objects.getValue(row));
+      }
+    } else {
+      return replaceNulls(Vectors.toSortKeys(column), column, rowCount, buffer);
+    }
+    return replaceNulls(buffer, column, rowCount, buffer);
+  }
+
+  static long[] replaceNulls(long[] words, Vector column, int rowCount, long[] buffer) {
     boolean[] nulls = column.nulls();
-    switch (column) {
-      case LongVector _, DoubleVector _ ->
-          addWords(Vectors.toSortKeys(column), nulls, rowCount, hashes);
-      case TextVector text -> {
-        for (int row = 0; row < rowCount; row++) {
-          hashes[row] += nulls != null && nulls[row] ? NULL_HASH : hashText(text, row);
-        }
-      }
-      case ObjectVector objects -> {
-        for (int row = 0; row < rowCount; row++) {
-          hashes[row] += hashObject(objects.getValue(row));
-        }
-      }
+    if (nulls == null) {
+      return words;
     }
-    scrambleBits(hashes, rowCount);
-  }
-
-  private static void addWords(long[] words, boolean @Nullable [] nulls, int count, long[] hashes) {
-    for (int row = 0; row < count; row++) {
-      hashes[row] += nulls != null && nulls[row] ? NULL_HASH : words[row];
-    }
-  }
-
-  private static void scrambleBits(long[] hashes, int count) {
-    for (int row = 0; row < count; row++) {
-      hashes[row] = HashCommon.murmurHash3(hashes[row] + 0x9E3779B97F4A7C15L);
-    }
-  }
-
-  public static long hashBytes(byte[] bytes, int offset, int length) {
-    return HASHER.hashBytesToLong(bytes, offset, length);
-  }
-
-  static long hashText(TextVector text, int row) {
-    return hashBytes(text.bytes(), text.starts()[row], text.getLength(row));
+    DenseKernels.replaceNulls(words, nulls, rowCount, NULL_HASH, buffer);
+    return buffer;
   }
 
   static long hashObject(@Nullable Object value) {

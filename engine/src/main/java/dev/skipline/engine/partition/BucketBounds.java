@@ -4,12 +4,10 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.group.ValueHashes;
 import dev.skipline.engine.vector.Vectors;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each hash bucket of a key, an upper bound on the sum of the positive weights of its rows, and
@@ -23,49 +21,42 @@ public final class BucketBounds {
   /** A <i>level</i> is the high half of a float's bits, rounded up. Levels ascend with bounds. */
   private static final int LEVEL_SHIFT = 16;
 
-  /**
-   * The buckets with the greatest bounds.
-   *
-   * @param bitmap one bit for each bucket
-   * @param maxExcludedBound a bound on all other buckets
-   * @param usedCount the number of buckets that have any weight
-   */
-  public record Selection(long[] bitmap, float maxExcludedBound, int usedCount) {}
-
   private final float[] bounds;
-  private long[] hashes = {};
 
-  /** {@code bucketCount} is a power of two, at least 64. */
+  /** {@code bucketCount} is a power of two from 64 to 2^20. */
   public BucketBounds(int bucketCount) {
     bounds = new float[bucketCount];
   }
 
-  /**
-   * Writes whether the bucket of each key is in {@code bitmap} to {@code values}, and returns them.
-   */
-  public static Vector testMembership(Vector keys, long[] bitmap, long[] values) {
-    hashKeys(keys, values);
-    for (int row = 0, count = keys.size(); row < count; row++) {
-      values[row] = (bitmap[(int) (values[row] >>> 6) & (bitmap.length - 1)] >>> values[row]) & 1;
+  /** Replaces each of the {@code hashes} by whether its bucket is in {@code bitmap}. */
+  public static Vector testMembership(long[] hashes, int count, long[] bitmap) {
+    int mask = bitmap.length - 1;
+    for (int row = 0; row < count; row++) {
+      int bucket = toBucket(hashes[row]);
+      hashes[row] = (bitmap[(bucket >>> 6) & mask] >>> bucket) & 1;
     }
-    return new LongVector(keys.size(), values, null);
+    return new LongVector(count, hashes, null);
   }
 
-  private static void hashKeys(Vector keys, long[] hashes) {
-    Arrays.fill(hashes, 0, keys.size(), 0);
-    ValueHashes.mixColumn(keys, keys.size(), hashes);
+  /** Returns the bucket before it is reduced modulo the bucket count. */
+  private static int toBucket(long hash) {
+    return (int) (hash >>> 44);
   }
 
-  public void addRows(Vector keys, LongVector weights, float nullWeight) {
-    hashes = LongArrays.grow(hashes, keys.size(), 0);
-    hashKeys(keys, hashes);
+  public void addRows(long[] hashes, LongVector weights, float nullWeight) {
     long[] values = weights.values();
+    int count = weights.size();
+    float[] sums = bounds;
+    int mask = sums.length - 1;
+    for (int row = 0; row < count; row++) {
+      int bucket = toBucket(hashes[row]) & mask;
+      sums[bucket] = (sums[bucket] + (float) (values[row] & ~(values[row] >> 63))) * ROUND_UP;
+    }
     boolean[] nulls = weights.nulls();
-    for (int row = 0, count = keys.size(); row < count; row++) {
-      long positive = values[row] & ~(values[row] >> 63);
-      addWeight(
-          (int) hashes[row] & (bounds.length - 1),
-          nulls != null && nulls[row] ? nullWeight : (float) positive);
+    for (int row = 0; nulls != null && nullWeight > 0 && row < count; row++) {
+      if (nulls[row]) {
+        addWeight(toBucket(hashes[row]) & mask, nullWeight);
+      }
     }
   }
 
@@ -110,24 +101,42 @@ public final class BucketBounds {
     }
   }
 
-  /** Selects at most {@code maxCount} buckets. */
-  public Selection selectGreatest(int maxCount) {
+  /** Returns a weight that the group of the given {@code rank} probably exceeds. */
+  public double estimateThreshold(int rank) {
     int[] countsByLevel = new int[toLevel(Float.POSITIVE_INFINITY) + 1];
     for (float bound : bounds) {
       countsByLevel[toLevel(bound)]++;
     }
-    int excludedLevel = countsByLevel.length - 1;
-    int count = countsByLevel[excludedLevel];
-    while (count <= maxCount && excludedLevel > 0) {
-      count += countsByLevel[--excludedLevel];
+    // The median is what the other groups of a bucket typically add.
+    return 0.8
+        * (findNthGreatest(countsByLevel, rank)
+            - findNthGreatest(countsByLevel, bounds.length / 2));
+  }
+
+  private static double findNthGreatest(int[] countsByLevel, int rank) {
+    int level = countsByLevel.length;
+    for (int count = 0; count < rank && level > 0; count += countsByLevel[level]) {
+      level--;
     }
+    return fromLevel(level);
+  }
+
+  /**
+   * Returns a bitmap of the buckets whose bound is {@code threshold} or more, or null if they are
+   * none or more than {@code maxShare} of those with any weight.
+   */
+  public long @Nullable [] selectAtLeast(double threshold, double maxShare) {
     long[] bitmap = new long[bounds.length / Long.SIZE];
+    int selectedCount = 0;
+    int usedCount = 0;
     for (int bucket = 0; bucket < bounds.length; bucket++) {
-      if (toLevel(bounds[bucket]) > excludedLevel) {
+      usedCount += -Float.floatToRawIntBits(bounds[bucket]) >>> 31;
+      if (bounds[bucket] >= threshold) {
         bitmap[bucket >>> 6] |= 1L << bucket;
+        selectedCount++;
       }
     }
-    return new Selection(bitmap, fromLevel(excludedLevel), bounds.length - countsByLevel[0]);
+    return selectedCount > 0 && selectedCount <= maxShare * usedCount ? bitmap : null;
   }
 
   private static int toLevel(float bound) {

@@ -9,7 +9,7 @@ import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
-import dev.skipline.engine.group.ValueHashes;
+import dev.skipline.engine.group.KeyHashes;
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.io.LittleEndian;
@@ -47,7 +47,7 @@ public final class RowPacker {
    */
   public static Batch packBatch(Batch batch, int keyCount) {
     RowPacker packer =
-        new RowPacker(ValueHashes.hashRows(batch.columns().subList(0, keyCount), batch.rowCount()));
+        new RowPacker(KeyHashes.hashRows(batch.columns().subList(0, keyCount), batch.rowCount()));
     Vector cells = packer.packColumns(batch.columns().stream().map(ColumnLayout::of).toList());
     Vector headers = LongVector.of(packer.headers.toLongArray());
     return new Batch(

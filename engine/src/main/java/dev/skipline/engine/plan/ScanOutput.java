@@ -28,17 +28,23 @@ public sealed interface ScanOutput {
   record MergedGroups(List<Expression> keys, List<StoredState> states) implements ScanOutput {}
 
   /**
-   * Serialized {@code BucketBounds} of a LONG {@code weight} by {@code key}.
+   * The {@code TruncatedPartials} of {@code groups}, a {@link Groups} or {@link MergedGroups}. The
+   * scan may fail with TOO_MANY_GROUPS above {@link #MAX_GROUP_COUNT} groups.
+   */
+  record LeadingGroups(ScanOutput groups, GroupRanking ranking) implements ScanOutput {
+    public static final int MAX_GROUP_COUNT = 80_000;
+  }
+
+  /**
+   * Serialized {@code BucketBounds} of a LONG {@code weight} by {@code keys}.
    *
    * @param nullsFirst whether a NULL weight counts as infinite instead of 0
    */
-  record GroupBounds(
-      Expression.ColumnReference key, Expression weight, boolean nullsFirst, int bucketCount)
+  record GroupBounds(List<Expression> keys, Expression weight, boolean nullsFirst, int bucketCount)
       implements ScanOutput {}
 
-  /** The {@code groups} whose {@code key} is in one of the hash {@code buckets}, a bitmap. */
-  record CandidateGroups(Groups groups, Expression.ColumnReference key, long[] buckets)
-      implements ScanOutput {}
+  /** The {@code groups} whose keys are in one of the hash {@code buckets}, a bitmap. */
+  record CandidateGroups(Groups groups, long[] buckets) implements ScanOutput {}
 
   /**
    * The stored states of {@code aggregate}, whose own arguments and filter are not evaluated.

@@ -24,16 +24,18 @@ final class BucketBoundsBuilder implements ResultBuilder {
   public Collector createCollector(ChunkReader reader) {
     memory.reserveBytes((long) Float.BYTES * output.bucketCount());
     BucketBounds bounds = new BucketBounds(output.bucketCount());
-    ColumnReader key = reader.getColumn(output.key());
+    KeyHasher keys = new KeyHasher(output.keys(), reader);
     ChunkExpression weight = new ChunkExpression(output.weight(), reader);
     float nullWeight = output.nullsFirst() ? Float.POSITIVE_INFINITY : 0;
     return new Collector() {
       @Override
       public void collectRows(FileId segmentId, RowSelection selection) {
-        weight.prepareChunk(selection.countRows());
+        int rowCount = selection.countRows();
+        keys.prepareChunk(rowCount);
+        weight.prepareChunk(rowCount);
         selection.forEachBlock(block ->
             bounds.addRows(
-                key.readTransient(block), (LongVector) weight.readTransient(block), nullWeight));
+                keys.hashRows(block), (LongVector) weight.readTransient(block), nullWeight));
       }
 
       @Override

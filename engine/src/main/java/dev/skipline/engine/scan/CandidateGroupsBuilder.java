@@ -12,13 +12,13 @@ record CandidateGroupsBuilder(ScanOutput.CandidateGroups output, ResultBuilder g
   @Override
   public Collector createCollector(ChunkReader reader) {
     Collector collector = groups.createCollector(reader);
-    ColumnReader key = reader.getColumn(output.key());
-    long[] buffer = new long[RowBlock.MAX_ROWS];
+    KeyHasher keys = new KeyHasher(output.groups().keys(), reader);
     return new Collector() {
       @Override
       public void collectRows(FileId segmentId, RowSelection selection) {
+        keys.prepareChunk(selection.countRows());
         selection.retainRows(block ->
-            BucketBounds.testMembership(key.readTransient(block), output.buckets(), buffer));
+            BucketBounds.testMembership(keys.hashRows(block), block.getCount(), output.buckets()));
         if (!selection.isEmpty()) {
           collector.collectRows(segmentId, selection);
         }

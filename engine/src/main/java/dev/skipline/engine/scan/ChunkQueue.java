@@ -1,7 +1,6 @@
 package dev.skipline.engine.scan;
 
 import dev.skipline.core.vector.Batch;
-import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
@@ -54,21 +53,24 @@ final class ChunkQueue {
           isPaged
               ? new RowResultBuilder(rows, memory, resultBytes)
               : new TopRowsBuilder(rows, memory);
-      case ScanOutput.Groups grouping ->
-          new GroupResultBuilder(() -> new Aggregator(grouping, memory), memory);
+      case ScanOutput.Groups _, ScanOutput.MergedGroups _ ->
+          new GroupResultBuilder(output, true, memory);
+      case ScanOutput.LeadingGroups leading ->
+          new LeadingGroupsBuilder(
+              leading.ranking(), new GroupResultBuilder(leading.groups(), false, memory));
       case ScanOutput.GroupBounds bounds -> new BucketBoundsBuilder(bounds, memory);
       case ScanOutput.CandidateGroups candidates ->
           new CandidateGroupsBuilder(candidates, createBuilder(candidates.groups(), memory));
-      case ScanOutput.MergedGroups grouping ->
-          new GroupResultBuilder(() -> new Aggregator(grouping, memory), memory);
     };
   }
 
   /**
-   * Returns the next chunk for a lane that works on {@code current}, or null at the end. A lane
-   * that gets a chunk of another group has joined that group.
+   * Returns the next chunk for a lane that had {@code previous}, or null at the end. A lane that
+   * gets a chunk of another group has joined that group.
    */
-  synchronized ResultGroup.@Nullable Assignment takeChunk(@Nullable ResultGroup current) {
+  synchronized ResultGroup.@Nullable Assignment takeChunk(
+      ResultGroup.@Nullable Assignment previous) {
+    ResultGroup current = previous == null ? null : previous.group();
     while (remainingChunks > 0) {
       ResultGroup group = selectGroup(current);
       if (group.getBuilder().isComplete()) {
@@ -78,7 +80,7 @@ final class ChunkQueue {
       } else {
         countTaken(1);
         group.addLanes(group.equals(current) ? 0 : 1);
-        return group.takeChunk();
+        return isPaged ? group.takeFirstChunk() : group.takeChunkAfter(previous);
       }
     }
     return null;

@@ -1,10 +1,13 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.aggregate.PartitionedPartials;
 import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.part.FileId;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +23,7 @@ final class GroupResultBuilder implements ResultBuilder {
   private static final long MAX_MERGED_BATCH_BYTES = 3 << 20;
 
   private final Supplier<Aggregator> aggregatorFactory;
+  private final boolean allowsPartitions;
   private final MemoryBudget memory;
 
   /** The groups of the lanes that never partitioned theirs. */
@@ -33,8 +37,17 @@ final class GroupResultBuilder implements ResultBuilder {
 
   private @Nullable PartitionedPartials partitions;
 
-  GroupResultBuilder(Supplier<Aggregator> aggregatorFactory, MemoryBudget memory) {
-    this.aggregatorFactory = aggregatorFactory;
+  /**
+   * Creates a builder of {@code Groups} or {@code MergedGroups}. Unless {@code allowsPartitions} is
+   * set, the result has unique keys and is limited as in {@link ScanOutput.LeadingGroups}.
+   */
+  GroupResultBuilder(ScanOutput output, boolean allowsPartitions, MemoryBudget memory) {
+    aggregatorFactory =
+        () ->
+            output instanceof ScanOutput.Groups groups
+                ? new Aggregator(groups, memory)
+                : new Aggregator((ScanOutput.MergedGroups) output, memory);
+    this.allowsPartitions = allowsPartitions;
     this.memory = memory;
   }
 
@@ -47,8 +60,9 @@ final class GroupResultBuilder implements ResultBuilder {
   public synchronized List<Batch> buildResult(ChunkReader reader, SegmentSource segments) {
     if (unpartitionedLaneCount > 1
         && partitions == null
-        && partials.stream()
-            .allMatch(partial -> partial.estimateBytes() < MAX_MERGED_BATCH_BYTES)) {
+        && (!allowsPartitions
+            || partials.stream()
+                .allMatch(partial -> partial.estimateBytes() < MAX_MERGED_BATCH_BYTES))) {
       Aggregator merged = aggregatorFactory.get();
       while (!partials.isEmpty()) {
         Batch partial = partials.removeLast();
@@ -101,7 +115,10 @@ final class GroupResultBuilder implements ResultBuilder {
       chunkAggregator.addRows(selection);
       rowCount += selection.countRows();
       int groupCount = aggregator.getGroupCount();
-      if (groupCount < selectGroupLimit((double) rowCount / groupCount)) {
+      if (!allowsPartitions && groupCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
+        throw SqlException.of(SqlState.TOO_MANY_GROUPS, "scan has %d groups or more", groupCount);
+      }
+      if (!allowsPartitions || groupCount < selectGroupLimit((double) rowCount / groupCount)) {
         return;
       }
       chunkAggregator.flushStates();

@@ -3,18 +3,20 @@ package dev.skipline.engine.scan;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.plan.SegmentScan;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The chunks that form one partial result. The owning {@link ChunkQueue} guards its state. */
 final class ResultGroup {
-  /** One chunk to scan. */
-  record Assignment(ResultGroup group, SegmentScan scan, int chunk) {}
+  /** One chunk to scan, from the group's scan number {@code scanIndex}. */
+  record Assignment(ResultGroup group, int scanIndex, SegmentScan scan, int chunk) {}
 
   private final List<SegmentScan> scans;
   private final ResultBuilder builder;
   private final boolean reversesChunks;
+  private final int[] takenCountsByScan;
   private int remainingChunks;
-  private int scanIndex;
-  private int chunkIndex;
+  private int firstOpenScan;
+  private int firstUnstartedScan;
   private int laneCount;
   private volatile List<Batch> result = List.of();
 
@@ -22,6 +24,7 @@ final class ResultGroup {
     this.scans = scans;
     this.builder = builder;
     this.reversesChunks = reversesChunks;
+    takenCountsByScan = new int[scans.size()];
     remainingChunks = countChunks(scans);
   }
 
@@ -48,16 +51,44 @@ final class ResultGroup {
     return skipped;
   }
 
-  Assignment takeChunk() {
-    while (chunkIndex == scans.get(scanIndex).chunks().length) {
-      scanIndex++;
-      chunkIndex = 0;
+  /** Returns the first remaining chunk. */
+  Assignment takeFirstChunk() {
+    while (!hasChunks(firstOpenScan)) {
+      firstOpenScan++;
     }
+    return takeChunkOf(firstOpenScan);
+  }
+
+  /**
+   * Returns a chunk for the lane that had {@code previous}. Lanes keep to segments of their own
+   * while there are enough, since each lane must decode a segment's dictionaries.
+   */
+  Assignment takeChunkAfter(@Nullable Assignment previous) {
+    if (previous != null && previous.group.equals(this) && hasChunks(previous.scanIndex)) {
+      return takeChunkOf(previous.scanIndex);
+    }
+    while (firstUnstartedScan < scans.size()) {
+      int scanIndex = firstUnstartedScan++;
+      if (hasChunks(scanIndex)) {
+        return takeChunkOf(scanIndex);
+      }
+    }
+    return takeFirstChunk();
+  }
+
+  private boolean hasChunks(int scanIndex) {
+    return takenCountsByScan[scanIndex] < scans.get(scanIndex).chunks().length;
+  }
+
+  private Assignment takeChunkOf(int scanIndex) {
     SegmentScan scan = scans.get(scanIndex);
-    int index = reversesChunks ? scan.chunks().length - 1 - chunkIndex : chunkIndex;
-    chunkIndex++;
+    int takenCount = takenCountsByScan[scanIndex]++;
     remainingChunks--;
-    return new Assignment(this, scan, scan.chunks()[index]);
+    return new Assignment(
+        this,
+        scanIndex,
+        scan,
+        scan.chunks()[reversesChunks ? scan.chunks().length - 1 - takenCount : takenCount]);
   }
 
   /** Changes the number of lanes that work on this group, and returns the new number. */

@@ -129,7 +129,7 @@ final class ScanJob {
         if (pages != 0) {
           scanChunk(segment, next, pages);
         }
-        next = chunks.takeChunk(first.group());
+        next = chunks.takeChunk(next);
       } while (next != null
           && next.group().equals(first.group())
           && next.scan().segment().equals(first.scan().segment())

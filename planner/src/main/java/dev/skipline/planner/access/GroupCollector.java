@@ -1,5 +1,7 @@
 package dev.skipline.planner.access;
 
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialMerger;
@@ -47,7 +49,8 @@ final class GroupCollector implements AutoCloseable {
         SynopsisAggregates.answerReads(pruner, reads, output, merger::addPartial);
     List<PartRead> uncached =
         context.isCacheEnabled()
-                && !pruner.storage().expectsRemoteMerge(groups, PartRead.sumRows(unanswered))
+                && (output instanceof ScanOutput.LeadingGroups
+                    || !pruner.storage().expectsRemoteMerge(groups, PartRead.sumRows(unanswered)))
             ? addThroughCache(unanswered, output)
             : unanswered;
     if (!uncached.isEmpty()) {
@@ -263,6 +266,16 @@ final class GroupCollector implements AutoCloseable {
       byteCount = 0;
       complete = false;
     }
+  }
+
+  /**
+   * Returns partials with unique keys, or throws TOO_MANY_GROUPS if one table does not hold them.
+   */
+  List<Batch> buildMergedPartials() {
+    if (remoteStream != null || merger.isPartitioned()) {
+      throw new SqlException(SqlState.TOO_MANY_GROUPS, "groups need a partitioned merge");
+    }
+    return merger.buildPartialBatches();
   }
 
   List<Batch> buildFinalBatches(GroupQuery query) {

@@ -1,7 +1,6 @@
 package dev.skipline.planner.access;
 
 import dev.skipline.core.expression.AggregateCall;
-import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.TimeBucket;
 import dev.skipline.core.schema.Projection;
@@ -26,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * columns.
  */
 final class RollupMatcher {
-  private static final AggregateCall COUNT_ROWS =
-      new AggregateCall(
-          AggregateFunction.COUNT, List.of(), false, Expression.TRUE, DataType.BIGINT);
 
   private final Projection.Rollup rollup;
   private final List<DataType> storedTypes;
@@ -153,7 +149,7 @@ final class RollupMatcher {
 
     // A value that depends on the keys alone occurs once per counted row.
     List<Expression> values = rewriteExpressions(input.values());
-    List<Expression> rowCount = findStateColumns(COUNT_ROWS);
+    List<Expression> rowCount = findStateColumns(AggregateCall.COUNT_ROWS);
     columns =
         values == null || rowCount == null
             ? null

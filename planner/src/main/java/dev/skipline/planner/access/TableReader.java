@@ -1,6 +1,7 @@
 package dev.skipline.planner.access;
 
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.schema.Projection;
@@ -60,8 +61,13 @@ public final class TableReader {
     if (query.output() instanceof ScanOutput.Rows rows) {
       return RowCursor.open(pruner, selectReads(filter, baseReads), rows);
     }
+    return BatchCursor.of(readGroups(baseReads, context.isPruningEnabled()));
+  }
+
+  private List<Batch> readGroups(List<PartRead> baseReads, boolean prunesGroups) {
     ScanOutput.Groups groups = (ScanOutput.Groups) query.output();
     RollupPlan plan = timePlanning(this::planRollups);
+    plan.steps().forEach(step -> context.getStatistics().addProjection(step.rollup().name()));
     GroupQuery groupQuery = new GroupQuery(groups, query.groupOrder(), query.groupLimit());
     List<PartRead> reads =
         selectReads(
@@ -70,19 +76,31 @@ public final class TableReader {
                 ? baseReads
                 : timePlanning(
                     () -> pruner.selectParts(Projection.BASE_ID, plan.remainingFilter())));
+    TopGroupsQuery top = prunesGroups ? TopGroupsQuery.matchQuery(groupQuery) : null;
     List<Batch> topGroups =
-        plan.steps().isEmpty() ? new TopGroupsReader(pruner, reads, groupQuery).readGroups() : null;
+        top == null
+            ? null
+            : new TopGroupsReader(pruner, cache, plan, reads, top, this::readRestrictedGroups)
+                .readGroups();
     if (topGroups != null) {
-      return BatchCursor.of(topGroups);
+      return topGroups;
     }
     try (GroupCollector collector = new GroupCollector(pruner, cache, groups)) {
       for (RollupPlan.Step step : plan.steps()) {
-        context.getStatistics().addProjection(step.rollup().name());
         collector.addReads(step.reads(), step.output());
       }
       collector.addReads(reads, groups);
-      return BatchCursor.of(collector.buildFinalBatches(groupQuery));
+      return collector.buildFinalBatches(groupQuery);
     }
+  }
+
+  private List<Batch> readRestrictedGroups(Expression restriction) {
+    Expression predicate = Expressions.combineConjuncts(List.of(query.predicate(), restriction));
+    TableQuery restricted =
+        new TableQuery(
+            query.table(), predicate, query.output(), query.groupOrder(), query.groupLimit());
+    TableReader reader = new TableReader(restricted, pruner.storage(), cache, context);
+    return reader.readGroups(pruner.selectParts(Projection.BASE_ID, reader.filter), false);
   }
 
   private RollupPlan planRollups() {

@@ -2,191 +2,145 @@ package dev.skipline.planner.access;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
-import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.filter.Filter;
-import dev.skipline.core.type.DataType;
-import dev.skipline.core.type.Representation;
+import dev.skipline.core.expression.ExpressionFactory;
+import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.aggregate.PartialMerger;
-import dev.skipline.engine.group.GroupTable;
-import dev.skipline.engine.memory.MemoryReservation;
-import dev.skipline.engine.partition.BucketBounds;
+import dev.skipline.engine.aggregate.TruncatedPartials;
+import dev.skipline.engine.plan.GroupRanking;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.planner.database.QueryStatistics;
-import dev.skipline.storage.part.Part;
-import java.math.BigDecimal;
 import java.time.Duration;
-import java.util.Comparator;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the N groups with the greatest sum or count among millions without building them all. One
- * scan bounds the aggregate for each hash bucket of a key, and a second aggregates only the buckets
- * with the greatest bounds. That is the exact answer if its N-th group exceeds every other bound.
+ * Answers a {@link TopGroupsQuery} without sending or merging all groups. Nodes return {@link
+ * TruncatedPartials}, unless the groups are too many to build: then {@link BucketedGroupsReader}
+ * takes over.
+ *
+ * @param reads the rows that {@code rollups} leave
+ * @param restrictedReader returns the query's final batches over the rows that pass one more
+ *     predicate
  */
-record TopGroupsReader(PartPruner pruner, List<PartRead> reads, GroupQuery query) {
-  private static final long MIN_ROWS = 1 << 17;
-  private static final int MAX_LIMIT = 1000;
-  private static final int ROWS_PER_BUCKET = 16;
-  private static final int MIN_BUCKET_COUNT = 1 << 16;
-  private static final int MAX_BUCKET_COUNT = 1 << 20;
+record TopGroupsReader(
+    PartPruner pruner,
+    ResultCache cache,
+    RollupPlan rollups,
+    List<PartRead> reads,
+    TopGroupsQuery top,
+    Function<Expression, List<Batch>> restrictedReader) {
+  private static final int MAX_REREAD_VALUES = 4096;
 
-  /** Bounds what the broker receives when many nodes each send an array of buckets. */
-  private static final int MAX_RECEIVED_BUCKETS = 1 << 25;
+  /** The fewest rows that had too many groups, by table ID and keys. It only selects the plan. */
+  private static final Cache<List<Object>, Long> OVERFLOW_ROW_COUNTS = createPlanCache();
 
-  private static final int BUCKETS_PER_CANDIDATE = 512;
-  private static final int SAMPLE_ROWS = 8192;
+  static <T> Cache<List<Object>, T> createPlanCache() {
+    return Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofHours(1)).build();
+  }
 
-  /** Whether most values of a column differ, by table ID and column. It only selects the plan. */
-  private static final Cache<List<Object>, Boolean> HIGH_CARDINALITY =
-      Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofHours(1)).build();
-
-  /** Returns final batches that include the query's groups, or null if this plan does not apply. */
+  /**
+   * Returns final batches that include the query's groups, or null if all groups must be merged.
+   */
   @Nullable List<Batch> readGroups() {
-    Expression weight = findWeight();
-    if (weight == null) {
-      return null;
-    }
-    for (Expression key : query.groups().keys()) {
-      if (key instanceof Expression.ColumnReference column && hasHighCardinality(column)) {
-        return readGroups(column, weight);
+    ScanOutput.Groups groups = top.query().groups();
+    List<Object> overflowKey = top.createPlanKey(pruner.table());
+    long rowCount =
+        PartRead.sumRows(reads)
+            + rollups.steps().stream().mapToLong(step -> PartRead.sumRows(step.reads())).sum();
+    Long overflowRowCount = OVERFLOW_ROW_COUNTS.getIfPresent(overflowKey);
+    if (overflowRowCount == null || 4 * rowCount < overflowRowCount) {
+      try {
+        if (groups.aggregates().stream().allMatch(AggregateStates::isStorable)) {
+          return resolveCandidates(findCandidates(groups, top.createRanking()));
+        }
+        // Collected values are too large for the broker, so this scan only counts the groups.
+        if (rollups.steps().isEmpty() && rowCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
+          var _ =
+              findCandidates(
+                  new ScanOutput.Groups(groups.keys(), List.of(AggregateCall.COUNT_ROWS)),
+                  new GroupRanking(groups.keys().size(), false, false, 1));
+        }
+        return null;
+      } catch (SqlException failure) {
+        if (failure.getState() != SqlState.TOO_MANY_GROUPS) {
+          throw failure;
+        }
+        OVERFLOW_ROW_COUNTS.put(overflowKey, rowCount);
       }
     }
-    return null;
+    return rollups.steps().isEmpty()
+        ? new BucketedGroupsReader(pruner, reads, top).readGroups()
+        : null;
   }
 
-  private @Nullable List<Batch> readGroups(Expression.ColumnReference key, Expression weight) {
-    List<ScanTask> tasks = pruner.pruneParts(reads, _ -> 0, new QueryStatistics());
-    if (ScanTask.sumRows(tasks) < MIN_ROWS) {
+  private TruncatedPartials.@Nullable Candidates findCandidates(
+      ScanOutput.Groups groups, GroupRanking ranking) {
+    try (GroupCollector collector =
+        new GroupCollector(pruner, cache, TruncatedPartials.addBoundColumns(groups))) {
+      for (RollupPlan.Step step : rollups.steps()) {
+        collector.addReads(step.reads(), new ScanOutput.LeadingGroups(step.output(), ranking));
+      }
+      collector.addReads(reads, new ScanOutput.LeadingGroups(groups, ranking));
+      return TruncatedPartials.findCandidates(collector.buildMergedPartials(), ranking);
+    }
+  }
+
+  private @Nullable List<Batch> resolveCandidates(
+      TruncatedPartials.@Nullable Candidates candidates) {
+    if (candidates == null) {
       return null;
     }
-    BucketBounds.Selection selection = selectBuckets(tasks, key, weight);
-    // With few used buckets the groups are few too, or the N-th has no weight.
-    if (selection.usedCount() < 16 * query.limit()
-        || Float.isInfinite(selection.maxExcludedBound())) {
-      return null;
-    }
-    try (PartialMerger merger = new PartialMerger(query.groups(), pruner.context().getMemory())) {
-      scanTasks(
-          pruner.planTasks(reads, _ -> 0),
-          new ScanOutput.CandidateGroups(query.groups(), key, selection.bitmap()),
-          merger::addPartial);
-      List<Batch> candidates = query.buildFinalBatches(merger, pruner.context());
-      BigDecimal bound =
-          new BigDecimal(selection.maxExcludedBound()).movePointLeft(weight.type().scale());
-      return countGroupsAbove(candidates, bound) >= query.limit() ? candidates : null;
-    }
-  }
-
-  /** Returns a LONG expression whose sum bounds the first sort key, if the plan can apply. */
-  private @Nullable Expression findWeight() {
-    int index = query.order().isEmpty() ? -1 : getSortKey().column() - query.groups().keys().size();
-    if (index < 0
-        || !getSortKey().descending()
-        || query.limit() > MAX_LIMIT
-        || !pruner.context().isPruningEnabled()
-        || PartRead.sumRows(reads) < MIN_ROWS) {
-      return null;
-    }
-    AggregateCall call = query.groups().aggregates().get(index);
-    boolean isCount = call.function() == AggregateFunction.COUNT;
-    Expression value =
-        isCount ? new Expression.Constant(1L, DataType.BIGINT) : call.arguments().getFirst();
-    if (!isCount
-        && (call.function() != AggregateFunction.SUM
-            || value.type().getRepresentation() != Representation.LONG)) {
-      return null;
-    }
-    // A sum is NULL in a group whose rows all fail its filter.
-    Expression otherwise = new Expression.Constant(isCount ? 0L : null, value.type());
-    return call.filter().equals(Expression.TRUE)
-        ? value
-        : new Expression.Call("case", List.of(call.filter(), value, otherwise), value.type());
-  }
-
-  private SortKey getSortKey() {
-    return query.order().getFirst();
-  }
-
-  private BucketBounds.Selection selectBuckets(
-      List<ScanTask> tasks, Expression.ColumnReference key, Expression weight) {
-    long nodeCount =
-        tasks.stream()
-            .flatMap(task -> task.part().segments().get(task.segmentIndex()).replicas().stream())
-            .distinct()
-            .count();
-    long preferredCount =
-        Math.min(
-            ScanTask.sumRows(tasks) / ROWS_PER_BUCKET,
-            MAX_RECEIVED_BUCKETS / Math.clamp(nodeCount, 1, tasks.size()));
-    int bucketCount =
-        Integer.highestOneBit(Math.clamp(preferredCount, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT));
-    try (MemoryReservation memory = new MemoryReservation(pruner.context().getMemory())) {
-      memory.addBytes((long) Float.BYTES * bucketCount);
-      BucketBounds bounds = new BucketBounds(bucketCount);
-      scanTasks(
-          tasks,
-          new ScanOutput.GroupBounds(key, weight, getSortKey().nullsFirst(), bucketCount),
-          bounds::addSerialized);
-      return bounds.selectGreatest(bucketCount / BUCKETS_PER_CANDIDATE + 12 * (int) query.limit());
-    }
-  }
-
-  private int countGroupsAbove(List<Batch> groups, BigDecimal bound) {
-    int count = 0;
-    for (Batch batch : groups) {
-      for (Object value : Vectors.boxValues(batch.getColumn(getSortKey().column()))) {
-        BigDecimal number =
-            value instanceof Long integer ? BigDecimal.valueOf(integer) : (BigDecimal) value;
-        count += (number == null ? getSortKey().nullsFirst() : number.compareTo(bound) > 0) ? 1 : 0;
+    if (candidates.isComplete()) {
+      try (PartialMerger merger =
+          new PartialMerger(top.query().groups(), pruner.context().getMemory())) {
+        candidates.partials().forEach(merger::addPartial);
+        return top.query().buildFinalBatches(merger, pruner.context());
       }
     }
-    return count;
-  }
-
-  private List<Object> createCacheKey(Expression.ColumnReference column) {
-    return List.of(pruner.table().schema().id(), column);
-  }
-
-  private boolean hasHighCardinality(Expression.ColumnReference column) {
-    Boolean isHigh = HIGH_CARDINALITY.getIfPresent(createCacheKey(column));
-    if (isHigh == null) {
-      isHigh = countSampleValues(column) > SAMPLE_ROWS / 2;
-      HIGH_CARDINALITY.put(createCacheKey(column), isHigh);
+    // Typically the key is clustered, so that some sources lack it and a filter on it prunes well.
+    List<Expression> conjuncts = createKeyConjuncts(candidates.partials());
+    if (conjuncts.isEmpty()) {
+      return null;
     }
-    return isHigh;
+    List<Batch> groups = restrictedReader.apply(Expressions.combineConjuncts(conjuncts));
+    return top.findLastWeight(groups) > (double) candidates.maxExcludedWeight() ? groups : null;
   }
 
-  private int countSampleValues(Expression.ColumnReference column) {
-    Part part =
-        reads.stream()
-            .map(PartRead::part)
-            .max(Comparator.comparingLong(Part::rowCount))
-            .orElseThrow();
-    List<ScanTask> tasks =
-        pruner.pruneParts(List.of(new PartRead(part, Filter.ALL)), _ -> 0, new QueryStatistics());
-    try (GroupTable values = new GroupTable(List.of(column.type()), pruner.context().getMemory())) {
-      scanTasks(
-          tasks.subList(0, 1),
-          new ScanOutput.Rows(List.of(column), List.of(), SAMPLE_ROWS),
-          batch -> values.addKeys(batch, new int[batch.rowCount()]));
-      return values.getGroupCount();
-    }
-  }
-
-  private void scanTasks(List<ScanTask> tasks, ScanOutput output, Consumer<Batch> consumer) {
-    try (ScanStream stream = pruner.storage().startScan(tasks, output, pruner.context())) {
-      for (ScanStream.Partial partial = stream.readPartial();
-          partial != null;
-          partial = stream.readPartial()) {
-        consumer.accept(partial.batch());
+  /**
+   * Returns predicates that every row of the {@code candidates} passes. They test only plain
+   * columns, since an expression may fail on rows that the query's own predicate excludes.
+   */
+  private List<Expression> createKeyConjuncts(List<Batch> candidates) {
+    ExpressionFactory factory = new ExpressionFactory(ZoneOffset.UTC, 0);
+    List<Expression> keys = top.query().groups().keys();
+    List<Expression> conjuncts = new ArrayList<>();
+    for (int index = 0; index < keys.size(); index++) {
+      Expression key = keys.get(index);
+      Set<@Nullable Object> values = new HashSet<>();
+      for (Batch batch : candidates) {
+        values.addAll(Vectors.boxValues(batch.getColumn(index)));
+      }
+      if (key instanceof Expression.ColumnReference && values.size() <= MAX_REREAD_VALUES) {
+        List<Expression> operands = new ArrayList<>(List.of(key));
+        values.forEach(value -> operands.add(new Expression.Constant(value, key.type())));
+        Expression isMember = factory.createCall("in", operands);
+        conjuncts.add(
+            values.contains(null)
+                ? factory.createCall("or", isMember, factory.createCall("is_null", key))
+                : isMember);
       }
     }
+    return conjuncts;
   }
 }

@@ -1,0 +1,118 @@
+package dev.skipline.planner.access;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.aggregate.PartialMerger;
+import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.partition.BucketBounds;
+import dev.skipline.engine.plan.GroupRanking;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.database.QueryStatistics;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the first groups among millions without building them all. One scan bounds the aggregate
+ * for each hash bucket of the keys, and a second aggregates only the buckets with the greatest
+ * bounds. That is the exact answer if its N-th group exceeds every other bound.
+ */
+record BucketedGroupsReader(PartPruner pruner, List<PartRead> reads, TopGroupsQuery top) {
+  private static final long MIN_ROWS = 1 << 15;
+  private static final int ROWS_PER_BUCKET = 16;
+
+  /**
+   * These buckets fit the CPU cache, and suffice if the first groups are much heavier than most.
+   */
+  private static final int MIN_BUCKET_COUNT = 1 << 16;
+
+  private static final int MAX_BUCKET_COUNT = 1 << 20;
+
+  /** Bounds what the broker receives when many nodes each send an array of buckets. */
+  private static final int MAX_RECEIVED_BUCKETS = 1 << 25;
+
+  /** The table IDs and keys for which the fewest buckets have failed. It only selects the plan. */
+  private static final Cache<List<Object>, Boolean> NEEDS_MORE_BUCKETS =
+      TopGroupsReader.createPlanCache();
+
+  /** Returns final batches that include the query's groups, or null if no buckets stand out. */
+  @Nullable List<Batch> readGroups() {
+    List<ScanTask> tasks = pruner.pruneParts(reads, _ -> 0, new QueryStatistics());
+    if (ScanTask.sumRows(tasks) < MIN_ROWS) {
+      return null;
+    }
+    int bucketCount = selectBucketCount(tasks);
+    List<Object> planKey = top.createPlanKey(pruner.table());
+    if (bucketCount > MIN_BUCKET_COUNT && NEEDS_MORE_BUCKETS.getIfPresent(planKey) == null) {
+      List<Batch> groups = readGroups(tasks, MIN_BUCKET_COUNT, 0.03);
+      if (groups != null) {
+        return groups;
+      }
+      NEEDS_MORE_BUCKETS.put(planKey, true);
+    }
+    return readGroups(tasks, bucketCount, 0.25);
+  }
+
+  /** Returns null if more than {@code maxShare} of the buckets may hold the query's groups. */
+  private @Nullable List<Batch> readGroups(List<ScanTask> tasks, int bucketCount, double maxShare) {
+    GroupRanking ranking = top.createRanking();
+    try (MemoryReservation memory = new MemoryReservation(pruner.context().getMemory())) {
+      memory.addBytes((long) Float.BYTES * bucketCount);
+      BucketBounds bounds = new BucketBounds(bucketCount);
+      scanTasks(
+          tasks,
+          new ScanOutput.GroupBounds(
+              top.query().groups().keys(), top.createWeight(), ranking.nullsFirst(), bucketCount),
+          bounds::addSerialized);
+      // If the estimate is too high, the groups that it finds give a threshold that is not.
+      double threshold = bounds.estimateThreshold(ranking.limit());
+      for (int attempt = 0; attempt < 2; attempt++) {
+        long[] buckets = bounds.selectAtLeast(threshold, maxShare);
+        if (buckets == null) {
+          break;
+        }
+        List<Batch> candidates = readCandidates(buckets);
+        double lastWeight = top.findLastWeight(candidates);
+        if (lastWeight >= threshold) {
+          return candidates;
+        }
+        threshold = lastWeight;
+      }
+      return null;
+    }
+  }
+
+  private int selectBucketCount(List<ScanTask> tasks) {
+    long nodeCount =
+        tasks.stream()
+            .flatMap(task -> task.part().segments().get(task.segmentIndex()).replicas().stream())
+            .distinct()
+            .count();
+    long preferredCount =
+        Math.min(
+            ScanTask.sumRows(tasks) / ROWS_PER_BUCKET,
+            MAX_RECEIVED_BUCKETS / Math.clamp(nodeCount, 1, tasks.size()));
+    return Integer.highestOneBit(Math.clamp(preferredCount, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT));
+  }
+
+  private List<Batch> readCandidates(long[] buckets) {
+    ScanOutput.Groups groups = top.query().groups();
+    try (PartialMerger merger = new PartialMerger(groups, pruner.context().getMemory())) {
+      scanTasks(
+          pruner.planTasks(reads, _ -> 0),
+          new ScanOutput.CandidateGroups(groups, buckets),
+          merger::addPartial);
+      return top.query().buildFinalBatches(merger, pruner.context());
+    }
+  }
+
+  private void scanTasks(List<ScanTask> tasks, ScanOutput output, Consumer<Batch> consumer) {
+    try (ScanStream stream = pruner.storage().startScan(tasks, output, pruner.context())) {
+      for (ScanStream.Partial partial = stream.readPartial();
+          partial != null;
+          partial = stream.readPartial()) {
+        consumer.accept(partial.batch());
+      }
+    }
+  }
+}
