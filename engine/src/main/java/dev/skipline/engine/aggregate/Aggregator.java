@@ -222,6 +222,11 @@ public final class Aggregator implements AutoCloseable {
     states.get(input).accumulator.mergeStates(groupIds, stateColumns);
   }
 
+  /** Returns the state columns of one input for the groups {@code [from, from + count)}. */
+  public List<Vector> buildStates(int input, int from, int count) {
+    return states.get(input).accumulator.buildStates(from, count);
+  }
+
   /** See {@link GroupTable#internValues}. */
   public Vector internKeyValues(int key, Vector values) {
     return groups.internValues(key, values);

@@ -7,6 +7,7 @@ import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.StateType;
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -173,15 +174,15 @@ public final class DenseAggregator {
     return true;
   }
 
-  /** Moves the states to the aggregator. */
-  public void flushStates() {
-    mergeSlots();
+  /** Moves the states to the aggregator, and returns the IDs of their groups. */
+  public int[] flushStates() {
     offeredRowCount = 0;
+    return mergeSlots();
   }
 
-  private void mergeSlots() {
+  private int[] mergeSlots() {
     if (heldRowCount == 0) {
-      return;
+      return IntArrays.EMPTY_ARRAY;
     }
     heldRowCount = 0;
     OccupiedCodes occupied = findOccupiedCodes();
@@ -192,6 +193,7 @@ public final class DenseAggregator {
           groupIds,
           new Batch(occupied.getCount(), accumulators.get(input).buildStates(occupied)));
     }
+    return groupIds;
   }
 
   private OccupiedCodes findOccupiedCodes() {

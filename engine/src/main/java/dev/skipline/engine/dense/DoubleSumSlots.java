@@ -1,5 +1,6 @@
 package dev.skipline.engine.dense;
 
+import com.google.common.math.IntMath;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
@@ -21,8 +22,10 @@ final class DoubleSumSlots extends SlotAccumulator {
   @Override
   void resetSlots(int count) {
     super.resetSlots(count);
-    sums = DoubleArrays.grow(sums, count, 0);
-    errors = DoubleArrays.grow(errors, count, 0);
+    if (sums.length < count) {
+      sums = new double[IntMath.ceilingPowerOfTwo(count)];
+      errors = new double[sums.length];
+    }
     Arrays.fill(sums, 0, count, 0);
     Arrays.fill(errors, 0, count, 0);
   }

@@ -1,5 +1,6 @@
 package dev.skipline.engine.dense;
 
+import com.google.common.math.IntMath;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
@@ -84,7 +85,7 @@ class SlotAccumulator {
   }
 
   static long[] fillSlots(long[] reused, int count, long value) {
-    long[] states = LongArrays.grow(reused, count, 0);
+    long[] states = reused.length < count ? new long[IntMath.ceilingPowerOfTwo(count)] : reused;
     Arrays.fill(states, 0, count, value);
     return states;
   }

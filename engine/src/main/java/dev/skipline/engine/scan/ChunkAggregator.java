@@ -1,5 +1,8 @@
 package dev.skipline.engine.scan;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.filter.LongDomain;
@@ -18,14 +21,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds the selected rows of chunks to an aggregator. Rows are divided by bitmap before anything is
- * decoded: by FILTER, then into {@link UniformSubsets} and the rest, then by the NULLs of each
- * sparse column.
+ * decoded: by FILTER, then into {@link UniformSubsets} and the rest, then by the values that can
+ * change each aggregate.
  */
 final class ChunkAggregator {
   private static final int NO_GROUP = -1;
 
   /** A column with a NULL in this many rows gets its own pass over the other rows. */
   private static final int MAX_ROWS_PER_NULL = 8;
+
+  /** Limits within which finding the bound of a minimum or maximum costs less than it saves. */
+  private static final int MIN_BOUNDED_ROWS = 1024;
+
+  private static final int MAX_BOUNDED_CODES = 256;
+  private static final int MAX_BOUNDED_GROUP_SPAN = 2048;
 
   /** {@code slots} serves the input when it has its own pass. */
   private record Input(
@@ -125,6 +134,7 @@ final class ChunkAggregator {
   private void divideByInput(RowSelection selection, int group, InputSet inputSet) {
     int rowCount = selection.countRows();
     List<Input> sharingInputs = new ArrayList<>(inputSet.inputs.size());
+    List<Input> boundedInputs = new ArrayList<>();
     for (Input input : inputSet.inputs) {
       if (group != NO_GROUP && addSummary(input, group, rowCount)) {
         continue;
@@ -135,20 +145,37 @@ final class ChunkAggregator {
           input.occurrences.prepareChunk(coded);
         }
       }
-      ColumnReader sparseColumn = findSparseColumn(input, rowCount);
-      if (sparseColumn == null) {
-        sharingInputs.add(input);
+      ColumnReader column = findSeparableColumn(input, rowCount);
+      if (column != null && isBoundable(input, group, rowCount)) {
+        boundedInputs.add(input);
+      } else if (column != null
+          && column.accessPages(0).getNullCount() > reader.getRowCount() / MAX_ROWS_PER_NULL) {
+        scanDomain(selection, group, input, LongDomain.NOT_NULL);
       } else {
-        scanWithoutNulls(selection, group, input, sparseColumn);
+        sharingInputs.add(input);
       }
     }
-    if (group == NO_GROUP || !sharingInputs.isEmpty()) {
-      scanInputs(selection, group, sharingInputs, inputSet.slots, null);
+    boolean fitsSlots =
+        (group == NO_GROUP || !sharingInputs.isEmpty())
+            && scanInputs(selection, group, sharingInputs, inputSet.slots, null);
+    if (!boundedInputs.isEmpty()) {
+      int[] groupIds =
+          group != NO_GROUP
+              ? new int[] {group}
+              : fitsSlots ? inputSet.slots.byCode.flushStates() : null;
+      for (Input input : boundedInputs) {
+        input.slots.byCode.flushStates();
+        scanDomain(
+            selection,
+            group,
+            input,
+            groupIds == null ? LongDomain.NOT_NULL : findImprovingValues(input, groupIds));
+      }
     }
   }
 
-  /** Returns the column of an input that ignores NULLs, if it has enough of them to skip. */
-  private @Nullable ColumnReader findSparseColumn(Input input, int rowCount) {
+  /** Returns the numeric column of an input that ignores NULLs and can afford its own pass. */
+  private @Nullable ColumnReader findSeparableColumn(Input input, int rowCount) {
     ColumnReader column =
         input.values.size() == 1 ? input.values.getFirst().findPlainColumn() : null;
     return column != null
@@ -156,25 +183,65 @@ final class ChunkAggregator {
             && Vectors.hasSortKeys(column.getType())
             && groups.isDense()
             && rowCount >= RowBlock.MIN_BITMAP_ROWS
-            && column.accessPages(0).getNullCount() > reader.getRowCount() / MAX_ROWS_PER_NULL
         ? column
         : null;
   }
 
-  private void scanWithoutNulls(
-      RowSelection selection, int group, Input input, ColumnReader column) {
+  private boolean isBoundable(Input input, int group, int rowCount) {
+    StateType.Kind kind = aggregator.getStateType(input.index).kind();
+    return (kind == StateType.Kind.MIN || kind == StateType.Kind.MAX)
+        && reader.isPruningEnabled()
+        && (group != NO_GROUP
+            || (rowCount >= MIN_BOUNDED_ROWS && groups.getCombinationCount() <= MAX_BOUNDED_CODES));
+  }
+
+  /** Returns a superset of the values that would change the extreme of one of {@code groupIds}. */
+  private LongDomain findImprovingValues(Input input, int[] groupIds) {
+    int firstGroup = Ints.min(groupIds);
+    int span = Ints.max(groupIds) - firstGroup + 1;
+    if (span > MAX_BOUNDED_GROUP_SPAN) {
+      return LongDomain.NOT_NULL;
+    }
+    Vector extremes = aggregator.buildStates(input.index, firstGroup, span).getFirst();
+    long[] keys = Vectors.toSortKeys(extremes);
+    long least = Long.MAX_VALUE;
+    long greatest = Long.MIN_VALUE;
+    for (int group : groupIds) {
+      if (extremes.isNull(group - firstGroup)) {
+        return LongDomain.NOT_NULL;
+      }
+      least = Math.min(least, keys[group - firstGroup]);
+      greatest = Math.max(greatest, keys[group - firstGroup]);
+    }
+    LongDomain irrelevant =
+        aggregator.getStateType(input.index).kind() == StateType.Kind.MAX
+            ? LongDomain.ofRange(Long.MIN_VALUE, least)
+            : LongDomain.ofRange(greatest, Long.MAX_VALUE);
+    return irrelevant.complement().withNull(false);
+  }
+
+  /** Scans the rows in which the column of {@code input} is in {@code domain}, which lacks NULL. */
+  private void scanDomain(RowSelection selection, int group, Input input, LongDomain domain) {
+    ColumnReader column = requireNonNull(input.values.getFirst().findPlainColumn());
     RowSelection values = selection.getScratch();
-    values.copyFrom(selection);
-    long pages = values.getPages();
-    values.retainPages(
-        column.accessPages(pages).retainMatches(LongDomain.NOT_NULL, pages, values.getBitmap()));
+    long pages =
+        column
+            .accessPages(0)
+            .getPageSynopses()
+            .findPossibleMatches(domain, 0, selection.getPages());
+    values.copyPages(selection, pages);
+    values.retainPages(column.accessPages(pages).retainMatches(domain, pages, values.getBitmap()));
     if (!values.isEmpty()) {
       scanInputs(values, group, List.of(input), input.slots, column);
     }
   }
 
-  /** {@code nonNullColumn}, if given, is that of the only input, and has no NULL in these rows. */
-  private void scanInputs(
+  /**
+   * Returns whether all rows went to {@code slots}.
+   *
+   * @param nonNullColumn the column of the only input, if it has no NULL in these rows
+   */
+  private boolean scanInputs(
       RowSelection selection,
       int group,
       List<Input> inputs,
@@ -190,6 +257,7 @@ final class ChunkAggregator {
         (isUniform || groups.isDense())
             && dense.beginRows(
                 indexes, isUniform ? 1 : groups.getCombinationCount(), selection.countRows());
+    boolean[] fitsSlots = {usesSlots};
     selection.forEachBlock(block -> {
       List<Batch> values =
           nonNullColumn == null
@@ -201,6 +269,7 @@ final class ChunkAggregator {
               isUniform ? null : groups.readCombinations(block),
               block.getCount(),
               values == null ? readValues(inputs, block) : values)) {
+        fitsSlots[0] = false;
         addToGroups(
             block,
             isUniform ? Vectors.repeatValue(group, block.getCount()) : groups.assignGroups(block),
@@ -211,6 +280,7 @@ final class ChunkAggregator {
       uniformGroup[0] = group;
       dense.flushStates();
     }
+    return fitsSlots[0];
   }
 
   private void addToGroups(RowBlock block, int[] groupIds, List<Input> inputs) {

@@ -72,7 +72,12 @@ final class GroupAssigner {
       dictionaryRowCount = 0;
       isDense = false;
     }
-    System.arraycopy(chunkKeys, 0, codedKeys, 0, chunkKeys.length);
+    for (int key = 0; key < chunkKeys.length; key++) {
+      codedKeys[key] =
+          chunkKeys[key] instanceof CodedValues.Mapped mapped
+              ? internDictionary(key, mapped)
+              : chunkKeys[key];
+    }
     combinationCount = (int) product;
     dictionaryRowCount += rowCount;
     if (!isDense
@@ -83,14 +88,8 @@ final class GroupAssigner {
       Arrays.fill(groupsByCombination, 0, combinationCount, UNASSIGNED);
     }
     soleGroup = combinationCount == 1 ? mapCombinations(new int[1], 1)[0] : UNASSIGNED;
-    if (isDense) {
-      return;
-    }
-    for (int key = 0; key < codedKeys.length; key++) {
-      codedKeys[key] =
-          codedKeys[key] instanceof CodedValues.Mapped mapped
-              ? internDictionary(key, mapped)
-              : null;
+    for (int key = 0; !isDense && key < codedKeys.length; key++) {
+      codedKeys[key] = codedKeys[key] instanceof CodedValues.Mapped ? codedKeys[key] : null;
     }
   }
 

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The inner loops of aggregation into arrays. Row {@code i} updates {@code states[slots[i]]}; if
- * {@code slots} is null, each SIMD lane updates the state with its own index.
+ * {@code slots} is null, each SIMD lane updates the state with its own index. The length of a state
+ * array is a power of two, and masking an index with it replaces the slower bounds check.
  */
 public final class DenseKernels {
   private static final int[] LANE_INDEXES = Vectors.createSequence(0, INT_LANES);
@@ -85,7 +86,7 @@ public final class DenseKernels {
       return;
     }
     for (int i = 0; i < count; i++) {
-      states[slots[i]] += addend;
+      states[slots[i] & (states.length - 1)] += addend;
     }
   }
 
@@ -177,7 +178,7 @@ public final class DenseKernels {
       return;
     }
     for (int i = 0; i < count; i++) {
-      states[slots[i]] += values[i] + addend;
+      states[slots[i] & (states.length - 1)] += values[i] + addend;
     }
   }
 
@@ -195,7 +196,7 @@ public final class DenseKernels {
       return;
     }
     for (int i = 0; i < count; i++) {
-      states[slots[i]] += ((values[i] >> shift) & mask) + addend;
+      states[slots[i] & (states.length - 1)] += ((values[i] >> shift) & mask) + addend;
     }
   }
 
@@ -229,9 +230,9 @@ public final class DenseKernels {
   }
 
   private static void addDouble(int slot, double value, double[] sums, double[] errors) {
-    double oldSum = sums[slot];
-    sums[slot] = oldSum + value;
-    errors[slot] += computeRoundingError(oldSum, value);
+    double oldSum = sums[slot & (sums.length - 1)];
+    sums[slot & (sums.length - 1)] = oldSum + value;
+    errors[slot & (errors.length - 1)] += computeRoundingError(oldSum, value);
   }
 
   private static void addDoublesToLanes(
