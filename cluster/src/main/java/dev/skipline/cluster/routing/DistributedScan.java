@@ -62,6 +62,9 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   private @Nullable Future<?> renewal;
 
   private final long rowCount;
+  private final ReadShares.@Nullable Shape shape;
+  private final double readShare;
+  private long readRowCount;
   private boolean remoteMergeAllowed;
 
   /** The layout of the partials, until the one attempt to combine the held ones. */
@@ -82,6 +85,8 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   DistributedScan(Router router, List<ScanTask> tasks, ScanOutput output, QueryContext context) {
     this.router = router;
     rowCount = ScanTask.sumRows(tasks);
+    shape = ReadShares.findShape(tasks);
+    readShare = router.getReadShares().estimateShare(shape);
     this.output = output;
     this.context = context;
     remainingChunks = new long[tasks.isEmpty() ? 0 : tasks.getLast().resultGroup() + 1];
@@ -98,7 +103,8 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
         new Dispatcher<>(router, this, export ? EXPORT_REQUEST_COUNT : Integer.MAX_VALUE, context);
     dispatcher.addTasks(tasks);
     if (!tasks.isEmpty()) {
-      permitRelease = router.getAdmissionQueue(rowCount, output).acquirePermit(context);
+      permitRelease =
+          router.getAdmissionQueue((long) (rowCount * readShare), output).acquirePermit(context);
       context.getStatistics().addCount(Counter.SCANS, 1);
     }
   }
@@ -121,7 +127,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
 
   @Override
   public long getRowCount(ScanTask task) {
-    return task.rowCount();
+    return (long) (task.rowCount() * readShare);
   }
 
   @Override
@@ -158,6 +164,9 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
       }
       if (accepted == null) {
         releasePermit();
+        if (shape != null) {
+          router.getReadShares().recordShare(shape, (double) readRowCount / rowCount);
+        }
         long[] remoteChunks = new long[remainingChunks.length];
         remoteResults
             .values()
@@ -281,6 +290,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   }
 
   private void addStatistics(ScanStatistics scanned) {
+    readRowCount += scanned.rowsRead();
     QueryStatistics statistics = context.getStatistics();
     statistics.addCount(Counter.CHUNKS_READ, scanned.chunksRead());
     statistics.addCount(Counter.ROWS_READ, scanned.rowsRead());

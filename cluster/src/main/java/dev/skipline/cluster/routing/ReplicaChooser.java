@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaChooser {
   /**
-   * For comparison only: "random" ignores load and affinity, and "home" always reads the home
-   * replica.
+   * For comparison only: "random" ignores load and affinity, "affinity" keeps large tasks nearer
+   * home, and "home" always reads the home replica.
    */
   private static final String POLICY = System.getProperty("skipline.routing", "load");
 
@@ -54,6 +54,7 @@ final class ReplicaChooser {
    * left.
    */
   @Nullable RoutedNode chooseReplica(StoredFile file, long rowCount, IntPredicate excluded) {
+    double sizeWeight = POLICY.equals("affinity") ? Math.min(1, rowCount / 2e5) : 0;
     Candidate best = null;
     double bestCost = Double.POSITIVE_INFINITY;
     int homeIndex =
@@ -67,11 +68,11 @@ final class ReplicaChooser {
       }
       double cost =
           candidate.cost
-              * (i == homeIndex ? 1 : AWAY_FROM_HOME_FACTOR)
+              * (i == homeIndex ? 1 : AWAY_FROM_HOME_FACTOR + 0.4 * sizeWeight)
               * (candidate.assignedRows == 0
-                  ? NEW_NODE_FACTOR
+                  ? NEW_NODE_FACTOR - 0.6 * sizeWeight
                   : 1 + candidate.assignedRows / DOUBLING_ROWS / candidate.node.getCoreCount());
-      if (!POLICY.equals("load") && candidate.node.isHealthy()) {
+      if ((POLICY.equals("home") || POLICY.equals("random")) && candidate.node.isHealthy()) {
         cost =
             POLICY.equals("home") && i == homeIndex ? 0 : ThreadLocalRandom.current().nextDouble();
       }

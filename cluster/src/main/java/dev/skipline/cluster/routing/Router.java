@@ -34,6 +34,7 @@ public final class Router {
   static final long MIN_WIDE_SCAN_ROWS = 1 << 23;
 
   private final RpcClient client;
+  private final ReadShares readShares = new ReadShares();
   private final AdmissionQueue shortScans =
       new AdmissionQueue(64, Duration.ofSeconds(3), Duration.ofMillis(100));
   private final AdmissionQueue mediumScans =
@@ -107,6 +108,10 @@ public final class Router {
 
   void recordWideGrouping(ScanOutput.Groups groups) {
     wideGroupings.put(GroupQuery.listGroupingValues(groups), true);
+  }
+
+  ReadShares getReadShares() {
+    return readShares;
   }
 
   RpcClient getClient() {

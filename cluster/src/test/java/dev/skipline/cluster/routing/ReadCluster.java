@@ -74,7 +74,7 @@ final class ReadCluster implements AutoCloseable {
   final RemotePartStorage storage;
   private final Multiset<Integer> scansByNodeId = ConcurrentHashMultiset.create();
   final RpcClient client = new RpcClient(SECRET);
-  private final Router router = new Router(client);
+  final Router router = new Router(client);
   private final List<StorageNodeInfo> nodes = new ArrayList<>();
   private final int valueCount;
   private final List<RpcServer> servers = new ArrayList<>();

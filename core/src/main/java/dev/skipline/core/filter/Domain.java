@@ -30,6 +30,9 @@ public sealed interface Domain permits LongDomain, TextDomain {
 
   int getRangeCount();
 
+  /** Whether the domain has exactly one value besides, possibly, NULL. */
+  boolean isSingleValue();
+
   default boolean isEmpty() {
     return !includesNull() && getRangeCount() == 0;
   }

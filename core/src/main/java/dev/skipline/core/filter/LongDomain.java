@@ -48,6 +48,11 @@ public record LongDomain(long[] bounds, boolean includesNull) implements Domain 
     return bounds.length / 2;
   }
 
+  @Override
+  public boolean isSingleValue() {
+    return bounds.length == 2 && bounds[0] == bounds[1];
+  }
+
   public boolean contains(long key) {
     return overlapsRange(key, key);
   }

@@ -63,6 +63,11 @@ public record TextDomain(byte[][] bounds, boolean includesNull) implements Domai
     return (bounds.length + 1) / 2;
   }
 
+  @Override
+  public boolean isSingleValue() {
+    return bounds.length == 2 && Arrays.equals(getSuccessor(bounds[0]), bounds[1]);
+  }
+
   public boolean contains(byte[] bytes, int start, int end) {
     return countBoundsUpTo(bytes, start, end) % 2 == 1;
   }
