@@ -34,6 +34,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       AccessCommand.class,
       CatalogBenchmark.class,
+      ColdCommand.class,
       CompareCommand.class,
       FaultsCommand.class,
       HistoryCommand.class

@@ -40,7 +40,6 @@ public class ColumnBandwidthBenchmark extends Microbenchmark {
     SampleRows.writeSegment(
         path, List.of(column), _ -> Collections.nCopies(CHUNK_COUNT, values), false);
     segment = Segment.open(path);
-    segment.preload();
     operations = new ColumnOperations(segment, column);
   }
 

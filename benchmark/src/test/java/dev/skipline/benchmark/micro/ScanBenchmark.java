@@ -54,7 +54,6 @@ public class ScanBenchmark extends Microbenchmark {
                     new SplittableRandom(column).longs(ColumnChunk.MAX_ROWS, 0, 2048).toArray())),
         false);
     segment = Segment.open(path);
-    segment.preload();
   }
 
   @TearDown

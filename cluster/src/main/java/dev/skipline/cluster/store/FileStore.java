@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ public final class FileStore {
 
   /** Free space that new files must leave, for logs and metadata. */
   private static final long RESERVED_BYTES = 16 << 20;
+
+  private static final int READ_BYTES = 256 << 10;
+  private static final OpenOption DIRECT_IO = loadDirectOption();
 
   private final Path fileDirectory;
   private final Path temporaryDirectory;
@@ -169,6 +173,28 @@ public final class FileStore {
     }
   }
 
+  /**
+   * Returns whether a file matches its checksum when read with direct I/O, which evicts nothing
+   * from the page cache. Also returns false if the file system has no direct I/O.
+   */
+  boolean isIntactOnDisk(LocalFile file, IntConsumer throttle) {
+    try (FileChannel channel = FileChannel.open(getPath(file), DIRECT_IO)) {
+      return computeChecksum(channel, READ_BYTES, throttle) == file.checksum();
+    } catch (IOException | UnsupportedOperationException _) {
+      return false;
+    }
+  }
+
+  /** The JDK exports this option, but naming its class causes a warning that has no suppression. */
+  private static OpenOption loadDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException failure) {
+      throw new LinkageError("the JDK has no ExtendedOpenOption.DIRECT", failure);
+    }
+  }
+
   private boolean isIntact(LocalFile file, IntConsumer throttle) {
     try {
       return computeChecksum(getPath(file), throttle) == file.checksum();
@@ -178,13 +204,21 @@ public final class FileStore {
   }
 
   static int computeChecksum(Path path, IntConsumer throttle) throws IOException {
-    CRC32C checksum = new CRC32C();
     try (FileChannel channel = FileChannel.open(path)) {
-      ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(channel.size(), 1, 256 << 10));
-      while (channel.read(buffer.clear()) > 0) {
-        throttle.accept(buffer.position());
-        checksum.update(buffer.flip());
-      }
+      return computeChecksum(channel, Math.clamp(channel.size(), 1, READ_BYTES), throttle);
+    }
+  }
+
+  private static int computeChecksum(FileChannel channel, int readBytes, IntConsumer throttle)
+      throws IOException {
+    CRC32C checksum = new CRC32C();
+    ByteBuffer buffer = ByteBuffer.allocate(readBytes);
+    // Direct I/O refuses a read at the unaligned end of a file.
+    long remaining = channel.size();
+    while (remaining > 0 && channel.read(buffer.clear()) > 0) {
+      remaining -= buffer.position();
+      throttle.accept(buffer.position());
+      checksum.update(buffer.flip());
     }
     return (int) checksum.getValue();
   }

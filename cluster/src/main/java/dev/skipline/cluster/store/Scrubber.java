@@ -58,7 +58,9 @@ public final class Scrubber implements AutoCloseable {
         return;
       }
       rateLimiter.acquire(SEEK_COST_BYTES);
-      store.verifyFile(file.id(), rateLimiter::acquire);
+      if (!store.isIntactOnDisk(file, rateLimiter::acquire)) {
+        store.verifyFile(file.id(), rateLimiter::acquire);
+      }
     }
   }
 

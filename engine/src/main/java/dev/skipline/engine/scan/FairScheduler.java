@@ -1,5 +1,8 @@
 package dev.skipline.engine.scan;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.storage.io.DiskWaitListener;
 import java.util.PriorityQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -10,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * one within a slice. Service is wall time, which includes waits for the disk.
  *
  * <p>Long requests occupy at most one thread per core. Short requests may use additional threads,
- * so they still start at once when those threads are blocked in page faults.
+ * so they start without waiting for the end of a slice. A thread that waits for the disk does not
+ * count, so other tasks use its core meanwhile.
  */
 final class FairScheduler implements AutoCloseable {
   private static final long SLICE_NANOS = 1_000_000;
@@ -23,6 +27,9 @@ final class FairScheduler implements AutoCloseable {
 
     /** Returns the service that all tasks of the request have had. */
     long getAttainedNanos();
+
+    /** Called within {@link #runSlice} before each wait for the disk. */
+    default void recordDiskWait() {}
   }
 
   private record Entry(long attainedNanos, long sequence, Task task) implements Comparable<Entry> {
@@ -46,20 +53,48 @@ final class FairScheduler implements AutoCloseable {
   }
 
   void submitTask(Task task) {
-    Task started = enqueueAndPoll(task, 0);
-    if (started != null) {
-      threads.execute(() -> runTasks(started));
+    startWorker(enqueueAndPoll(task, 0));
+  }
+
+  /** Returns whether a request with {@code taskCount} tasks could use an idle core for another. */
+  synchronized boolean canAddTask(int taskCount) {
+    return Math.max(taskCount, runningCount + queue.size()) < coreCount;
+  }
+
+  private void startWorker(@Nullable Task task) {
+    if (task != null) {
+      Worker worker = new Worker(task);
+      threads.execute(() -> ScopedValue.where(DiskWaitListener.CURRENT, worker).run(worker));
     }
   }
 
-  synchronized boolean hasIdleCore() {
-    return runningCount + queue.size() < coreCount;
-  }
+  /** Runs tasks on one thread until none may start. */
+  private final class Worker implements Runnable, DiskWaitListener {
+    private @Nullable Task task;
 
-  private void runTasks(Task first) {
-    Task task = first;
-    while (task != null) {
-      task = enqueueAndPoll(task.runSlice(System.nanoTime() + SLICE_NANOS) ? task : null, 1);
+    Worker(Task task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      while (task != null) {
+        task = enqueueAndPoll(task.runSlice(System.nanoTime() + SLICE_NANOS) ? task : null, 1);
+      }
+    }
+
+    @Override
+    public void beginWait() {
+      requireNonNull(task).recordDiskWait();
+      startWorker(enqueueAndPoll(null, 1));
+    }
+
+    /** The slice resumes at once, so the limits may be exceeded until it ends. */
+    @Override
+    public void endWait() {
+      synchronized (FairScheduler.this) {
+        runningCount++;
+      }
     }
   }
 

@@ -20,6 +20,7 @@ public final class ScanExecutor implements AutoCloseable {
   private static final int MAX_SMALL_REQUEST_CHUNKS = 64;
 
   private final FairScheduler scheduler;
+  private final PrefetchPool prefetchPool = new PrefetchPool();
   private final int maxRequestCount;
   private final Set<ScanJob> activeJobs = ConcurrentHashMap.newKeySet();
   private final AtomicInteger pendingChunks = new AtomicInteger();
@@ -55,8 +56,9 @@ public final class ScanExecutor implements AutoCloseable {
     }
     CompletableFuture<ScanResult> result = new CompletableFuture<>();
     ChunkQueue chunks = new ChunkQueue(resultGroups, output, options, pendingChunks);
-    ScanJob job =
-        new ScanJob(chunks, options.pruning(), new SegmentSource(segments), scheduler, result);
+    SegmentSource source = new SegmentSource(segments, prefetchPool);
+    Prefetcher prefetcher = new Prefetcher(resultGroups, output, options.pruning(), source);
+    ScanJob job = new ScanJob(chunks, options.pruning(), source, prefetcher, scheduler, result);
     activeJobs.add(job);
     var _ =
         result.whenComplete((_, _) -> {
@@ -79,5 +81,6 @@ public final class ScanExecutor implements AutoCloseable {
         new SqlException(SqlState.CLUSTER_UNAVAILABLE, "storage node is shutting down");
     activeJobs.forEach(job -> job.abortScan(failure));
     scheduler.close();
+    prefetchPool.close();
   }
 }

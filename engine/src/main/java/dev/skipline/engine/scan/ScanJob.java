@@ -27,6 +27,7 @@ final class ScanJob {
   private final ChunkQueue chunks;
   private final boolean pruning;
   private final SegmentSource segments;
+  private final Prefetcher prefetcher;
   private final FairScheduler scheduler;
   private final CompletableFuture<ScanResult> result;
   private final AtomicLong attainedNanos = new AtomicLong();
@@ -38,11 +39,13 @@ final class ScanJob {
       ChunkQueue chunks,
       boolean pruning,
       SegmentSource segments,
+      Prefetcher prefetcher,
       FairScheduler scheduler,
       CompletableFuture<ScanResult> result) {
     this.chunks = chunks;
     this.pruning = pruning;
     this.segments = segments;
+    this.prefetcher = prefetcher;
     this.scheduler = scheduler;
     this.result = result;
   }
@@ -70,6 +73,11 @@ final class ScanJob {
     }
 
     @Override
+    public void recordDiskWait() {
+      prefetcher.recordDiskWait();
+    }
+
+    @Override
     public boolean runSlice(long deadlineNanos) {
       long startNanos = System.nanoTime();
       try {
@@ -79,7 +87,8 @@ final class ScanJob {
         if (scanChunks(deadlineNanos)) {
           double remainingNanos =
               attainedNanos.addAndGet(System.nanoTime() - startNanos) * chunks.getRemainingRatio();
-          if (remainingNanos / (laneCount.get() + 1) > MIN_LANE_NANOS && scheduler.hasIdleCore()) {
+          if (remainingNanos / (laneCount.get() + 1) > MIN_LANE_NANOS
+              && scheduler.canAddTask(laneCount.get())) {
             startLane();
           }
           return true;
@@ -102,6 +111,7 @@ final class ScanJob {
       while (assignment != null) {
         ResultGroup.Assignment first = assignment;
         group = first.group();
+        prefetcher.awaitChunk(first);
         assignment =
             segments
                 .readSegment(
@@ -122,6 +132,7 @@ final class ScanJob {
         Segment segment, ResultGroup.Assignment first, long deadlineNanos) {
       ResultGroup.Assignment next = first;
       do {
+        prefetcher.awaitChunk(next);
         long pages =
             pruning
                 ? ChunkFilter.probeMembershipFilters(next.scan().filter(), segment, next.chunk())

@@ -83,22 +83,31 @@ final class TopRowsBuilder implements ResultBuilder {
     }
     List<ChunkExpression> columns = ChunkExpression.compileAll(output.columns(), reader);
     List<Batch> pieces = new ArrayList<>();
+    Map<Integer, SegmentSource.ChunkRows> chunks = new LinkedHashMap<>();
     rowsByChunk.forEach((index, rows) -> {
       VisitedChunk visited = visitedChunks.get(index);
-      RowBlock block = RowBlock.ofRows(rows.toIntArray());
-      Batch piece =
-          segments.readSegment(
-              visited.segmentId,
-              segment -> {
-                reader.beginChunk(segment, visited.chunk);
-                List<Vector> vectors = new ArrayList<>(columns.size());
-                columns.forEach(column -> vectors.add(column.readVector(block)));
-                reader.endChunk(visited.readPages);
-                return new Batch(block.getCount(), vectors);
-              });
-      memory.reserveBytes(piece.estimateBytes());
-      pieces.add(piece);
+      chunks.put(
+          index,
+          new SegmentSource.ChunkRows(
+              visited.segmentId, visited.chunk, RowBlock.ofRows(rows.toIntArray())));
     });
+    Runnable readChunks =
+        () ->
+            chunks.forEach((index, chunk) -> {
+              Batch piece =
+                  segments.readSegment(
+                      chunk.segmentId(),
+                      segment -> {
+                        reader.beginChunk(segment, chunk.chunk());
+                        List<Vector> vectors = new ArrayList<>(columns.size());
+                        columns.forEach(column -> vectors.add(column.readVector(chunk.rows())));
+                        reader.endChunk(visitedChunks.get(index).readPages);
+                        return new Batch(chunk.rows().getCount(), vectors);
+                      });
+              memory.reserveBytes(piece.estimateBytes());
+              pieces.add(piece);
+            });
+    segments.runWithPrefetch(readChunks, chunks.values(), output.columns());
     return Vectors.concatenateBatches(Vectors.getTypes(output.columns()), pieces)
         .selectRows(resultOrder, resultOrder.length);
   }

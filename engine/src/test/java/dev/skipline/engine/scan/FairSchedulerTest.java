@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +23,27 @@ class FairSchedulerTest {
     @Override
     public long getAttainedNanos() {
       return attainedNanos;
+    }
+  }
+
+  @Test
+  void taskThatWaitsForDiskReleasesItsCore() throws InterruptedException {
+    int taskCount = 20;
+    CountDownLatch started = new CountDownLatch(taskCount);
+    CompletableFuture<Boolean> diskRead = new CompletableFuture<>();
+    try (FairScheduler scheduler = new FairScheduler(1)) {
+      for (int i = 0; i < taskCount; i++) {
+        scheduler.submitTask(
+            new SingleSlice(
+                ONE_SECOND,
+                () -> {
+                  started.countDown();
+                  PrefetchPool.awaitTask(diskRead);
+                }));
+      }
+      assertThat(started.await(30, TimeUnit.SECONDS)).isTrue();
+    } finally {
+      diskRead.complete(true);
     }
   }
 

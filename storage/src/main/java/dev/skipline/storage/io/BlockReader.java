@@ -25,12 +25,17 @@ final class BlockReader implements AutoCloseable {
     return channel;
   }
 
-  /** Returns {@code length} bytes at {@code offset}, in a buffer that the next call reuses. */
-  ByteBuffer readRange(ChecksummedFile file, int offset, int length) throws IOException {
+  /** Returns a buffer of {@code length} bytes, which the next call reuses. */
+  ByteBuffer getBuffer(int length) {
     if (buffer.capacity() < length) {
       buffer = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
     }
-    buffer.clear().limit(length);
+    return buffer.clear().limit(length);
+  }
+
+  /** Returns {@code length} bytes at {@code offset}, in the buffer of {@link #getBuffer}. */
+  ByteBuffer readRange(ChecksummedFile file, int offset, int length) throws IOException {
+    getBuffer(length);
     while (buffer.hasRemaining()) {
       if (getChannel(file).read(buffer, (long) offset + buffer.position()) < 0) {
         throw Corruption.createError("file " + file.getPath() + " is truncated");

@@ -1,5 +1,6 @@
 package dev.skipline.storage.io;
 
+import com.google.common.primitives.Ints;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.io.IOException;
@@ -13,11 +14,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 
 /**
  * A memory-mapped file whose blocks are each verified before their first use. Thread-safe.
@@ -26,58 +25,85 @@ import java.util.zip.CRC32C;
  * content | CRC32C of each 4 KiB of content | content length, root offset, CRC32C of these two
  * </pre>
  *
- * <p>A block is verified through a read call, so a thread that waits for the disk is in native code
- * and delays no safepoint. The mapping is used only for scalar loads and bulk copies: for those the
- * JVM turns the SIGBUS of a truncated file into an {@link InternalError}.
+ * <p>A page fault that reads the disk delays every safepoint, and reads megabytes around its page.
+ * So a block is accessed only if it was recently seen in the page cache; a missing one is requested
+ * exactly and awaited in a read call.
+ *
+ * <p>The mapping is used only for scalar loads and bulk copies: for those the JVM turns the SIGBUS
+ * of a truncated file into an {@link InternalError}.
  */
 public final class ChecksummedFile implements AutoCloseable {
   private static final int BLOCK_SHIFT = 12;
   static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
   private static final int TRAILER_BYTES = 12;
-  private static final int MAX_BLOCKS_PER_READ = 16;
-  private static final int CHECKSUMS_PER_READ = 4096;
-  private static final long RESIDENCY_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final int RESIDENCY_SAMPLE_SIZE = 8;
+  private static final int MAX_BLOCKS_PER_READ = 32;
+
+  /** Holds the checksums, the root and what precedes it if the file has a few megabytes. */
+  private static final int TAIL_BYTES = 32 << 10;
+
+  // How long a block counts as cached after a check: normally, and after recent evictions.
+  private static final long CACHE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long SHORT_CACHE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long RECENT_EVICTION_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** When a verified block of any file was last found evicted. */
+  private static final AtomicLong LAST_EVICTION_TIME =
+      new AtomicLong(System.nanoTime() - RECENT_EVICTION_NANOS);
+
   private static final ThreadLocal<BlockReader> READERS = ThreadLocal.withInitial(BlockReader::new);
 
   private final Path path;
   private final BasicFileAttributes attributes;
   private final Arena arena;
   private final ByteBuffer mapping;
+  private final long address;
+  private final int blockCount;
   private final int contentLength;
   private final int rootOffset;
 
-  /** One bit per block. A racing update can only lose a bit, which repeats a verification. */
-  private final int[] verifiedBlocks;
+  /** One bit per block. A racing update can lose a bit, which repeats a verification. */
+  private final long[] verifiedBlocks;
 
-  private volatile long residencyCheckTime = System.nanoTime();
+  /** The verified blocks that were in the page cache at some time since {@link #cacheCheckTime}. */
+  private final long[] readableBlocks;
+
+  private volatile long cacheCheckTime = System.nanoTime();
 
   @SuppressWarnings("MustBeClosedChecker") // The arena lives until close().
   public ChecksummedFile(Path path) throws IOException {
     this.path = path;
     attributes = Files.readAttributes(path, BasicFileAttributes.class);
-    long size = attributes.size();
-    checkFile(size >= TRAILER_BYTES && size <= Integer.MAX_VALUE, "invalid length");
+    checkFile(
+        attributes.size() >= TRAILER_BYTES && attributes.size() <= Integer.MAX_VALUE,
+        "invalid length");
+    int size = (int) attributes.size();
+    arena = Arena.ofShared();
     try (BlockReader reader = READERS.get()) {
-      ByteBuffer trailer = reader.readRange(this, (int) size - TRAILER_BYTES, TRAILER_BYTES);
+      MemorySegment memory =
+          reader.getChannel(this).map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
+      address = memory.address();
+      mapping = memory.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+      if (!isCached(size - TRAILER_BYTES, TRAILER_BYTES)) {
+        int tailOffset = Math.max(0, size - TAIL_BYTES);
+        awaitDisk(() -> readRange(tailOffset, size - tailOffset));
+      }
+      ByteBuffer trailer = reader.readRange(this, size - TRAILER_BYTES, TRAILER_BYTES);
       contentLength = trailer.getInt(0);
       rootOffset = trailer.getInt(Integer.BYTES);
       checkFile(
-          trailer.getInt(Long.BYTES) == computeChecksum(trailer, 0, Long.BYTES),
+          trailer.getInt(Long.BYTES)
+              == Corruption.computeChecksum(trailer.array(), trailer.arrayOffset(), Long.BYTES),
           "trailer checksum mismatch");
-      int blockCount = Math.ceilDiv(contentLength, BLOCK_BYTES);
+      blockCount = Math.ceilDiv(contentLength, BLOCK_BYTES);
       checkFile(
           size == contentLength + (long) blockCount * Integer.BYTES + TRAILER_BYTES,
           "length differs from the trailer's");
-      verifiedBlocks = new int[Math.ceilDiv(blockCount, Integer.SIZE)];
-      arena = Arena.ofShared();
-      mapping =
-          reader
-              .getChannel(this)
-              .map(FileChannel.MapMode.READ_ONLY, 0, size, arena)
-              .asByteBuffer()
-              .order(ByteOrder.LITTLE_ENDIAN);
+    } catch (IOException | RuntimeException failure) {
+      arena.close();
+      throw failure;
     }
+    verifiedBlocks = new long[Math.ceilDiv(blockCount, Long.SIZE)];
+    readableBlocks = new long[verifiedBlocks.length];
   }
 
   Path getPath() {
@@ -94,7 +120,7 @@ public final class ChecksummedFile implements AutoCloseable {
 
   /** Returns the eight bytes at {@code offset}. The content ends with eight bytes of padding. */
   public long getLong(int offset) {
-    if (!isVerified(offset >>> BLOCK_SHIFT) || !isVerified((offset + 7) >>> BLOCK_SHIFT)) {
+    if (!isReadable(offset >>> BLOCK_SHIFT) || !isReadable((offset + 7) >>> BLOCK_SHIFT)) {
       verifyRange(offset, Long.BYTES);
     }
     return mapping.getLong(offset);
@@ -117,10 +143,20 @@ public final class ChecksummedFile implements AutoCloseable {
     return bytes;
   }
 
-  /** Verifies every block that is not yet verified, and maps its page. */
-  public void preload() {
-    for (int offset = 0; offset <= contentLength - Long.BYTES; offset += BLOCK_BYTES) {
-      var _ = readBytes(offset, Long.BYTES);
+  /** Brings the part of a range that lies within the content into the page cache. */
+  public void prefetchRange(int offset, int length) {
+    int start = Math.clamp(offset, 0, contentLength);
+    int end = Math.clamp((long) offset + length, start, contentLength);
+    int firstBlock = start >>> BLOCK_SHIFT;
+    int endBlock = Math.ceilDiv(end, BLOCK_BYTES);
+    boolean hasMissingBlock = false;
+    for (int block = firstBlock; block < endBlock; block = (block | 63) + 1) {
+      long cachedBlocks = checkPageCache(block >>> 6);
+      int missingBlock = block + Long.numberOfTrailingZeros(~cachedBlocks >>> block);
+      hasMissingBlock |= missingBlock < Math.min(endBlock, (block | 63) + 1);
+    }
+    if (hasMissingBlock && start < end) {
+      readBlocks(firstBlock, endBlock - firstBlock);
     }
   }
 
@@ -131,11 +167,7 @@ public final class ChecksummedFile implements AutoCloseable {
   public <T> T readGuarded(Supplier<T> reader) {
     try (BlockReader _ = READERS.get()) {
       try {
-        long now = System.nanoTime();
-        if (now - residencyCheckTime > RESIDENCY_CHECK_INTERVAL_NANOS) {
-          residencyCheckTime = now;
-          resetIfEvicted();
-        }
+        expireCacheChecks();
         return reader.get();
       } finally {
         // The JVM delivers the InternalError of a fault asynchronously, at the latest in this call.
@@ -153,30 +185,15 @@ public final class ChecksummedFile implements AutoCloseable {
     }
   }
 
-  /**
-   * Forgets all verifications if a sampled block has left the page cache. The next access to it
-   * then verifies what the disk returns, instead of taking a page fault that reads far ahead.
-   */
-  private void resetIfEvicted() {
-    MemorySegment memory = MemorySegment.ofBuffer(mapping);
-    ThreadLocalRandom random = ThreadLocalRandom.current();
-    int[] words =
-        IntStream.range(0, verifiedBlocks.length)
-            .filter(word -> verifiedBlocks[word] != 0)
-            .toArray();
-    for (int i = 0; i < Math.min(RESIDENCY_SAMPLE_SIZE, words.length); i++) {
-      int word = words[random.nextInt(words.length)];
-      int rotation = random.nextInt(Integer.SIZE);
-      int bit =
-          (rotation
-                  + Integer.numberOfTrailingZeros(
-                      Integer.rotateRight(verifiedBlocks[word], rotation)))
-              % Integer.SIZE;
-      int block = word * Integer.SIZE + bit;
-      if (isVerified(block) && !memory.asSlice((long) block << BLOCK_SHIFT, 1).isLoaded()) {
-        Arrays.fill(verifiedBlocks, 0);
-        return;
-      }
+  private void expireCacheChecks() {
+    long now = System.nanoTime();
+    long intervalNanos =
+        now - LAST_EVICTION_TIME.get() < RECENT_EVICTION_NANOS
+            ? SHORT_CACHE_CHECK_INTERVAL_NANOS
+            : CACHE_CHECK_INTERVAL_NANOS;
+    if (now - cacheCheckTime > intervalNanos) {
+      Arrays.fill(readableBlocks, 0);
+      cacheCheckTime = now;
     }
   }
 
@@ -195,69 +212,132 @@ public final class ChecksummedFile implements AutoCloseable {
     }
   }
 
-  private boolean isVerified(int block) {
-    int word = block >>> 5;
-    return word < verifiedBlocks.length && (verifiedBlocks[word] & (1 << block)) != 0;
+  private boolean isReadable(int block) {
+    int word = block >>> 6;
+    return word < readableBlocks.length && (readableBlocks[word] & (1L << block)) != 0;
   }
 
   private void verifyRange(int offset, int length) {
     checkFile((offset | length) >= 0 && length <= contentLength - offset, "offset out of range");
     int lastBlock = (offset + length - 1) >> BLOCK_SHIFT;
     for (int block = offset >>> BLOCK_SHIFT; block <= lastBlock; block++) {
-      if (!isVerified(block)) {
-        verifyBlocks(block, lastBlock + 1 - block);
+      if (!isReadable(block)) {
+        loadBlocks(block, lastBlock + 1 - block);
       }
     }
   }
 
-  private void verifyBlocks(int firstBlock, int requiredCount) {
-    // Reading ahead by the length of the preceding verified run doubles each read of a scan.
+  /** Makes {@code firstBlock} readable, and some of the next blocks in its bitmap word. */
+  private void loadBlocks(int firstBlock, int requiredCount) {
+    int word = firstBlock >>> 6;
+    long cachedBlocks = checkPageCache(word);
+    long laterBlocks = (verifiedBlocks[word] & cachedBlocks) >>> firstBlock;
+    if ((laterBlocks & 1) != 0) {
+      return;
+    }
+    // Reading ahead by the length of the preceding readable run doubles each read of a scan.
     int runLength = 0;
     while (runLength < Math.min(firstBlock, MAX_BLOCKS_PER_READ)
-        && isVerified(firstBlock - runLength - 1)) {
+        && isReadable(firstBlock - runLength - 1)) {
       runLength++;
     }
-    int maxCount = Math.clamp(requiredCount, runLength, MAX_BLOCKS_PER_READ);
-    int blockCount = 1;
-    while (blockCount < maxCount && !isVerified(firstBlock + blockCount)) {
-      blockCount++;
+    int count =
+        Ints.min(
+            Math.clamp(requiredCount, runLength, MAX_BLOCKS_PER_READ),
+            Long.numberOfTrailingZeros(laterBlocks),
+            Math.min(blockCount, (firstBlock | 63) + 1) - firstBlock);
+    int cachedCount = Long.numberOfTrailingZeros(~cachedBlocks >>> firstBlock);
+    count = cachedCount == 0 ? count : Math.min(count, cachedCount);
+    long blocks = (-1L >>> -count) << firstBlock;
+    if ((blocks & ~cachedBlocks) != 0
+        || !isCached(getChecksumOffset(firstBlock), count * Integer.BYTES)) {
+      readBlocks(firstBlock, count);
     }
+    byte[] bytes = READERS.get().getBuffer(BLOCK_BYTES).array();
+    for (int block = firstBlock; block < firstBlock + count; block++) {
+      int offset = block << BLOCK_SHIFT;
+      int length = Math.min(BLOCK_BYTES, contentLength - offset);
+      mapping.get(offset, bytes, 0, length);
+      if (Corruption.computeChecksum(bytes, 0, length)
+          != mapping.getInt(getChecksumOffset(block))) {
+        throw createError("checksum mismatch at offset " + offset);
+      }
+    }
+    verifiedBlocks[word] |= blocks;
+    readableBlocks[word] |= blocks;
+  }
+
+  /** Returns the cached blocks of a bitmap word. The others will be verified again. */
+  private long checkPageCache(int word) {
+    int firstBlock = word * Long.SIZE;
+    long verified = verifiedBlocks[word];
+    long cached =
+        PageCache.findCachedBlocks(
+            address + ((long) firstBlock << BLOCK_SHIFT),
+            Math.min(Long.SIZE, blockCount - firstBlock));
+    if ((verified & ~cached) != 0) {
+      LAST_EVICTION_TIME.set(System.nanoTime());
+      verifiedBlocks[word] &= cached;
+    }
+    readableBlocks[word] = verified & cached;
+    return cached;
+  }
+
+  /** Returns whether a range of at most one block's length is in the page cache. */
+  private boolean isCached(int offset, int length) {
+    int count = Math.ceilDiv(offset % BLOCK_BYTES + length, BLOCK_BYTES);
+    return Long.bitCount(PageCache.findCachedBlocks(address + (offset & -BLOCK_BYTES), count))
+        == count;
+  }
+
+  private int getChecksumOffset(int block) {
+    return contentLength + block * Integer.BYTES;
+  }
+
+  /** Reads blocks and their checksums into the page cache concurrently. */
+  private void readBlocks(int firstBlock, int count) {
     int offset = firstBlock << BLOCK_SHIFT;
-    int length = Math.min(blockCount << BLOCK_SHIFT, contentLength - offset);
-    ByteBuffer blocks;
+    int length = Math.min(count << BLOCK_SHIFT, contentLength - offset);
+    awaitDisk(() -> {
+      PageCache.requestRange(address + getChecksumOffset(firstBlock), count * Integer.BYTES);
+      readRange(offset, length);
+      awaitRange(getChecksumOffset(firstBlock), count * Integer.BYTES);
+    });
+  }
+
+  private void readRange(int offset, int length) {
+    PageCache.requestRange(address + offset, length);
+    awaitRange(offset, length);
+  }
+
+  /** Waits for the blocks of a requested range, the last one first because it arrives last. */
+  private void awaitRange(int offset, int length) {
+    int firstBlock = offset >>> BLOCK_SHIFT;
+    for (int endBlock = Math.ceilDiv(offset + length, BLOCK_BYTES); endBlock > firstBlock; ) {
+      int count = Math.min(Long.SIZE, endBlock - firstBlock);
+      endBlock -= count;
+      long missing =
+          ~PageCache.findCachedBlocks(address + ((long) endBlock << BLOCK_SHIFT), count)
+              & (-1L >>> -count);
+      if (missing != 0) {
+        endBlock += Long.SIZE - 1 - Long.numberOfLeadingZeros(missing);
+        try {
+          READERS.get().readRange(this, endBlock << BLOCK_SHIFT, 1);
+        } catch (IOException e) {
+          throw translateFailure(e);
+        }
+      }
+    }
+  }
+
+  private static void awaitDisk(Runnable read) {
+    DiskWaitListener listener = DiskWaitListener.getCurrent();
+    listener.beginWait();
     try {
-      loadChecksums(firstBlock);
-      blocks = READERS.get().readRange(this, offset, length);
-    } catch (IOException e) {
-      throw translateFailure(e);
+      read.run();
+    } finally {
+      listener.endWait();
     }
-    for (int start = 0, block = firstBlock; start < length; start += BLOCK_BYTES, block++) {
-      int actual = computeChecksum(blocks, start, Math.min(BLOCK_BYTES, length - start));
-      if (actual != mapping.getInt(contentLength + block * Integer.BYTES)) {
-        throw createError("checksum mismatch at offset " + (offset + start));
-      }
-      verifiedBlocks[block >>> 5] |= 1 << block;
-    }
-  }
-
-  /** Brings the checksums near {@code block} into the page cache, unless an earlier read has. */
-  private void loadChecksums(int block) throws IOException {
-    int firstBlock = block & -CHECKSUMS_PER_READ;
-    int endWord = Math.min(verifiedBlocks.length, (firstBlock + CHECKSUMS_PER_READ) / Integer.SIZE);
-    for (int word = firstBlock / Integer.SIZE; word < endWord; word++) {
-      if (verifiedBlocks[word] != 0) {
-        return;
-      }
-    }
-    int offset = contentLength + firstBlock * Integer.BYTES;
-    int length = (CHECKSUMS_PER_READ + MAX_BLOCKS_PER_READ) * Integer.BYTES;
-    READERS.get().readRange(this, offset, Math.min(length, mapping.capacity() - offset));
-  }
-
-  private static int computeChecksum(ByteBuffer bytes, int offset, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes.slice(offset, length));
-    return (int) checksum.getValue();
   }
 
   private SqlException translateFailure(IOException failure) {

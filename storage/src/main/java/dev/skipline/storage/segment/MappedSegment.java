@@ -4,12 +4,15 @@ import com.google.common.primitives.Ints;
 import dev.skipline.core.type.DataType;
 import dev.skipline.storage.encoding.ChunkDecoder;
 import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.io.Corruption;
 import dev.skipline.storage.synopsis.Synopses;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Supplier;
 
 /**
@@ -32,6 +35,9 @@ final class MappedSegment implements Segment {
   private final int[] columnIds;
   private final int filterOffsetsStart;
   private final int descriptorOffsetsStart;
+
+  /** Only cold reads need these, and they take kilobytes. */
+  private volatile SoftReference<int[][]> chunkOffsets = new SoftReference<>(null);
 
   private MappedSegment(ChecksummedFile file) {
     this.file = file;
@@ -83,11 +89,16 @@ final class MappedSegment implements Segment {
     if (column < 0) {
       return ChunkDecoder.createNullChunk(file, rowCount, type.getRepresentation());
     }
-    long offsets =
-        file.getLong(descriptorOffsetsStart + (chunk * columnIds.length + column) * Integer.BYTES);
+    long offsets = getDescriptorOffsets(chunk, column);
     int start = (int) offsets;
     int end = (int) (offsets >>> Integer.SIZE);
     return ChunkDecoder.openChunk(file, start, end - start, rowCount, type.getRepresentation());
+  }
+
+  /** Returns a descriptor's start in the low half and its end in the high half. */
+  private long getDescriptorOffsets(int chunk, int column) {
+    return file.getLong(
+        descriptorOffsetsStart + (chunk * columnIds.length + column) * Integer.BYTES);
   }
 
   @Override
@@ -100,12 +111,52 @@ final class MappedSegment implements Segment {
   }
 
   @Override
-  public void preload() {
-    var _ =
-        file.readGuarded(() -> {
-          file.preload();
-          return this;
-        });
+  public void prefetchColumn(int columnId, BitSet chunks) {
+    int column = findColumn(columnId);
+    if (column < 0) {
+      return;
+    }
+    int[] offsets = getChunkOffsets()[column];
+    for (int first = chunks.nextSetBit(0); first >= 0; ) {
+      int end = chunks.nextClearBit(first);
+      file.prefetchRange(offsets[first], offsets[end] - offsets[first]);
+      first = chunks.nextSetBit(end);
+    }
+  }
+
+  /**
+   * Returns, per column, the approximate offset of each chunk's data and of their end. The file
+   * records only sizes, so they are summed backward from the next known offset.
+   */
+  private int[][] getChunkOffsets() {
+    int[][] offsets = chunkOffsets.get();
+    if (offsets != null) {
+      return offsets;
+    }
+    offsets = new int[columnIds.length][getChunkCount() + 1];
+    int position = file.getInt(descriptorOffsetsStart);
+    file.prefetchRange(
+        position,
+        descriptorOffsetsStart - position + getChunkCount() * columnIds.length * Integer.BYTES);
+    for (int column = columnIds.length - 1; column >= 0; column--) {
+      int filterOffset = file.getInt(filterOffsetsStart + column * Integer.BYTES);
+      position = filterOffset == 0 ? position : filterOffset;
+      offsets[column][getChunkCount()] = position;
+      for (int chunk = getChunkCount() - 1; chunk >= 0; chunk--) {
+        position -= getDataLength(chunk, column);
+        offsets[column][chunk] = position;
+      }
+    }
+    chunkOffsets = new SoftReference<>(offsets);
+    return offsets;
+  }
+
+  /** A descriptor begins with the size of the chunk's data and of the rest of the descriptor. */
+  private int getDataLength(int chunk, int column) {
+    long offsets = getDescriptorOffsets(chunk, column);
+    byte[] bytes = file.readBytes((int) offsets, (int) (offsets >>> Integer.SIZE) - (int) offsets);
+    ByteCursor descriptor = new ByteCursor(bytes, 0, bytes.length);
+    return descriptor.readVarInt() - descriptor.getRemaining();
   }
 
   @Override

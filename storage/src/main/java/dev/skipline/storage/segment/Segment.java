@@ -6,6 +6,7 @@ import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.synopsis.Synopses;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.function.Supplier;
 
 /** An open, immutable segment file. Thread-safe. Read it inside {@link #readGuarded}. */
@@ -35,8 +36,11 @@ public interface Segment extends AutoCloseable {
    */
   Synopses getMembershipFilter(int chunk, int columnId);
 
-  /** Verifies and maps the whole file now, so that no later read pays for its first access. */
-  void preload();
+  /**
+   * Brings a column of some chunks into the page cache with large, concurrent reads, and waits for
+   * them. A dictionary that they share with earlier chunks may be left out.
+   */
+  void prefetchColumn(int columnId, BitSet chunks);
 
   /**
    * Runs {@code reader}, then checks with one {@code stat} call that the file is unchanged.

@@ -10,6 +10,7 @@ import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.storage.RandomColumns;
 import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.io.Corruption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -57,13 +58,15 @@ class SegmentCorruptionTest {
                 new SplittableRandom(1).ints(100, 0, original.length),
                 IntStream.range(original.length - 40, original.length))
             .toArray();
+    int contentLength =
+        ByteBuffer.wrap(original).order(ByteOrder.LITTLE_ENDIAN).getInt(original.length - 12);
     for (int offset : offsets) {
       byte[] changed = original.clone();
       changed[offset] ^= 0x10;
       replaceFile(changed);
       assertCorrupted(() -> {
-        try (Segment segment = Segment.open(path)) {
-          segment.preload();
+        try (ChecksummedFile file = new ChecksummedFile(path)) {
+          var _ = file.readGuarded(() -> file.readBytes(0, contentLength));
         }
       });
     }
@@ -82,7 +85,7 @@ class SegmentCorruptionTest {
   void changeAfterVerificationIsDetected() throws IOException {
     try (Segment segment = Segment.open(path);
         FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
-      segment.preload();
+      readEverything(segment);
       channel.write(ByteBuffer.allocate(100), 5000);
       assertCorrupted(() -> readEverything(segment));
     }
