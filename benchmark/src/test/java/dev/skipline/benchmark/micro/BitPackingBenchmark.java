@@ -19,7 +19,9 @@ public class BitPackingBenchmark extends Microbenchmark {
 
   private final ByteSink sink = new ByteSink();
   private final long[] bitmap = new long[ColumnChunk.PAGE_WORDS];
-  private final int[] ints = new int[COUNT];
+  private final long[] selectedHalf =
+      new SplittableRandom(2).longs(ColumnChunk.PAGE_WORDS).toArray();
+  private final int[] ints = new int[COUNT + Long.SIZE];
   private long[] values;
   private byte[] packed;
 
@@ -49,6 +51,20 @@ public class BitPackingBenchmark extends Microbenchmark {
   public void unpackInts() {
     UnpackKernels.unpackInts(
         packed, 0, Math.min(width, UnpackKernels.MAX_INT_WIDTH), COUNT, 0, ints, 0);
+  }
+
+  /** Needs AVX-512. */
+  @Benchmark
+  public void selectInts() {
+    UnpackKernels.selectInts(
+        packed,
+        Math.min(width, UnpackKernels.MAX_INT_WIDTH),
+        selectedHalf,
+        0,
+        selectedHalf.length,
+        0,
+        ints,
+        0);
   }
 
   @Benchmark

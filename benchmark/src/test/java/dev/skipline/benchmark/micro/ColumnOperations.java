@@ -62,14 +62,31 @@ final class ColumnOperations {
     return pages;
   }
 
+  /** Searches every row for a substring, if the encoding can do that without decoding. */
+  long searchRows(byte[] substring) {
+    long pages = 0;
+    for (int chunk = 0; chunk < segment.getChunkCount(); chunk++) {
+      pages +=
+          openChunk(chunk)
+              .retainPossibleSuperstrings(
+                  substring, selectAllRows(segment.getRowCount(chunk), bitmap), bitmap);
+    }
+    return pages;
+  }
+
   /** Decodes page by page: numbers to values, and text to codes if it has any. */
   long decodeRows() {
+    return decodeRows(-1L);
+  }
+
+  /** Selects the numbers and codes whose bit, by row modulo 64, is set in {@code pattern}. */
+  long decodeRows(long pattern) {
     long result = 0;
     for (int chunk = 0; chunk < segment.getChunkCount(); chunk++) {
       ColumnChunk reader = openChunk(chunk);
-      for (long pages = selectAllRows(reader.getRowCount(), bitmap);
-          pages != 0;
-          pages &= pages - 1) {
+      long allPages = selectAllRows(reader.getRowCount(), bitmap);
+      Arrays.setAll(bitmap, word -> bitmap[word] & pattern);
+      for (long pages = allPages; pages != 0; pages &= pages - 1) {
         long page = Long.lowestOneBit(pages);
         switch (column.type().getRepresentation()) {
           case LONG -> reader.readLongs(page, bitmap, longs, null);

@@ -34,6 +34,16 @@ public class DenseKernelBenchmark extends Microbenchmark {
   }
 
   @Benchmark
+  public void addConstant() {
+    DenseKernels.addConstant(slots, ROW_COUNT, 1, states);
+  }
+
+  @Benchmark
+  public void addFields() {
+    DenseKernels.addFields(slots, longs, ROW_COUNT, 4, 255, 0, states);
+  }
+
+  @Benchmark
   public void addDoubles() {
     DenseKernels.addDoubles(slots, doubles, ROW_COUNT, sums, errors);
   }

@@ -77,6 +77,19 @@ public class EncodingBenchmark extends Microbenchmark {
   }
 
   @Benchmark
+  @OperationsPerInvocation(ROW_COUNT)
+  public long decodeHalfOfRows() {
+    return operations.decodeRows(0x5555_5555_5555_5555L);
+  }
+
+  /** Only {@code callee_number} has an encoding that supports this. */
+  @Benchmark
+  @OperationsPerInvocation(ROW_COUNT)
+  public long searchSubstring() {
+    return operations.searchRows(new byte[] {'4', '1', '7'});
+  }
+
+  @Benchmark
   public long readRandomRow() {
     return operations.readRandomRow();
   }

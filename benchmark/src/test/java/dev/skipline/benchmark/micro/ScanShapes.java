@@ -40,6 +40,26 @@ final class ScanShapes {
         new Shape("network_half", data, createGroups("network_type", COUNT, duration, drops)),
         new Shape("network_sparse", dropped, createGroups("network_type", COUNT, duration)),
         new Shape("region_doubles", all, createGroups("region", COUNT, loss, jitter)),
+        new Shape(
+            "country_latitude",
+            all,
+            createGroups("roaming_country", COUNT, createAggregate("avg", "latitude"))),
+        new Shape(
+            "os_extremes",
+            data,
+            createGroups(
+                "os_version",
+                COUNT,
+                createAggregate("min", "signal_quality_db"),
+                createAggregate("max", "bytes_uploaded"))),
+        new Shape(
+            "sector_reals",
+            all,
+            createGroups(
+                "sector",
+                COUNT,
+                createAggregate("avg", "signal_quality_db"),
+                createAggregate("avg", "voice_quality_score"))),
         new Shape("tower", all, createGroups("tower_id", COUNT, duration, drops)),
         new Shape(
             "minutes",

@@ -21,6 +21,7 @@ import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.TestExpressions;
@@ -189,29 +190,132 @@ class ScanExecutorTest {
     }
   }
 
+  /** Each value is the key of 17 full chunks, one more than the slots hold between two flushes. */
   @Test
-  void packedSumsOfFullChunksDoNotOverflow() throws IOException {
-    long[] values = {(1 << 30) - 1, -1 << 30, 1 << 30, Long.MAX_VALUE, Long.MIN_VALUE};
+  void packedSumsDoNotOverflow() throws IOException {
+    long[] values = {(1 << 22) - 1, -1 << 22, 1 << 22, Long.MAX_VALUE, Long.MIN_VALUE};
+    long rowCount = 17 * 65_536;
     ScanOutput.Groups output =
         new ScanOutput.Groups(
             List.of(NUMBER), List.of(createAggregate("count"), createAggregate("sum", NUMBER)));
     List<List<Object>> expected = new ArrayList<>();
     for (long value : values) {
+      // A second key keeps the chunk from being aggregated as one group.
+      int[] rows = new int[65_536];
+      rows[0] = 1;
       addSegment(
-          List.of(new Batch(1, List.of(LongVector.of(value))).selectRows(new int[65_536], 65_536)));
+          List.of(
+              new Batch(2, List.of(LongVector.of(value, value ^ 1)))
+                  .selectRows(rows, rows.length)));
       expected.add(
-          List.of(value, 65_536L, BigDecimal.valueOf(value).multiply(BigDecimal.valueOf(65_536))));
+          List.of(
+              value,
+              rowCount - 17,
+              BigDecimal.valueOf(value).multiply(BigDecimal.valueOf(rowCount - 17))));
+      expected.add(
+          List.of(value ^ 1, 17L, BigDecimal.valueOf(value ^ 1).multiply(BigDecimal.valueOf(17))));
     }
-    assertSameRows(mergeGroups(output, scanAll(Expression.TRUE, output, true)), expected, "sums");
+    assertSameRows(
+        mergeGroups(output, scanRepeatedly(Expression.TRUE, output, false, 17)), expected, "sums");
+  }
+
+  /** Scans each segment {@code repeatCount} times in a row, on one lane. */
+  private ScanResult scanRepeatedly(
+      Expression predicate, ScanOutput output, boolean pruning, int repeatCount) {
+    List<SegmentScan> scans =
+        listScans(predicate).stream()
+            .flatMap(scan -> Collections.nCopies(repeatCount, scan).stream())
+            .toList();
+    try (ScanExecutor sequential = new ScanExecutor(1)) {
+      return sequential
+          .submitScan(List.of(scans), output, createOptions(pruning), segments::get)
+          .join();
+    }
+  }
+
+  /**
+   * Covers uniform subsets, bounds on extremes, and slots and widened codes that outlive a chunk.
+   */
+  @Test
+  void largeSimilarChunksMatchRowWiseEvaluation() throws IOException {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 16) / 2; seed++) {
+      Random random = new Random(seed);
+      clearSegments();
+      int rowCount = random.nextInt(9000, 14_000);
+      Batch source = TestRows.generateBatch(random, TYPES, 4 * rowCount);
+      List<Vector> columns = new ArrayList<>(source.columns());
+      int step = pickElement(random, List.of(12, 5000));
+      columns.set(
+          1,
+          LongVector.of(
+              LongStream.range(0, source.rowCount()).map(row -> row / step - 700).toArray()));
+      Batch all = new Batch(source.rowCount(), columns);
+      addSegment(
+          IntStream.of(1, 0, 3, 2, 1)
+              .mapToObj(chunk ->
+                  all.selectRows(Vectors.createSequence(chunk * rowCount, rowCount), rowCount))
+              .toList());
+      Batch stored = Vectors.concatenateBatches(TYPES, chunks);
+      for (int query = 0; query < 12; query++) {
+        Expression predicate =
+            random.nextBoolean() ? Expression.TRUE : generatePredicate(random, 1);
+        ScanOutput.Groups output =
+            new ScanOutput.Groups(
+                List.of(query % 3 == 0 ? COLUMNS.get(1) : generateValue(random)),
+                List.of(
+                    generateAggregate(random),
+                    generateAggregate(random),
+                    createAggregate(
+                        query % 2 == 0 ? "min" : "max", COLUMNS.get(random.nextInt(3)))));
+        Batch matching = filterRows(stored, predicate);
+        Aggregator expected = new Aggregator(output, TestRows.createBudget());
+        expected.addInput(matching::getColumn, matching.rowCount());
+        assertSameRows(
+            mergeGroups(output, scanRepeatedly(predicate, output, true, 1)),
+            TestRows.listRows(expected.buildFinalBatches()),
+            output + " where " + predicate);
+      }
+    }
+  }
+
+  @Test
+  void groupedDoubleSumReportsOverflow() throws IOException {
+    Batch rows =
+        new Batch(
+            3,
+            List.of(
+                LongVector.of(0, 1, 2),
+                LongVector.of(0, 1, 2),
+                new DoubleVector(3, new double[] {1, 1e306, 2}, null)));
+    addSegment(
+        List.of(rows.selectRows(IntStream.range(0, 3000).map(row -> row % 3).toArray(), 3000)));
+    ScanOutput output =
+        new ScanOutput.Groups(List.of(NUMBER), List.of(createAggregate("sum", COLUMNS.get(2))));
+    assertThatThrownBy(() -> scanAll(Expression.TRUE, output, true))
+        .cause()
+        .hasMessage("value out of range: overflow");
+  }
+
+  private void clearSegments() {
+    segments.values().forEach(Segment::close);
+    segments.clear();
+    chunks.clear();
+  }
+
+  private static Batch filterRows(Batch all, Expression predicate) {
+    Vector matches = ExpressionEvaluator.evaluate(predicate, all::getColumn, all.rowCount());
+    int[] rows =
+        IntStream.range(0, all.rowCount())
+            .filter(row -> Objects.equals(matches.getValue(row), 1L))
+            .toArray();
+    return all.selectRows(rows, rows.length);
   }
 
   @Test
   void randomScansMatchRowWiseEvaluation() throws IOException {
     for (int seed = 0; seed < Integer.getInteger("seeds", 16); seed++) {
       Random random = new Random(seed);
-      segments.values().forEach(Segment::close);
-      segments.clear();
-      chunks.clear();
+      clearSegments();
       for (int segment = 0; segment < 2; segment++) {
         addSegment(
             Stream.generate(() ->
@@ -223,14 +327,9 @@ class ScanExecutorTest {
       for (int query = 0; query < 25; query++) {
         Expression predicate =
             random.nextInt(4) == 0 ? Expression.TRUE : generatePredicate(random, 2);
-        Batch all = Vectors.concatenateBatches(TYPES, chunks);
-        Vector matches = ExpressionEvaluator.evaluate(predicate, all::getColumn, all.rowCount());
-        int[] rows =
-            IntStream.range(0, all.rowCount())
-                .filter(row -> Objects.equals(matches.getValue(row), 1L))
-                .toArray();
-        checkGroups(random, predicate, all.selectRows(rows, rows.length));
-        checkRows(random, predicate, all.selectRows(rows, rows.length));
+        Batch matching = filterRows(Vectors.concatenateBatches(TYPES, chunks), predicate);
+        checkGroups(random, predicate, matching);
+        checkRows(random, predicate, matching);
       }
     }
   }

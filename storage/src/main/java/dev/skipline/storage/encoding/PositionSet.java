@@ -4,6 +4,7 @@ import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ByteSink;
 import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.io.LittleEndian;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -20,9 +21,16 @@ final class PositionSet {
   private final int ranksOffset;
   private final int membersOffset;
   private final boolean isBitmap;
+  private final int length;
+
+  /** The bitmap of a list's {@link #convertedPages}; a scan visits a sparse column repeatedly. */
+  private long[] convertedWords = LongArrays.EMPTY_ARRAY;
+
+  private long convertedPages;
 
   PositionSet(ChecksummedFile file, ByteCursor descriptor, int length) {
     this.file = file;
+    this.length = length;
     memberCount = descriptor.readVarInt(length - 1);
     ranksOffset = descriptor.readVarInt();
     membersOffset = ranksOffset + countRanks(length) * Short.BYTES;
@@ -139,13 +147,33 @@ final class PositionSet {
     int wordCount = Math.ceilDiv(to - from, Long.SIZE);
     if (isBitmap) {
       BitmapKernels.convertToWords(copyBitmap(from, to), wordCount, words);
+    } else if (convertedPages == 0 && to - from < SelectedRange.MAX_ROWS) {
+      convertListToWords(from & -GROUP_LENGTH, to, words, 0);
+      System.arraycopy(words, from % GROUP_LENGTH / Long.SIZE, words, 0, wordCount);
     } else {
-      convertListToWords(from, to, words);
+      convertPages(from, to);
+      System.arraycopy(convertedWords, from / Long.SIZE, words, 0, wordCount);
     }
+    words[wordCount - 1] &= -1L >>> -to;
     return BitmapKernels.countBits(words, 0, wordCount);
   }
 
-  private void convertListToWords(int from, int to, long[] words) {
+  private void convertPages(int from, int to) {
+    long pages = ColumnChunk.getAllPages(to) & (-1L << (from / ColumnChunk.PAGE_ROWS));
+    if ((pages & ~convertedPages) == 0) {
+      return;
+    }
+    if (convertedPages == 0) {
+      convertedWords = new long[ColumnChunk.countPages(length) * ColumnChunk.PAGE_WORDS];
+    }
+    int start = from & -ColumnChunk.PAGE_ROWS;
+    int end = Math.min(length, ColumnChunk.countPages(to) * ColumnChunk.PAGE_ROWS);
+    convertListToWords(start, end, convertedWords, start / Long.SIZE);
+    convertedPages |= pages;
+  }
+
+  /** Writes the words of whole groups, of which the first starts at {@code from}. */
+  private void convertListToWords(int from, int to, long[] words, int firstWord) {
     int firstGroup = from / GROUP_LENGTH;
     int groupCount = (to - 1) / GROUP_LENGTH + 1 - firstGroup;
     int firstRank = getGroupRank(firstGroup);
@@ -168,13 +196,11 @@ final class PositionSet {
         next = setFlags(bytes, next, listStart + endRank - firstRank, flags, group * GROUP_LENGTH);
       }
       BitmapKernels.packFlags(
-          flags, count * GROUP_LENGTH / Long.SIZE, words, batch * GROUP_LENGTH / Long.SIZE);
+          flags,
+          count * GROUP_LENGTH / Long.SIZE,
+          words,
+          firstWord + batch * GROUP_LENGTH / Long.SIZE);
     }
-    int wordCount = Math.ceilDiv(to - from, Long.SIZE);
-    if (from % GROUP_LENGTH != 0) {
-      System.arraycopy(words, from % GROUP_LENGTH / Long.SIZE, words, 0, wordCount);
-    }
-    words[wordCount - 1] &= -1L >>> -to;
   }
 
   /**
