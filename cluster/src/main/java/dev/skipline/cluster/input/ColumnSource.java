@@ -16,6 +16,11 @@ public interface ColumnSource {
    */
   @Nullable Vector readColumn(Column column, VectorBuffer buffer);
 
+  /** Does the same if the source has {@code column} in coded form, and otherwise returns null. */
+  default @Nullable CodedColumn readCodes(Column column, VectorBuffer buffer) {
+    return null;
+  }
+
   /** Returns all rows of {@code column} in arrays of their own. */
   default Vector copyColumn(Column column) {
     Vector vector = readColumn(column, new VectorBuffer());

@@ -53,22 +53,37 @@ public final class PackedBits {
   }
 
   /**
-   * Moves the {@code valueCount} values at {@code values[from..)} to the rows of {@code [from, from
-   * + rowCount)} that are not NULL, and stores 0 in the others.
+   * Moves the {@code valueCount} values at {@code values[from..)} to the rows, counted from {@code
+   * from}, whose bit is set. The other rows get 0 and a flag in {@code nulls}. The bitmap is not
+   * read if no row or every row has a value.
    */
-  public static void scatterValues(
-      long[] values, boolean[] nulls, int from, int valueCount, int rowCount) {
+  public static void insertNulls(
+      long[] values,
+      int valueCount,
+      byte[] bitmap,
+      int bitmapOffset,
+      boolean[] nulls,
+      int from,
+      int rowCount) {
+    Arrays.fill(nulls, from, from + rowCount, valueCount < rowCount);
+    if (valueCount == rowCount) {
+      return;
+    }
     int source = from + valueCount;
     Arrays.fill(values, source, from + rowCount, 0);
-    for (int end = from + rowCount; source > from; end -= Long.SIZE) {
-      int start = Math.max(from, end - Long.SIZE);
+    long mask = -1L >>> -rowCount;
+    for (int word = (rowCount - 1) >>> 6; source > from; word--, mask = -1) {
+      int lastRow = from + word * Long.SIZE + Long.SIZE - 1;
       // Reversed, so that the last row is the cheapest bit to find and clear.
-      for (long bits = Long.reverse(NullBits.readWord(nulls, start, end - start));
+      for (long bits =
+              Long.reverse(LittleEndian.getLong(bitmap, bitmapOffset + word * Long.BYTES) & mask);
           bits != 0;
           bits &= bits - 1) {
+        int row = lastRow - Long.numberOfTrailingZeros(bits);
         long value = values[--source];
         values[source] = 0;
-        values[start + Long.SIZE - 1 - Long.numberOfTrailingZeros(bits)] = value;
+        values[row] = value;
+        nulls[row] = false;
       }
     }
   }

@@ -143,7 +143,7 @@ final class ParquetConverter {
       return null;
     }
     DoubleVector vector =
-        (DoubleVector) buffer.convertWords(Representation.DOUBLE, rowCount, values.nulls());
+        (DoubleVector) buffer.convertWords(Representation.DOUBLE, words, rowCount, values.nulls());
     double[] doubles = vector.values();
     if (type.kind() == TypeKind.REAL && field.physicalType() == PhysicalType.DOUBLE) {
       for (int row = 0; row < rowCount; row++) {
@@ -181,7 +181,7 @@ final class ParquetConverter {
       return null;
     }
     TextVector vector =
-        (TextVector) buffer.convertWords(Representation.TEXT, rowCount, values.nulls());
+        (TextVector) buffer.convertWords(Representation.TEXT, words, rowCount, values.nulls());
     for (int row = 0; !values.isPlainText() && row < rowCount; row++) {
       try {
         vector.ends()[row] = TextFormat.checkText(type, values.bytes(), getStart(row), getEnd(row));

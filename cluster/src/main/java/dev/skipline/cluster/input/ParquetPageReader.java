@@ -2,15 +2,17 @@ package dev.skipline.cluster.input;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.github.luben.zstd.ZstdDecompressCtx;
 import dev.hardwood.internal.compression.DecompressorFactory;
 import dev.hardwood.internal.metadata.DataPageHeaderV2;
 import dev.hardwood.internal.metadata.PageHeader;
-import dev.hardwood.internal.thrift.PageHeaderReader;
-import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.Encoding;
+import dev.hardwood.metadata.PhysicalType;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParquetPageReader {
   private static final DecompressorFactory DECOMPRESSORS = new DecompressorFactory(null);
-  private static final int MAX_PAGE_VALUES = 1 << 24;
-  private static final int MAX_PAGE_BYTES = 1 << 28;
+
+  /** Creating a context takes half as long as decompressing a typical page. */
+  private static final ThreadLocal<ZstdDecompressCtx> ZSTD_CONTEXTS =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   /**
    * A column's physical values, in the form of {@link ParquetValueDecoder}; 0 in NULL rows.
@@ -48,116 +52,165 @@ final class ParquetPageReader {
     decoder = new ParquetValueDecoder(field, buffer);
   }
 
-  /** Reads the column's next chunk, which holds {@code chunkRowCount} rows. */
-  void readChunk(ByteBuffer chunk, CompressionCodec codec, long chunkRowCount) throws IOException {
-    if (rowsToSkip >= chunkRowCount) {
-      rowsToSkip -= chunkRowCount;
-      return;
-    }
-    decoder.clearDictionary();
-    int position = 0;
-    for (long remaining = chunkRowCount; remaining > 0 && decodedCount < rowCount; ) {
-      ThriftCompactReader headerReader =
-          new ThriftCompactReader(chunk.slice(position, chunk.limit() - position));
-      PageHeader header = PageHeaderReader.read(headerReader);
-      position += headerReader.getBytesRead();
-      ByteBuffer body = chunk.slice(position, header.compressedPageSize());
-      position += header.compressedPageSize();
-      int pageRowCount =
-          switch (header.type()) {
-            case DATA_PAGE -> header.dataPageHeader().numValues();
-            case DATA_PAGE_V2 -> header.dataPageHeaderV2().numValues();
-            case DICTIONARY_PAGE, INDEX_PAGE -> 0;
-          };
-      checkArgument(
-          pageRowCount >= 0 && pageRowCount <= Math.min(remaining, MAX_PAGE_VALUES),
-          "a page has %s values",
-          pageRowCount);
-      remaining -= pageRowCount;
-      if (header.type() == PageHeader.PageType.DICTIONARY_PAGE || pageRowCount > rowsToSkip) {
-        readPage(header, body, codec, pageRowCount);
-      } else {
-        rowsToSkip -= pageRowCount;
+  /** Decodes the row range from the pages of consecutive column chunks. */
+  Values readValues(List<List<ParquetPage>> chunks) throws IOException {
+    for (List<ParquetPage> pages : chunks) {
+      decoder.clearDictionary();
+      for (int i = 0; i < pages.size() && decodedCount < rowCount; i++) {
+        ParquetPage page = pages.get(i);
+        if (page.isDictionary()) {
+          readDictionary(page);
+        } else if (page.rowCount() > rowsToSkip) {
+          readPage(page);
+        } else {
+          rowsToSkip -= page.rowCount();
+        }
       }
     }
+    return createValues(rowCount, buffer.getLongs(rowCount));
   }
 
-  Values getValues() {
+  private Values createValues(int count, long[] words) {
     return new Values(
-        rowCount,
-        buffer.getLongs(rowCount),
-        hasNulls ? buffer.getNulls(rowCount) : null,
+        count,
+        words,
+        hasNulls ? buffer.getNulls(count) : null,
         buffer.getBytes(0),
         decoder.isPlainText());
   }
 
-  private void readPage(
-      PageHeader header, ByteBuffer body, CompressionCodec codec, int pageRowCount)
-      throws IOException {
-    if (header.crc() != null) {
+  /**
+   * Decodes all rows of {@code chunks} into the buffer's codes and returns their entries. Returns
+   * null unless the column is Boolean or all its pages refer to small dictionaries.
+   */
+  @Nullable Values readCodes(List<List<ParquetPage>> chunks) throws IOException {
+    boolean isBoolean = field.physicalType() == PhysicalType.BOOLEAN;
+    long entryCount = isBoolean ? 2 : 0;
+    for (List<ParquetPage> pages : chunks) {
+      for (ParquetPage page : pages) {
+        if (page.isDictionary()) {
+          entryCount += page.header().dictionaryPageHeader().numValues();
+        }
+        if (isBoolean
+            == (page.isDictionary() || ParquetValueDecoder.usesDictionary(page.getEncoding()))) {
+          return null;
+        }
+      }
+    }
+    if (entryCount == 0 || entryCount > Math.min(CodedColumn.MAX_ENTRY_COUNT, rowCount / 2)) {
+      return null;
+    }
+
+    LongArrayList entries = isBoolean ? LongArrayList.of(0, 1) : new LongArrayList();
+    byte[] codes = buffer.getCodes(rowCount);
+    for (List<ParquetPage> pages : chunks) {
+      int firstEntry = isBoolean ? 0 : entries.size();
+      for (ParquetPage page : pages) {
+        if (page.isDictionary()) {
+          entries.addElements(firstEntry, readDictionary(page));
+          continue;
+        }
+        int valueCount = openDataPage(page);
+        byte[] values = buffer.getValueCodes(valueCount);
+        if (valueCount > 0) {
+          decoder.readIndexes(page.getEncoding(), values, valueCount);
+        }
+        checkArgument(
+            ShortCodes.offsetCodes(values, valueCount, entries.size() - firstEntry, firstEntry + 1),
+            "a dictionary index is out of range");
+        ShortCodes.insertNulls(
+            values, valueCount, decoder.getValidity(), 0, codes, decodedCount, page.rowCount());
+        decodedCount += page.rowCount();
+      }
+    }
+    return createValues(entries.size(), entries.elements());
+  }
+
+  private long[] readDictionary(ParquetPage page) throws IOException {
+    verifyChecksum(page);
+    loadBody(page.body(), page.codec(), page.header().uncompressedPageSize());
+    return decoder.readDictionary(page.header().dictionaryPageHeader().numValues());
+  }
+
+  private static void verifyChecksum(ParquetPage page) {
+    if (page.header().crc() != null) {
       CRC32 checksum = new CRC32();
-      checksum.update(body.duplicate());
-      checkArgument((int) checksum.getValue() == header.crc(), "a page's checksum does not match");
+      checksum.update(page.body().duplicate());
+      checkArgument(
+          (int) checksum.getValue() == page.header().crc(), "a page's checksum does not match");
     }
-    int size = header.uncompressedPageSize();
-    checkArgument(size >= 0 && size <= MAX_PAGE_BYTES, "a page has %s bytes", size);
-    if (header.type() == PageHeader.PageType.DICTIONARY_PAGE) {
-      loadBody(body, codec, size);
-      decoder.readDictionary(header.dictionaryPageHeader().numValues());
-      return;
-    }
-    long[] words = buffer.getLongs(Math.max(rowCount, decodedCount + pageRowCount));
-    int valueCount = pageRowCount;
-    Encoding encoding;
-    if (header.type() == PageHeader.PageType.DATA_PAGE) {
-      encoding = header.dataPageHeader().encoding();
-      loadBody(body, codec, size);
+  }
+
+  /** Reads the page's validity, positions the decoder at its values and returns their count. */
+  private int openDataPage(ParquetPage page) throws IOException {
+    verifyChecksum(page);
+    ByteBuffer body = page.body();
+    int size = page.header().uncompressedPageSize();
+    int valueCount = page.rowCount();
+    if (page.header().type() == PageHeader.PageType.DATA_PAGE) {
+      loadBody(body, page.codec(), size);
       if (field.isOptional()) {
-        Encoding levelEncoding = header.dataPageHeader().definitionLevelEncoding();
+        Encoding levelEncoding = page.header().dataPageHeader().definitionLevelEncoding();
         checkArgument(
             levelEncoding == Encoding.RLE, "definition levels have the encoding %s", levelEncoding);
-        valueCount = readNullFlags(decoder.readLength(), pageRowCount);
+        valueCount = decoder.readValidity(decoder.readLength(), page.rowCount());
       }
-    } else {
-      // In a version 2 page the levels come first and are not compressed.
-      DataPageHeaderV2 page = header.dataPageHeaderV2();
-      encoding = page.encoding();
-      int levelLength = page.definitionLevelsByteLength();
-      int valuesStart = page.repetitionLevelsByteLength() + levelLength;
-      if (field.isOptional()) {
-        loadBody(
-            body.slice(valuesStart - levelLength, levelLength),
-            CompressionCodec.UNCOMPRESSED,
-            levelLength);
-        valueCount = readNullFlags(levelLength, pageRowCount);
-      }
+      return valueCount;
+    }
+
+    // In a version 2 page the levels come first and are not compressed.
+    DataPageHeaderV2 header = page.header().dataPageHeaderV2();
+    int levelLength = header.definitionLevelsByteLength();
+    int valuesStart = header.repetitionLevelsByteLength() + levelLength;
+    if (field.isOptional()) {
       loadBody(
-          body.slice(valuesStart, body.limit() - valuesStart),
-          page.isCompressed() ? codec : CompressionCodec.UNCOMPRESSED,
-          size - valuesStart);
+          body.slice(valuesStart - levelLength, levelLength),
+          CompressionCodec.UNCOMPRESSED,
+          levelLength);
+      valueCount = decoder.readValidity(levelLength, page.rowCount());
     }
+    loadBody(
+        body.slice(valuesStart, body.limit() - valuesStart),
+        header.isCompressed() ? page.codec() : CompressionCodec.UNCOMPRESSED,
+        size - valuesStart);
+    return valueCount;
+  }
+
+  private void readPage(ParquetPage page) throws IOException {
+    int pageRowCount = page.rowCount();
+    int capacity = Math.max(rowCount, decodedCount + pageRowCount);
+    long[] words = buffer.getLongs(capacity);
+    int valueCount = openDataPage(page);
     if (valueCount > 0) {
-      decoder.readValues(encoding, words, decodedCount, valueCount);
+      decoder.readValues(page.getEncoding(), words, decodedCount, valueCount);
     }
-    if (valueCount < pageRowCount) {
-      hasNulls = true;
-      PackedBits.scatterValues(words, buffer.getNulls(0), decodedCount, valueCount, pageRowCount);
-    }
+    hasNulls |= valueCount < pageRowCount;
+    PackedBits.insertNulls(
+        words,
+        valueCount,
+        decoder.getValidity(),
+        0,
+        buffer.getNulls(capacity),
+        decodedCount,
+        pageRowCount);
     finishPage(words, pageRowCount);
   }
 
   private void loadBody(ByteBuffer body, CompressionCodec codec, int size) throws IOException {
-    boolean isCompressed = codec != CompressionCodec.UNCOMPRESSED && size > 0;
-    decoder.loadPage(
-        isCompressed
-            ? ByteBuffer.wrap(DECOMPRESSORS.getDecompressor(codec).decompress(body, size))
-            : body,
-        size);
-  }
-
-  private int readNullFlags(int length, int pageRowCount) {
-    boolean[] nulls = buffer.getNulls(Math.max(rowCount, decodedCount + pageRowCount));
-    return decoder.readNullFlags(length, nulls, decodedCount, pageRowCount);
+    int offset = decoder.allocatePage(size);
+    byte[] bytes = buffer.getBytes(0);
+    if (codec == CompressionCodec.UNCOMPRESSED || size <= 0) {
+      body.get(0, bytes, offset, size);
+    } else if (codec == CompressionCodec.ZSTD) {
+      int length =
+          ZSTD_CONTEXTS
+              .get()
+              .decompressDirectByteBufferToByteArray(bytes, offset, size, body, 0, body.limit());
+      checkArgument(length == size, "a page has %s bytes instead of %s", length, size);
+    } else {
+      System.arraycopy(
+          DECOMPRESSORS.getDecompressor(codec).decompress(body, size), 0, bytes, offset, size);
+    }
   }
 
   /** Drops the rows of the page that precede the row range. */

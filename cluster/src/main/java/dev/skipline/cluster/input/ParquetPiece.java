@@ -45,7 +45,9 @@ public record ParquetPiece(
     return rowGroups.stream().mapToLong(RowGroup::rowCount).sum();
   }
 
-  /** Returns the rows of the piece, as several sources if a row group is very large. */
+  /**
+   * Returns the rows in the native {@code data}, as several sources if a row group is very large.
+   */
   public List<ColumnSource> openSources(MemorySegment data) {
     long rowCount = countRows();
     Map<Integer, Integer> fieldIndexes = new HashMap<>();
@@ -77,14 +79,13 @@ public record ParquetPiece(
       if (index == null) {
         return null;
       }
-      ParquetField field = piece.fields.get(index);
-      ParquetPageReader reader = new ParquetPageReader(field, start, rowCount, buffer);
+      ParquetPageReader.Values values;
       try {
-        for (RowGroup group : piece.rowGroups) {
-          Chunk chunk = group.chunks.get(index);
-          reader.readChunk(
-              data.asSlice(chunk.offset, chunk.length).asByteBuffer(), chunk.codec, group.rowCount);
-        }
+        List<List<ParquetPage>> chunks = new ArrayList<>();
+        long firstRow = listChunks(index, chunks);
+        values =
+            new ParquetPageReader(piece.fields.get(index), firstRow, rowCount, buffer)
+                .readValues(chunks);
       } catch (SqlException failure) {
         throw failure;
       } catch (IOException | RuntimeException failure) {
@@ -92,7 +93,54 @@ public record ParquetPiece(
         throw InputErrors.createFileError(
             piece.fileName, "column \"" + column.name() + "\" is corrupt: " + failure.getMessage());
       }
-      return new ParquetConverter(piece, field, piece.firstRow + start, reader.getValues(), buffer)
+      return convertValues(index, values, buffer);
+    }
+
+    @Override
+    public @Nullable CodedColumn readCodes(Column column, VectorBuffer buffer) {
+      Integer index = fieldIndexes.get(column.id());
+      if (index == null || rowCount < piece.countRows()) {
+        return null;
+      }
+      try {
+        List<List<ParquetPage>> chunks = new ArrayList<>();
+        listChunks(index, chunks);
+        ParquetPageReader.Values entries =
+            new ParquetPageReader(piece.fields.get(index), 0, rowCount, buffer).readCodes(chunks);
+        return entries == null
+            ? null
+            : new CodedColumn(
+                rowCount, buffer.getCodes(rowCount), convertValues(index, entries, buffer));
+      } catch (IOException | RuntimeException _) {
+        // readColumn reports the error with its row, or succeeds if no row uses a bad entry.
+        return null;
+      }
+    }
+
+    /** Adds the field's chunks that have rows of this range; returns its first row within them. */
+    private long listChunks(int fieldIndex, List<List<ParquetPage>> chunks) throws IOException {
+      long groupStart = 0;
+      long firstRow = start;
+      for (RowGroup group : piece.rowGroups) {
+        Chunk chunk = group.chunks.get(fieldIndex);
+        if (groupStart + group.rowCount <= start) {
+          firstRow -= group.rowCount;
+        } else if (groupStart < start + rowCount) {
+          chunks.add(
+              ParquetPage.listPages(
+                  data.asSlice(chunk.offset, chunk.length).asByteBuffer(),
+                  chunk.codec,
+                  group.rowCount));
+        }
+        groupStart += group.rowCount;
+      }
+      return firstRow;
+    }
+
+    private Vector convertValues(
+        int fieldIndex, ParquetPageReader.Values values, VectorBuffer buffer) {
+      return new ParquetConverter(
+              piece, piece.fields.get(fieldIndex), piece.firstRow + start, values, buffer)
           .convertValues();
     }
   }

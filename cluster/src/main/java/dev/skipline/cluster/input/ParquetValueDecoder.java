@@ -10,6 +10,7 @@ import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.PhysicalType;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.storage.io.LittleEndian;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -37,6 +38,7 @@ final class ParquetValueDecoder {
   private int retainedLength;
 
   private long[] dictionary = {};
+  private byte[] validity = {};
   private boolean isPlainText = true;
 
   ParquetValueDecoder(ParquetField field, VectorBuffer buffer) {
@@ -51,15 +53,12 @@ final class ParquetValueDecoder {
     return isPlainText;
   }
 
-  void loadPage(ByteBuffer body, int size) {
-    allocatePage(size);
-    body.get(0, bytes, position, size);
-  }
-
-  private void allocatePage(long size) {
+  /** Returns the offset in the buffer's bytes at which the caller stores the next page. */
+  int allocatePage(long size) {
     bytes = buffer.getBytes(retainedLength + size + PackedBits.PADDING_BYTES);
     position = retainedLength;
     limit = (int) (position + size);
+    return position;
   }
 
   int readLength() {
@@ -78,53 +77,105 @@ final class ParquetValueDecoder {
     dictionary = new long[0];
   }
 
-  void readDictionary(int count) {
+  long[] readDictionary(int count) {
     checkArgument(
         count >= 0 && count / Byte.SIZE <= limit - position, "a dictionary has %s values", count);
     dictionary = new long[count];
     readPlain(dictionary, 0, count);
+    return dictionary;
+  }
+
+  /** Returns the bitmap of the last {@link #readValidity}, in which 1 means not NULL. */
+  byte[] getValidity() {
+    return validity;
   }
 
   /** Decodes {@code length} bytes of one-bit definition levels, and returns the non-NULL count. */
-  int readNullFlags(int length, boolean[] nulls, int from, int count) {
+  int readValidity(int length, int rowCount) {
     int pageLimit = limit;
     position = consumeBytes(length);
     limit = position + length;
+    validity = ByteArrays.grow(validity, rowCount / Byte.SIZE + PackedBits.PADDING_BYTES, 0);
     int valueCount = 0;
-    for (int row = from, end = from + count; row < end; ) {
+    long pendingBits = 0;
+    for (int row = 0; row < rowCount; ) {
       long header = readRunHeader();
-      int runLength = computeRunLength(header, end - row);
-      if ((header & 1) == 0) {
-        boolean isNull = bytes[consumeBytes(1)] == 0;
-        Arrays.fill(nulls, row, row + runLength, isNull);
-        valueCount += isNull ? 0 : runLength;
-      } else {
-        valueCount +=
-            NullBits.unpackFlags(
-                bytes, consumeBytes(PackedBits.computeLength(runLength, 1)), nulls, row, runLength);
+      int runLength = computeRunLength(header, rowCount - row);
+      boolean isPacked = (header & 1) != 0;
+      int offset = consumeBytes(isPacked ? PackedBits.computeLength(runLength, 1) : 1);
+      long repeatedBits = bytes[offset] == 0 ? 0 : -1;
+      for (int end = row + runLength; row < end; offset += Long.BYTES - 1) {
+        int count = Math.min(Long.SIZE - Byte.SIZE, end - row);
+        long bits =
+            (isPacked ? LittleEndian.getLong(bytes, offset) : repeatedBits) & (-1L >>> -count);
+        valueCount += Long.bitCount(bits);
+        pendingBits |= bits << (row & 7);
+        LittleEndian.putLong(validity, row >>> 3, pendingBits);
+        pendingBits >>>= ((row & 7) + count) & -Byte.SIZE;
+        row += count;
       }
-      row += runLength;
     }
     position = limit;
     limit = pageLimit;
     return valueCount;
   }
 
+  static boolean usesDictionary(Encoding encoding) {
+    return encoding == Encoding.PLAIN_DICTIONARY || encoding == Encoding.RLE_DICTIONARY;
+  }
+
+  /** Decodes dictionary indexes or Boolean values into {@link ShortCodes}. */
+  void readIndexes(Encoding encoding, byte[] codes, int count) {
+    if (encoding == Encoding.PLAIN) {
+      ShortCodes.unpackCodes(
+          bytes, consumeBytes(PackedBits.computeLength(count, 1)), 1, 0, 0, codes, 0, count);
+      return;
+    }
+    int width = readRunWidth(encoding, Short.SIZE);
+    for (int index = 0; index < count; ) {
+      long header = readRunHeader();
+      int runLength = computeRunLength(header, count - index);
+      if ((header & 1) == 0) {
+        ShortCodes.fillCodes(codes, index, runLength, (int) readRepeatedValue(width));
+      } else {
+        int start = consumeBytes(PackedBits.computeLength(runLength, width));
+        ShortCodes.unpackCodes(bytes, start, width, 0, 0, codes, index, runLength);
+      }
+      index += runLength;
+    }
+  }
+
+  private int readRunWidth(Encoding encoding, int maxWidth) {
+    if (usesDictionary(encoding)) {
+      int width = bytes[consumeBytes(1)];
+      checkArgument(width >= 0 && width <= maxWidth, "dictionary indexes have %s bits", width);
+      return width;
+    }
+    checkArgument(
+        encoding == Encoding.RLE && field.physicalType() == PhysicalType.BOOLEAN,
+        "%s values have the encoding %s",
+        field.physicalType(),
+        encoding);
+    consumeBytes(Integer.BYTES);
+    return 1;
+  }
+
+  private long readRepeatedValue(int width) {
+    return LittleEndian.getLong(bytes, consumeBytes(PackedBits.computeLength(1, width)))
+        & ((1L << width) - 1);
+  }
+
   void readValues(Encoding encoding, long[] words, int from, int count) throws IOException {
     switch (encoding) {
       case PLAIN -> readPlain(words, from, count);
       case PLAIN_DICTIONARY, RLE_DICTIONARY -> {
-        readRuns(bytes[consumeBytes(1)], words, from, count);
+        readRuns(encoding, words, from, count);
         long[] entries = dictionary;
         for (int i = from; i < from + count; i++) {
           words[i] = entries[(int) words[i]];
         }
       }
-      case RLE -> {
-        checkArgument(field.physicalType() == PhysicalType.BOOLEAN, "RLE values must be Boolean");
-        consumeBytes(Integer.BYTES);
-        readRuns(1, words, from, count);
-      }
+      case RLE -> readRuns(encoding, words, from, count);
       case DELTA_BINARY_PACKED -> readDeltas(words, from, count);
       case BYTE_STREAM_SPLIT -> {
         interleaveStreams(count);
@@ -139,14 +190,13 @@ final class ParquetValueDecoder {
   }
 
   /** Decodes Parquet's hybrid of run-length encoding and bit packing. */
-  private void readRuns(int width, long[] words, int from, int count) {
-    checkArgument(width >= 0 && width <= Integer.SIZE, "dictionary indexes have %s bits", width);
+  private void readRuns(Encoding encoding, long[] words, int from, int count) {
+    int width = readRunWidth(encoding, Integer.SIZE);
     for (int index = from, end = from + count; index < end; ) {
       long header = readRunHeader();
       int runLength = computeRunLength(header, end - index);
       if ((header & 1) == 0) {
-        long value = LittleEndian.getLong(bytes, consumeBytes(PackedBits.computeLength(1, width)));
-        Arrays.fill(words, index, index + runLength, value & ((1L << width) - 1));
+        Arrays.fill(words, index, index + runLength, readRepeatedValue(width));
       } else {
         int start = consumeBytes(PackedBits.computeLength(runLength, width));
         PackedBits.unpackValues(bytes, start, width, 0, words, index, runLength);

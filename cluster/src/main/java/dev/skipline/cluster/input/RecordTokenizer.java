@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.storage.encoding.Species;
 import java.util.Arrays;
 import java.util.HexFormat;
 import jdk.incubator.vector.ByteVector;
@@ -14,7 +15,7 @@ import jdk.incubator.vector.VectorSpecies;
  * in place, so each field is a byte range of the block. Fields accumulate across records.
  */
 final class RecordTokenizer {
-  private static final VectorSpecies<Byte> SPECIES = NullBits.SPECIES;
+  private static final VectorSpecies<Byte> SPECIES = Species.BYTES;
   private static final int MAX_RECORD_FIELDS = 1 << 16;
 
   private final TextDialect dialect;

@@ -1,6 +1,7 @@
 package dev.skipline.cluster.input;
 
 import dev.skipline.core.schema.Column;
+import dev.skipline.storage.encoding.Species;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -9,7 +10,7 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** Cuts CSV and PostgreSQL's text format at record boundaries. */
 final class TextSplitter implements BlockReader.RecordScanner {
-  private static final VectorSpecies<Byte> SPECIES = NullBits.SPECIES;
+  private static final VectorSpecies<Byte> SPECIES = Species.BYTES;
 
   private final TextDialect dialect;
 

@@ -8,7 +8,11 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.booleans.BooleanArrays;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,39 +30,46 @@ public final class VectorBuffer {
   private boolean[] nulls = {};
   private byte[] bytes = {};
 
+  private byte[] codes = {};
+  private byte[] valueCodes = {};
+
   public long[] getLongs(int length) {
-    if (longs.length < length) {
-      longs = Arrays.copyOf(longs, computeCapacity(longs.length, length));
-    }
+    longs = LongArrays.grow(longs, length);
     return longs;
   }
 
   public double[] getDoubles(int length) {
-    if (doubles.length < length) {
-      doubles = Arrays.copyOf(doubles, computeCapacity(doubles.length, length));
-    }
+    doubles = DoubleArrays.grow(doubles, length);
     return doubles;
   }
 
-  public int[] getStarts(int length) {
-    if (starts.length < length) {
-      starts = Arrays.copyOf(starts, computeCapacity(starts.length, length));
-    }
+  private int[] getStarts(int length) {
+    starts = IntArrays.grow(starts, length);
     return starts;
   }
 
-  public int[] getEnds(int length) {
-    if (ends.length < length) {
-      ends = Arrays.copyOf(ends, computeCapacity(ends.length, length));
-    }
+  private int[] getEnds(int length) {
+    ends = IntArrays.grow(ends, length);
     return ends;
   }
 
   public boolean[] getNulls(int length) {
-    if (nulls.length < length) {
-      nulls = Arrays.copyOf(nulls, computeCapacity(nulls.length, length));
-    }
+    nulls = BooleanArrays.grow(nulls, length);
     return nulls;
+  }
+
+  /** Returns the {@link ShortCodes} of a whole column. */
+  public byte[] getCodes(int count) {
+    codes = ByteArrays.grow(codes, ShortCodes.computeCapacity(count));
+    return codes;
+  }
+
+  /**
+   * Returns {@link ShortCodes} for the values of one page or slice, before its NULLs are inserted.
+   */
+  public byte[] getValueCodes(int count) {
+    valueCodes = ByteArrays.grow(valueCodes, ShortCodes.computeCapacity(count));
+    return valueCodes;
   }
 
   public byte[] getBytes(long length) {
@@ -66,19 +77,16 @@ public final class VectorBuffer {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "one column of a row group or segment exceeds 1 GiB");
     }
-    if (bytes.length < length) {
-      bytes = Arrays.copyOf(bytes, computeCapacity(bytes.length, (int) length));
-    }
+    bytes = ByteArrays.grow(bytes, (int) length);
     return bytes;
   }
 
   /**
-   * Returns the vector whose values are the words in {@link #getLongs}: integers, the bits of
-   * doubles, or {@code start << 32 | end} of ranges in {@link #getBytes}.
+   * Returns the vector whose values are {@code words}: integers, the bits of doubles, or {@code
+   * start << 32 | end} of ranges in {@link #getBytes}.
    */
   public Vector convertWords(
-      Representation representation, int count, boolean @Nullable [] nullFlags) {
-    long[] words = longs;
+      Representation representation, long[] words, int count, boolean @Nullable [] nullFlags) {
     return switch (representation) {
       case LONG -> new LongVector(count, words, nullFlags);
       case DOUBLE -> {
@@ -107,45 +115,49 @@ public final class VectorBuffer {
     boolean[] selectedNulls =
         sourceNulls == null ? null : selectNulls(sourceNulls, rows, from, count);
     return switch (source) {
-      case LongVector vector -> {
-        long[] values = vector.values();
-        long[] selected = getLongs(count);
-        for (int i = 0; i < count; i++) {
-          selected[i] = values[rows[from + i]];
-        }
-        yield new LongVector(count, selected, selectedNulls);
-      }
-      case DoubleVector vector -> {
-        double[] values = vector.values();
-        double[] selected = getDoubles(count);
-        for (int i = 0; i < count; i++) {
-          selected[i] = values[rows[from + i]];
-        }
-        yield new DoubleVector(count, selected, selectedNulls);
-      }
-      case TextVector vector -> {
-        int[] selectedStarts = getStarts(count);
-        int[] selectedEnds = getEnds(count);
-        for (int i = 0; i < count; i++) {
-          int row = rows[from + i];
-          selectedStarts[i] = vector.starts()[row];
-          selectedEnds[i] = vector.ends()[row];
-        }
-        yield new TextVector(count, vector.bytes(), selectedStarts, selectedEnds, selectedNulls);
-      }
+      case LongVector vector ->
+          new LongVector(count, selectLongs(vector.values(), rows, from, count), selectedNulls);
+      case DoubleVector vector ->
+          new DoubleVector(count, selectDoubles(vector.values(), rows, from, count), selectedNulls);
+      case TextVector vector ->
+          new TextVector(
+              count,
+              vector.bytes(),
+              selectInts(vector.starts(), rows, from, count, getStarts(count)),
+              selectInts(vector.ends(), rows, from, count, getEnds(count)),
+              selectedNulls);
       case ObjectVector _ -> throw new IllegalArgumentException("object vectors are not stored");
     };
   }
 
-  public boolean[] selectNulls(boolean[] source, int[] rows, int from, int count) {
-    boolean[] selected = getNulls(count);
+  public long[] selectLongs(long[] source, int[] rows, int from, int count) {
+    long[] selected = getLongs(count);
     for (int i = 0; i < count; i++) {
       selected[i] = source[rows[from + i]];
     }
     return selected;
   }
 
-  private static int computeCapacity(int capacity, int length) {
-    return Math.max(length, capacity + capacity / 2);
+  public double[] selectDoubles(double[] source, int[] rows, int from, int count) {
+    double[] selected = getDoubles(count);
+    for (int i = 0; i < count; i++) {
+      selected[i] = source[rows[from + i]];
+    }
+    return selected;
+  }
+
+  private static int[] selectInts(int[] source, int[] rows, int from, int count, int[] selected) {
+    for (int i = 0; i < count; i++) {
+      selected[i] = source[rows[from + i]];
+    }
+    return selected;
+  }
+
+  private boolean[] selectNulls(boolean[] source, int[] rows, int from, int count) {
+    boolean[] selected = getNulls(count);
+    for (int i = 0; i < count; i++) {
+      selected[i] = source[rows[from + i]];
+    }
+    return selected;
   }
 }

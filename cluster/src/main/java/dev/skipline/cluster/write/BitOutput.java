@@ -1,6 +1,7 @@
 package dev.skipline.cluster.write;
 
 import dev.skipline.cluster.input.PackedBits;
+import dev.skipline.cluster.input.ShortCodes;
 import dev.skipline.cluster.input.VectorBuffer;
 import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.LittleEndian;
@@ -56,6 +57,12 @@ final class BitOutput {
   void packValues(long[] values, int count, long base, int width) {
     int offset = allocateBytes(BitPacker.countBytes(count, width));
     BitPacker.packValues(values, 0, count, base, width, bytes, offset);
+  }
+
+  /** Does the same for {@link ShortCodes}. */
+  void packCodes(byte[] codes, int count, int base, int width) {
+    int offset = allocateBytes(BitPacker.countBytes(count, width));
+    ShortCodes.packCodes(codes, count, base, width, bytes, offset);
   }
 
   /** Appends {@code count} bits of {@code source}, which must be padded, from bit {@code start}. */

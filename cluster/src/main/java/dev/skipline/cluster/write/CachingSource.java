@@ -1,5 +1,6 @@
 package dev.skipline.cluster.write;
 
+import dev.skipline.cluster.input.CodedColumn;
 import dev.skipline.cluster.input.ColumnSource;
 import dev.skipline.cluster.input.VectorBuffer;
 import dev.skipline.core.schema.Column;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class CachingSource implements ColumnSource {
   private final ColumnSource source;
   private final Map<Integer, Vector> vectorsByColumnId = new HashMap<>();
+
+  private final Map<Integer, CodedColumn> codesByColumnId = new HashMap<>();
 
   CachingSource(ColumnSource source) {
     this.source = source;
@@ -32,6 +35,20 @@ final class CachingSource implements ColumnSource {
   public @Nullable Vector readColumn(Column column, VectorBuffer buffer) {
     Vector cached = vectorsByColumnId.get(column.id());
     return cached != null ? cached : source.readColumn(column, buffer);
+  }
+
+  @Override
+  public @Nullable CodedColumn readCodes(Column column, VectorBuffer buffer) {
+    CodedColumn cached = codesByColumnId.get(column.id());
+    return cached != null || vectorsByColumnId.containsKey(column.id())
+        ? cached
+        : source.readCodes(column, buffer);
+  }
+
+  /** Returns the coded form, if the source has one, in arrays of its own. */
+  @Nullable CodedColumn copyCodes(Column column) {
+    return codesByColumnId.computeIfAbsent(
+        column.id(), _ -> source.readCodes(column, new VectorBuffer()));
   }
 
   @Override

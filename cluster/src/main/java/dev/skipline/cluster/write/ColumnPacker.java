@@ -1,8 +1,12 @@
 package dev.skipline.cluster.write;
 
-import dev.skipline.cluster.input.NullBits;
+import dev.skipline.cluster.input.CodeSelection;
+import dev.skipline.cluster.input.CodedColumn;
+import dev.skipline.cluster.input.ColumnSource;
 import dev.skipline.cluster.input.PackedBits;
+import dev.skipline.cluster.input.ShortCodes;
 import dev.skipline.cluster.input.VectorBuffer;
+import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
@@ -10,24 +14,27 @@ import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.storage.encoding.BitmapKernels;
 import dev.skipline.storage.encoding.DistinctLimit;
+import dev.skipline.storage.encoding.DoubleFormat;
 import dev.skipline.storage.encoding.TextDictionary;
-import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes vectors as {@link PackedColumn}s. One instance reuses its arrays and serves one thread.
  */
 final class ColumnPacker {
-  private static final int MAX_ENTRY_COUNT = 1 << Character.SIZE;
+
   private static final int SHORT_TEXT_BYTES = 2 * Long.BYTES;
 
+  private final VectorBuffer columnBuffer = new VectorBuffer();
   private final VectorBuffer scratch = new VectorBuffer();
   private final BitOutput batchOutput = new BitOutput();
   private final TextDictionary dictionary = new TextDictionary();
+  private final CodeSelection selection = new CodeSelection();
+  private long[] validity = {};
   private int[] valueRows = {};
 
   private char[] entryIds = {};
@@ -38,13 +45,23 @@ final class ColumnPacker {
     batchOutput.clear();
     for (int column = 0; column < offsets.length; column++) {
       offsets[column] = batchOutput.alignToByte();
-      packColumn(batch.getColumn(column), rows, batchOutput);
+      packVector(batch.getColumn(column), rows, batchOutput);
     }
     return new PackedRows(rows.length, offsets, batchOutput.toPaddedArray());
   }
 
+  /** Appends the given rows of one column of {@code source}. */
+  void packColumn(ColumnSource source, Column column, int[] rows, BitOutput output) {
+    CodedColumn codes = source.readCodes(column, columnBuffer);
+    if (codes != null) {
+      packCodes(codes, rows, output);
+    } else {
+      packVector(source.readColumn(column, columnBuffer), rows, output);
+    }
+  }
+
   /** Appends the given rows of {@code source}, or only NULLs if it is null. */
-  void packColumn(@Nullable Vector source, int[] rows, BitOutput output) {
+  private void packVector(@Nullable Vector source, int[] rows, BitOutput output) {
     int headerOffset = output.allocateBytes(PackedColumn.HEADER_BYTES);
     boolean[] nulls = source == null ? null : source.nulls();
     int count = nulls == null ? rows.length : packValidity(nulls, rows, output);
@@ -52,14 +69,16 @@ final class ColumnPacker {
     long[] numbers = scratch.getLongs(count);
     PackedColumn header =
         switch (source) {
-          case null -> packNumbers(numbers, 0, 0, 0, output);
-          case LongVector vector -> {
-            gatherLongs(vector.values(), selected, count, numbers);
-            yield packNumbers(numbers, count, 0, 0, output);
-          }
+          case null -> packNumbers(numbers, 0, output);
+          case LongVector vector ->
+              packNumbers(scratch.selectLongs(vector.values(), selected, 0, count), count, output);
           case DoubleVector vector -> {
-            gatherDoubles(vector.values(), selected, count, numbers);
-            yield packNumbers(numbers, count, 0, 0, output);
+            double[] values = scratch.selectDoubles(vector.values(), selected, 0, count);
+            DoubleFormat format =
+                count == 0
+                    ? DoubleFormat.fromByte(0)
+                    : DoubleFormat.encodeValues(values, count, numbers);
+            yield packNumbers(numbers, count, output).withFormat(format);
           }
           case TextVector vector -> packText(vector, selected, count, numbers, output);
           case ObjectVector _ ->
@@ -68,54 +87,94 @@ final class ColumnPacker {
     header.write(output.getBytes(), headerOffset);
   }
 
-  private static void gatherLongs(long[] values, int[] rows, int count, long[] numbers) {
-    for (int i = 0; i < count; i++) {
-      numbers[i] = values[rows[i]];
-    }
+  /** Appends the given rows of {@code source} without decoding them. */
+  private void packCodes(CodedColumn source, int[] rows, BitOutput output) {
+    int headerOffset = output.allocateBytes(PackedColumn.HEADER_BYTES);
+    int count = selection.selectRows(source, rows, 0, rows.length);
+    writeValidity(selection.getValidity(), count, rows.length, output);
+    PackedColumn header =
+        switch (source.entries()) {
+          case LongVector entries -> packNumberCodes(entries, count, output);
+          case DoubleVector entries -> {
+            long[] keys = new long[entries.size()];
+            DoubleFormat format = DoubleFormat.encodeValues(entries.values(), keys.length, keys);
+            yield packNumberCodes(LongVector.of(keys), count, output).withFormat(format);
+          }
+          case TextVector entries -> packTextCodes(entries, count, output);
+          case ObjectVector _ ->
+              throw new IllegalArgumentException("object vectors are not stored");
+        };
+    header.write(output.getBytes(), headerOffset);
   }
 
-  private static void gatherDoubles(double[] values, int[] rows, int count, long[] numbers) {
-    for (int i = 0; i < count; i++) {
-      numbers[i] = Double.doubleToRawLongBits(values[rows[i]]);
+  private PackedColumn packNumberCodes(LongVector entries, int count, BitOutput output) {
+    PackedColumn header = PackedColumn.fitNumbers(entries.values(), entries.size(), count);
+    if (header.width() > Short.SIZE) {
+      return packNumbers(
+          ((LongVector) selection.decodeValues(entries).values()).values(), count, output);
     }
+    char[] table = new char[entries.size() + 1];
+    for (int entry = 0; entry < entries.size(); entry++) {
+      table[entry + 1] = (char) ((entries.values()[entry] - header.base()) >>> header.shift());
+    }
+    ShortCodes.translateCodes(selection.getCodes(), count, table);
+    output.packCodes(selection.getCodes(), count, 0, header.width());
+    return header;
+  }
+
+  private PackedColumn packTextCodes(TextVector entries, int count, BitOutput output) {
+    char[] table = new char[entries.size() + 1];
+    dictionary.clear();
+    dictionary.addStrings(entries, table, null);
+    boolean hasDuplicates = dictionary.size() < entries.size();
+    if (hasDuplicates) {
+      System.arraycopy(table, 0, table, 1, entries.size());
+      ShortCodes.translateCodes(selection.getCodes(), count, table);
+    }
+    PackedColumn header = new PackedColumn(count, 0, dictionary.size() - 1L, 0, 0, 0, 0);
+    output.packCodes(selection.getCodes(), count, hasDuplicates ? 0 : 1, header.width());
+    return writeEntries(header, output);
   }
 
   /** Leaves the rows that are not NULL in {@code valueRows}, and returns their count. */
   private int packValidity(boolean[] nulls, int[] rows, BitOutput output) {
     valueRows = IntArrays.grow(valueRows, rows.length, 0);
+    validity = LongArrays.grow(validity, rows.length / Long.SIZE + 1, 0);
     int[] presentRows = valueRows;
-    boolean[] selectedNulls = scratch.selectNulls(nulls, rows, 0, rows.length);
-    int count = BitmapKernels.listValueRows(selectedNulls, rows.length, presentRows);
-    for (int i = 0; i < count; i++) {
-      presentRows[i] = rows[presentRows[i]];
+    int count = 0;
+    for (int first = 0; first < rows.length; first += Long.SIZE) {
+      long bits = 0;
+      for (int i = first, end = Math.min(rows.length, first + Long.SIZE); i < end; i++) {
+        int bit = nulls[rows[i]] ? 0 : 1;
+        bits |= (long) bit << i;
+        presentRows[count] = rows[i];
+        count += bit;
+      }
+      validity[first >>> 6] = bits;
     }
-    if (count > 0 && count < rows.length) {
-      int offset = output.allocateBytes(PackedBits.computeLength(rows.length, 1));
-      NullBits.packFlags(selectedNulls, rows.length, output.getBytes(), offset);
-    }
+    writeValidity(validity, count, rows.length, output);
     return count;
   }
 
-  private static PackedColumn packNumbers(
-      long[] numbers, int count, int entryCount, long textLength, BitOutput output) {
-    long first = count == 0 ? 0 : numbers[0];
-    long min = first;
-    long max = first;
-    long changingBits = 0;
-    for (int i = 0; i < count; i++) {
-      min = Math.min(min, numbers[i]);
-      max = Math.max(max, numbers[i]);
-      changingBits |= numbers[i] ^ first;
+  private static void writeValidity(long[] words, int valueCount, int rowCount, BitOutput output) {
+    if (valueCount > 0 && valueCount < rowCount) {
+      int offset = output.allocateBytes(PackedBits.computeLength(rowCount, 1));
+      for (int row = 0; row < rowCount; row += Long.SIZE) {
+        LittleEndian.putLong(output.getBytes(), offset + (row >>> 3), words[row >>> 6]);
+      }
     }
-    int shift = Long.numberOfTrailingZeros(changingBits) % Long.SIZE;
-    int width = BitPacker.getWidth((max - min) >>> shift);
+  }
+
+  private static PackedColumn packNumbers(long[] numbers, int count, BitOutput output) {
+    PackedColumn header = PackedColumn.fitNumbers(numbers, count, count);
+    int shift = header.shift();
     if (shift > 0) {
       for (int i = 0; i < count; i++) {
         numbers[i] >>= shift;
       }
     }
-    output.packValues(numbers, count, min >> shift, width);
-    return new PackedColumn(count, min, width, shift, entryCount, (int) textLength);
+    output.packValues(numbers, count, header.base() >> shift, header.width());
+    return header;
   }
 
   private PackedColumn packText(
@@ -125,7 +184,9 @@ final class ColumnPacker {
     // IDs are assigned in source order, so that the random reads of the sort touch 2 bytes per row.
     if (count == 0
         || !dictionary.addStrings(
-            vector, entryIds, new DistinctLimit(Math.min(count, 2 * MAX_ENTRY_COUNT)))) {
+            vector,
+            entryIds,
+            new DistinctLimit(Math.min(count, 2 * CodedColumn.MAX_ENTRY_COUNT)))) {
       TextVector values =
           (TextVector)
               scratch.selectRows(
@@ -135,13 +196,15 @@ final class ColumnPacker {
                   0,
                   count);
       long textLength = computeLengths(values, numbers);
-      PackedColumn header = packNumbers(numbers, count, 0, textLength, output);
+      PackedColumn header = packNumbers(numbers, count, output);
       copyText(values, textLength, output);
-      return header;
+      return header.withCounts(count, 0, (int) textLength);
     }
     gatherIds(entryIds, rows, count, numbers);
-    PackedColumn header =
-        packNumbers(numbers, count, dictionary.size(), dictionary.getByteCount(), output);
+    return writeEntries(packNumbers(numbers, count, output), output);
+  }
+
+  private PackedColumn writeEntries(PackedColumn header, BitOutput output) {
     TextVector entries = dictionary.getEntries(Vectors.createSequence(0, dictionary.size()));
     long entryEnd = 0;
     for (int entry = 0; entry < entries.size(); entry++) {
@@ -149,7 +212,7 @@ final class ColumnPacker {
       output.writeBits(entryEnd, Integer.SIZE);
     }
     copyText(entries, entryEnd, output);
-    return header;
+    return header.withCounts(header.valueCount(), dictionary.size(), dictionary.getByteCount());
   }
 
   private static void gatherIds(char[] ids, int[] rows, int count, long[] numbers) {

@@ -1,16 +1,21 @@
 package dev.skipline.cluster.write;
 
+import dev.skipline.cluster.input.CodedColumn;
 import dev.skipline.cluster.input.ColumnSource;
-import dev.skipline.cluster.input.NullBits;
 import dev.skipline.cluster.input.PackedBits;
+import dev.skipline.cluster.input.ShortCodes;
 import dev.skipline.cluster.input.VectorBuffer;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.Representation;
+import dev.skipline.core.vector.DoubleVector;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
-import java.util.Arrays;
+import dev.skipline.storage.encoding.DoubleFormat;
+import dev.skipline.storage.encoding.TextDictionary;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The concatenation of {@link PackedRows} that all have the same columns. */
@@ -18,6 +23,7 @@ final class PackedSource implements ColumnSource {
   private final Map<Integer, Integer> indexesByColumnId = new HashMap<>();
   private final List<PackedRows> slices;
   private final int rowCount;
+  private final TextDictionary dictionary = new TextDictionary();
 
   PackedSource(List<Column> columns, List<PackedRows> slices) {
     columns.forEach(column -> indexesByColumnId.put(column.id(), indexesByColumnId.size()));
@@ -32,92 +38,106 @@ final class PackedSource implements ColumnSource {
 
   @Override
   public @Nullable Vector readColumn(Column column, VectorBuffer buffer) {
-    Integer index = indexesByColumnId.get(column.id());
-    if (index == null) {
+    if (!indexesByColumnId.containsKey(column.id())) {
       return null;
     }
     Representation representation = column.type().getRepresentation();
     long[] words = buffer.getLongs(rowCount);
     boolean[] nulls = buffer.getNulls(rowCount);
+    List<SliceColumn> parts = listSlices(column);
+    byte[] text =
+        buffer.getBytes(
+            parts.stream().mapToLong(part -> part.header().textLength()).sum()
+                + PackedBits.PADDING_BYTES);
     boolean hasNulls = false;
     int firstRow = 0;
     int textLength = 0;
-    for (PackedRows slice : slices) {
-      int offset = slice.columnOffsets()[index];
-      PackedColumn header = PackedColumn.read(slice.bytes(), offset);
-      unpackNumbers(slice, offset, header, words, firstRow);
+    for (SliceColumn part : parts) {
+      int valueCount = part.header().valueCount();
+      part.unpackNumbers(words, firstRow);
       if (representation == Representation.TEXT) {
-        byte[] text =
-            buffer.getBytes((long) textLength + header.textLength() + PackedBits.PADDING_BYTES);
-        System.arraycopy(
-            slice.bytes(),
-            offset + header.getTextOffset(slice.rowCount()),
-            text,
-            textLength,
-            header.textLength());
-        resolveRanges(slice, offset, header, textLength, words, firstRow);
-        textLength += header.textLength();
+        part.resolveRanges(text, textLength, words, firstRow);
+        textLength += part.header().textLength();
+      } else if (representation == Representation.DOUBLE) {
+        part.decodeDoubles(words, firstRow);
       }
-      if (header.hasValidity(slice.rowCount())) {
-        NullBits.unpackFlags(
-            slice.bytes(), offset + PackedColumn.HEADER_BYTES, nulls, firstRow, slice.rowCount());
-      } else {
-        Arrays.fill(nulls, firstRow, firstRow + slice.rowCount(), header.valueCount() == 0);
-      }
-      if (header.valueCount() < slice.rowCount()) {
-        hasNulls = true;
-        PackedBits.scatterValues(words, nulls, firstRow, header.valueCount(), slice.rowCount());
-      }
-      firstRow += slice.rowCount();
+      hasNulls |= valueCount < part.rowCount();
+      PackedBits.insertNulls(
+          words,
+          valueCount,
+          part.bytes(),
+          part.getValidityOffset(),
+          nulls,
+          firstRow,
+          part.rowCount());
+      firstRow += part.rowCount();
     }
-    return buffer.convertWords(representation, rowCount, hasNulls ? nulls : null);
+    return buffer.convertWords(representation, words, rowCount, hasNulls ? nulls : null);
   }
 
-  private static void unpackNumbers(
-      PackedRows slice, int offset, PackedColumn header, long[] words, int from) {
-    int shift = header.shift();
-    long base = header.base();
-    int end = from + header.valueCount();
-    PackedBits.unpackValues(
-        slice.bytes(),
-        offset + header.getCodesOffset(slice.rowCount()),
-        header.width(),
-        shift == 0 ? base : 0,
-        words,
-        from,
-        header.valueCount());
-    if (shift > 0) {
-      for (int i = from; i < end; i++) {
-        words[i] = base + (words[i] << shift);
-      }
+  @Override
+  public @Nullable CodedColumn readCodes(Column column, VectorBuffer buffer) {
+    List<SliceColumn> parts = listSlices(column);
+    List<PackedColumn> headers =
+        parts.stream().map(SliceColumn::header).filter(header -> header.valueCount() > 0).toList();
+    if (headers.isEmpty()) {
+      return null;
     }
+    Representation representation = column.type().getRepresentation();
+    if (representation == Representation.TEXT) {
+      return headers.stream().allMatch(header -> header.entryCount() > 0)
+          ? mergeDictionaries(parts, buffer)
+          : null;
+    }
+    long min = headers.stream().mapToLong(PackedColumn::base).min().orElseThrow();
+    long range = headers.stream().mapToLong(PackedColumn::getMaxNumber).max().orElseThrow() - min;
+    int format = headers.getFirst().doubleFormat();
+    if (Long.compareUnsigned(range, Math.min(CodedColumn.MAX_ENTRY_COUNT, rowCount / 2)) >= 0
+        || headers.stream().anyMatch(header -> header.doubleFormat() != format)) {
+      return null;
+    }
+    byte[] codes = buffer.getCodes(rowCount);
+    int firstRow = 0;
+    for (SliceColumn part : parts) {
+      part.insertNulls(
+          part.unpackCodes((int) (part.header().base() - min) + 1, buffer), codes, firstRow);
+      firstRow += part.rowCount();
+    }
+    long[] keys = LongStream.rangeClosed(min, min + range).toArray();
+    if (representation == Representation.LONG) {
+      return new CodedColumn(rowCount, codes, LongVector.of(keys));
+    }
+    double[] values = buffer.getDoubles(keys.length);
+    DoubleFormat.fromByte(format).decodeKeys(keys, keys.length, values);
+    return new CodedColumn(rowCount, codes, new DoubleVector(keys.length, values, null));
   }
 
-  /** Replaces lengths or entry indexes with ranges of a text that starts at {@code textStart}. */
-  private static void resolveRanges(
-      PackedRows slice, int offset, PackedColumn header, int textStart, long[] words, int from) {
-    int end = from + header.valueCount();
-    if (header.entryCount() == 0) {
-      long position = textStart;
-      for (int i = from; i < end; i++) {
-        long next = position + words[i];
-        words[i] = (position << Integer.SIZE) | next;
-        position = next;
+  /** Returns null if the slices have too many distinct entries. */
+  private @Nullable CodedColumn mergeDictionaries(List<SliceColumn> parts, VectorBuffer buffer) {
+    dictionary.clear();
+    byte[] codes = buffer.getCodes(rowCount);
+    int firstRow = 0;
+    for (SliceColumn part : parts) {
+      char[] table = new char[part.header().entryCount()];
+      dictionary.addEntries(part.readEntries(), table);
+      if (dictionary.size() > CodedColumn.MAX_ENTRY_COUNT) {
+        return null;
       }
-      return;
+      for (int entry = 0; entry < table.length; entry++) {
+        table[entry]++;
+      }
+      byte[] values = part.unpackCodes((int) part.header().base(), buffer);
+      ShortCodes.translateCodes(values, part.header().valueCount(), table);
+      part.insertNulls(values, codes, firstRow);
+      firstRow += part.rowCount();
     }
-    int entriesOffset = offset + header.getEntriesOffset(slice.rowCount());
-    long[] ranges = new long[header.entryCount()];
-    long range = textStart;
-    for (int entry = 0; entry < ranges.length; entry++) {
-      range =
-          (range << Integer.SIZE)
-              | (textStart
-                  + PackedBits.readInt(slice.bytes(), entriesOffset + entry * Integer.BYTES));
-      ranges[entry] = range;
-    }
-    for (int i = from; i < end; i++) {
-      words[i] = ranges[(int) words[i]];
-    }
+    return new CodedColumn(rowCount, codes, dictionary.takeEntries());
+  }
+
+  private List<SliceColumn> listSlices(Column column) {
+    Integer index = indexesByColumnId.get(column.id());
+    return index == null
+        ? List.of()
+        : slices.stream().map(slice -> SliceColumn.of(slice, index)).toList();
   }
 }

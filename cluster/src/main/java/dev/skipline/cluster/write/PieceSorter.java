@@ -5,7 +5,6 @@ import dev.skipline.cluster.input.PackedBits;
 import dev.skipline.cluster.input.ParquetPiece;
 import dev.skipline.cluster.input.Piece;
 import dev.skipline.cluster.input.RecordPiece;
-import dev.skipline.cluster.input.VectorBuffer;
 import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.store.FileStore;
@@ -20,7 +19,6 @@ import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.vector.LongVector;
-import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.segment.Segment;
 import java.io.BufferedOutputStream;
@@ -38,7 +36,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 
 /** Runs one SORT request: decodes a piece and writes a sorted {@link Run} per projection. */
 final class PieceSorter {
@@ -50,7 +47,7 @@ final class PieceSorter {
   private final FileStore store;
   private final SortRequest request;
   private final TableSchema schema;
-  private final VectorBuffer buffer = new VectorBuffer();
+
   private final ColumnPacker packer = new ColumnPacker();
   private final BitOutput output = new BitOutput();
   private final List<RunSummary> runs = new ArrayList<>();
@@ -150,13 +147,11 @@ final class PieceSorter {
         request.projectionIds().stream().sorted(Comparator.reverseOrder()).toList()) {
       ProjectionLayout layout = ProjectionLayout.of(schema, projectionId);
       source.putColumn(TimeSlots.COLUMN, projectionId == Projection.BASE_ID ? hours : daySlots);
-      IntFunction<Vector> columns =
-          id -> id == TimeSlots.COLUMN.id() ? daySlots : source.copyColumn(schema.getColumn(id));
       writeRun(
           layout,
           layout.rollup() == null
               ? source
-              : layout.aggregateRows(aggregator -> aggregator.addInput(columns, count)),
+              : RollupAggregation.aggregateRows(layout, schema, source),
           days);
     }
   }
@@ -196,7 +191,7 @@ final class PieceSorter {
       for (Column column : columns) {
         session.checkOpen();
         output.clear();
-        packer.packColumn(source.readColumn(column, buffer), order, output);
+        packer.packColumn(source, column, order, output);
         RunColumn.appendCheckpoints(output, order.length);
         int length = output.alignToByte();
         file.write(output.getBytes(), 0, length);

@@ -1,9 +1,6 @@
 package dev.skipline.cluster.write;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.skipline.cluster.input.ColumnSource;
-import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
@@ -12,15 +9,12 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.AggregateStates;
-import dev.skipline.engine.aggregate.Aggregator;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.sort.RowSorter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -97,26 +91,5 @@ record ProjectionLayout(
         IntStream.range(0, vectors.size())
             .mapToObj(index -> new SortKey(index, false, false))
             .toList());
-  }
-
-  /**
-   * Returns the run columns of the rollup's groups per day.
-   *
-   * @param inputProvider adds base rows with their day's slot, or batches of run columns
-   */
-  ColumnSource aggregateRows(Consumer<Aggregator> inputProvider) {
-    Projection.Rollup definition = requireNonNull(rollup);
-    List<Expression> groupKeys = new ArrayList<>(definition.keys());
-    groupKeys.addFirst(TimeSlots.COLUMN.toReference());
-    // The row count of a piece or segment bounds the memory, which its task has reserved.
-    try (MemoryBudget memory = new MemoryBudget("materialized view", Long.MAX_VALUE, null);
-        Aggregator aggregator =
-            new Aggregator(new ScanOutput.Groups(groupKeys, definition.aggregates()), memory)) {
-      inputProvider.accept(aggregator);
-      ColumnPacker packer = new ColumnPacker();
-      return new PackedSource(
-          listRunColumns(),
-          aggregator.buildPartialBatches().stream().map(packer::packBatch).toList());
-    }
   }
 }

@@ -73,11 +73,10 @@ final class Run {
         key.writeBytes(column.readText(row));
         key.write(0); // Text never contains NUL.
       } else {
-        long number = column.readNumber(row);
         long sortKey =
             representation == Representation.DOUBLE
-                ? SortKeys.fromDouble(Double.longBitsToDouble(number))
-                : number;
+                ? SortKeys.fromDouble(column.readDouble(row))
+                : column.readNumber(row);
         key.writeBytes(Longs.toByteArray(sortKey ^ Long.MIN_VALUE));
       }
     }

@@ -1,6 +1,8 @@
 package dev.skipline.cluster.write;
 
 import dev.skipline.cluster.input.PackedBits;
+import dev.skipline.storage.encoding.DoubleFormat;
+import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.LittleEndian;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -16,6 +18,9 @@ final class RunColumn {
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int ROWS_PER_CHECKPOINT = 256;
   private static final int VALUES_PER_CHECKPOINT = 32;
+
+  /** A copy with fewer values per dictionary entry gets only the entries that it uses. */
+  private static final int MIN_VALUES_PER_ENTRY = 2;
 
   private final MemorySegment file;
   private final int rowCount;
@@ -34,7 +39,8 @@ final class RunColumn {
         PackedColumn.decode(
             file.get(LONG, offset),
             file.get(LONG, offset + Long.BYTES),
-            file.get(LONG, offset + 2 * Long.BYTES));
+            file.get(LONG, offset + 2 * Long.BYTES),
+            file.get(LONG, offset + 3 * Long.BYTES));
     validityOffset = offset + PackedColumn.HEADER_BYTES;
     codesOffset = offset + header.getCodesOffset(rowCount);
     entriesOffset = offset + header.getEntriesOffset(rowCount);
@@ -95,6 +101,10 @@ final class RunColumn {
     return decodeValue(countValuesBefore(row));
   }
 
+  double readDouble(int row) {
+    return DoubleFormat.fromByte(header.doubleFormat()).decodeKey(readNumber(row));
+  }
+
   /** Returns the text of a row that is not NULL. */
   byte[] readText(int row) {
     int value = countValuesBefore(row);
@@ -120,8 +130,8 @@ final class RunColumn {
       copyRanges(validityOffset, 1, rowBounds, output);
     }
     PackedColumn copy =
-        header.entryCount() > valueCount
-            ? copyEntryValues(valueBounds, valueCount, output)
+        MIN_VALUES_PER_ENTRY * header.entryCount() > valueCount
+            ? copyUsedEntries(valueBounds, valueCount, output)
             : copyValues(valueBounds, valueCount, output);
     copy.write(output.getBytes(), headerOffset);
   }
@@ -140,31 +150,37 @@ final class RunColumn {
         textLength += length;
       }
     }
-    return new PackedColumn(
-        valueCount, header.base(), header.width(), header.shift(), header.entryCount(), textLength);
+    return header.withCounts(valueCount, header.entryCount(), textLength);
   }
 
-  /** Copies each value's text, since the dictionary has more entries than the copy has values. */
-  private PackedColumn copyEntryValues(int[] valueBounds, int valueCount, BitOutput output) {
-    int[] starts = new int[valueCount];
-    long[] lengths = new long[valueCount];
-    long lengthBits = 0;
+  private PackedColumn copyUsedEntries(int[] valueBounds, int valueCount, BitOutput output) {
+    int[] numbersByEntry = new int[valueCount == 0 ? 0 : header.entryCount()];
+    int[] usedEntries = new int[valueCount];
+    long[] numbers = new long[valueCount];
+    int usedCount = 0;
     int index = 0;
     for (int i = 0; i < valueBounds.length; i += 2) {
-      for (int value = valueBounds[i]; value < valueBounds[i + 1]; value++, index++) {
+      for (int value = valueBounds[i]; value < valueBounds[i + 1]; value++) {
         int entry = (int) decodeValue(value);
-        starts[index] = findTextStart(entry);
-        lengths[index] = (long) findTextStart(entry + 1) - starts[index];
-        lengthBits |= lengths[index];
+        if (numbersByEntry[entry] == 0) {
+          usedEntries[usedCount++] = entry;
+          numbersByEntry[entry] = usedCount;
+        }
+        numbers[index++] = numbersByEntry[entry];
       }
     }
-    int width = Long.SIZE - Long.numberOfLeadingZeros(lengthBits);
-    output.packValues(lengths, valueCount, 0, width);
-    int textStart = output.alignToByte();
-    for (int i = 0; i < valueCount; i++) {
-      output.copyBytes(file, textOffset + starts[i], (int) lengths[i]);
+    int maxCode = Math.max(0, usedCount - 1);
+    output.packValues(numbers, valueCount, 1, BitPacker.getWidth(maxCode));
+    int textLength = 0;
+    for (int i = 0; i < usedCount; i++) {
+      textLength += findTextStart(usedEntries[i] + 1) - findTextStart(usedEntries[i]);
+      output.writeBits(textLength, Integer.SIZE);
     }
-    return new PackedColumn(valueCount, 0, width, 0, 0, output.alignToByte() - textStart);
+    for (int i = 0; i < usedCount; i++) {
+      int start = findTextStart(usedEntries[i]);
+      output.copyBytes(file, textOffset + start, findTextStart(usedEntries[i] + 1) - start);
+    }
+    return new PackedColumn(valueCount, 0, maxCode, 0, 0, usedCount, textLength);
   }
 
   private void copyRanges(long offset, long width, int[] bounds, BitOutput output) {

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import dev.skipline.cluster.catalog.state.StorageNodeInfo;
+import dev.skipline.cluster.input.CodeSelection;
+import dev.skipline.cluster.input.CodedColumn;
 import dev.skipline.cluster.input.ColumnSource;
+import dev.skipline.cluster.input.ShortCodes;
 import dev.skipline.cluster.input.VectorBuffer;
 import dev.skipline.cluster.write.WriteProtocol.BuildRequest;
 import dev.skipline.cluster.write.WriteProtocol.BuiltSegment;
@@ -12,7 +15,6 @@ import dev.skipline.cluster.write.WriteProtocol.DayRange;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.TypeKind;
-import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.part.FileId;
@@ -25,6 +27,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts the rows of one BUILD request and encodes a segment per day into temporary files. */
 final class SegmentBuilder {
@@ -35,21 +38,16 @@ final class SegmentBuilder {
   private final VectorBuffer columnBuffer = new VectorBuffer();
   private final VectorBuffer chunkBuffer = new VectorBuffer();
 
+  private final CodeSelection selection = new CodeSelection();
+
   SegmentBuilder(WorkerSession session, BuildRequest request, List<PackedRows> slices) {
     this.session = session;
     this.request = request;
     layout = ProjectionLayout.of(request.schema(), request.projectionId());
-    List<Column> columns = layout.listRunColumns();
     source =
         layout.rollup() == null
-            ? new PackedSource(columns, slices)
-            : layout.aggregateRows(aggregator -> {
-              for (PackedRows slice : slices) {
-                PackedSource groups = new PackedSource(columns, List.of(slice));
-                aggregator.mergePartial(
-                    new Batch(slice.rowCount(), columns.stream().map(groups::copyColumn).toList()));
-              }
-            });
+            ? new PackedSource(layout.listRunColumns(), slices)
+            : RollupAggregation.mergeGroups(layout, slices);
   }
 
   List<BuiltSegment> buildSegments() throws IOException {
@@ -73,22 +71,32 @@ final class SegmentBuilder {
       }
       for (int column = 0; column < layout.columns().size(); column++) {
         session.checkOpen();
-        Vector vector = readColumn(layout.columns().get(column));
-        for (int i = 0; i < days.size(); i++) {
-          int[] chunkRowCounts = days.get(i).chunkRowCounts();
-          for (int chunk = 0, start = days.get(i).firstRow();
-              chunk < chunkRowCounts.length;
-              start += chunkRowCounts[chunk++]) {
-            writers
-                .get(i)
-                .writeColumnChunk(
-                    column,
-                    chunk,
-                    chunkBuffer.selectRows(vector, order, start, chunkRowCounts[chunk]));
-          }
-        }
+        writeColumn(column, writers, days, order);
       }
       return finishSegments(writers, days, order);
+    }
+  }
+
+  private void writeColumn(
+      int columnIndex, List<SegmentWriter> writers, List<TimeBuckets.Day> days, int[] order)
+      throws IOException {
+    Column column = layout.columns().get(columnIndex);
+    CodedColumn codes = readCodes(column);
+    Vector vector = codes == null ? readColumn(column) : codes.entries();
+    for (int i = 0; i < days.size(); i++) {
+      int[] rowCounts = days.get(i).chunkRowCounts();
+      SegmentWriter writer = writers.get(i);
+      for (int chunk = 0, start = days.get(i).firstRow();
+          chunk < rowCounts.length;
+          start += rowCounts[chunk++]) {
+        if (codes == null) {
+          writer.writeColumnChunk(
+              columnIndex, chunk, chunkBuffer.selectRows(vector, order, start, rowCounts[chunk]));
+        } else {
+          selection.selectRows(codes, order, start, rowCounts[chunk]);
+          writer.writeColumnChunk(columnIndex, chunk, selection.decodeValues(vector));
+        }
+      }
     }
   }
 
@@ -112,12 +120,16 @@ final class SegmentBuilder {
     return ((LongVector) readColumn(column)).values();
   }
 
-  private Vector readColumn(Column column) {
-    if (request.isNewLoad() && column.equals(Column.LOAD_NUMBER)) {
-      long[] loadNumbers = columnBuffer.getLongs(source.getRowCount());
-      Arrays.fill(loadNumbers, request.writeId());
-      return new LongVector(source.getRowCount(), loadNumbers, null);
+  private @Nullable CodedColumn readCodes(Column column) {
+    if (!request.isNewLoad() || !column.equals(Column.LOAD_NUMBER)) {
+      return source.readCodes(column, columnBuffer);
     }
+    byte[] codes = columnBuffer.getCodes(source.getRowCount());
+    ShortCodes.fillCodes(codes, 0, source.getRowCount(), 1);
+    return new CodedColumn(source.getRowCount(), codes, LongVector.of(request.writeId()));
+  }
+
+  private Vector readColumn(Column column) {
     return requireNonNull(source.readColumn(column, columnBuffer));
   }
 

@@ -97,6 +97,6 @@ final class StoredSource implements ColumnSource {
       firstRow += count;
     }
     return buffer.convertWords(
-        column.type().getRepresentation(), rowCount, hasNulls ? nulls : null);
+        column.type().getRepresentation(), words, rowCount, hasNulls ? nulls : null);
   }
 }

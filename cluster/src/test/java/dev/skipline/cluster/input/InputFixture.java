@@ -1,6 +1,7 @@
 package dev.skipline.cluster.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
@@ -10,7 +11,9 @@ import dev.skipline.core.vector.Vector;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -23,7 +26,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Splits and decodes an input in one process, as a broker and storage nodes do together. */
-final class InputFixture implements PieceSink {
+public final class InputFixture implements PieceSink {
   private static final TextFormat FORMAT = new TextFormat(ZoneOffset.UTC);
 
   private final List<Column> columns;
@@ -77,7 +80,8 @@ final class InputFixture implements PieceSink {
 
   @Override
   public void finishPiece(Piece piece) {
-    MemorySegment data = MemorySegment.ofArray(pieceBytes.toByteArray());
+    MemorySegment data =
+        Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, pieceBytes.toByteArray());
     pieceBytes.reset();
     switch (piece) {
       case ParquetPiece parquet -> parquet.openSources(data).forEach(this::addRows);
@@ -87,12 +91,30 @@ final class InputFixture implements PieceSink {
     }
   }
 
+  /**
+   * Reads {@code column}, and asserts that its coded form, if there is one, has the same values.
+   */
+  public static Vector readBothForms(ColumnSource source, Column column, VectorBuffer buffer) {
+    CodedColumn codes = source.readCodes(column, buffer);
+    List<Object> decoded =
+        codes == null ? null : listValues(codes.decodeValues(codes.widenCodes()));
+    Vector vector = source.readColumn(column, buffer);
+    if (decoded != null) {
+      assertThat(decoded).as(column.name()).isEqualTo(listValues(vector));
+    }
+    return vector;
+  }
+
+  private static List<Object> listValues(Vector vector) {
+    return IntStream.range(0, vector.size()).mapToObj(vector::getValue).toList();
+  }
+
   private void addRows(ColumnSource source) {
     VectorBuffer buffer = new VectorBuffer();
     StringJoiner[] joiners = new StringJoiner[source.getRowCount()];
     Arrays.setAll(joiners, _ -> new StringJoiner("|"));
     for (Column column : columns) {
-      Vector vector = source.readColumn(column, buffer);
+      Vector vector = readBothForms(source, column, buffer);
       for (int row = 0; row < joiners.length; row++) {
         joiners[row].add(
             vector == null || vector.isNull(row)

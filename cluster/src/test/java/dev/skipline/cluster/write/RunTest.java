@@ -3,6 +3,7 @@ package dev.skipline.cluster.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.cluster.input.ColumnSource;
+import dev.skipline.cluster.input.InputFixture;
 import dev.skipline.cluster.input.PackedBits;
 import dev.skipline.cluster.input.VectorBuffer;
 import dev.skipline.cluster.rpc.NodeAddress;
@@ -34,8 +35,8 @@ class RunTest {
   /** Returns rows drawn from a random dictionary, with random NULL density and bit width. */
   private static Vector generateVector(DataType type, int rowCount, SplittableRandom random) {
     double nullShare = new double[] {0, 0, 0.05, 0.95, 1}[random.nextInt(5)];
-    int rightShift = random.nextInt(64);
-    int leftShift = random.nextInt(rightShift + 1);
+    int rightShift = random.nextInt(random.nextBoolean() ? 0 : 52, 64);
+    int leftShift = random.nextInt(Math.min(rightShift + 1, random.nextBoolean() ? 3 : 64));
     int maxLength = 1 + random.nextInt(20);
     List<Object> entries = new ArrayList<>();
     for (int count = 1 << random.nextInt(13); count > 0; count--) {
@@ -43,7 +44,11 @@ class RunTest {
           switch (type.getRepresentation()) {
             case LONG -> (random.nextLong() >> rightShift) << leftShift;
             case DOUBLE ->
-                random.nextInt(9) == 0 ? SPECIAL_DOUBLES[random.nextInt(4)] : random.nextGaussian();
+                rightShift > 40
+                    ? (random.nextLong() >> rightShift) / 10.0
+                    : random.nextInt(9) == 0
+                        ? SPECIAL_DOUBLES[random.nextInt(4)]
+                        : random.nextGaussian();
             default ->
                 random
                     .ints(random.nextInt(maxLength), 1, 200)
@@ -61,7 +66,7 @@ class RunTest {
         Stream.<List<Object>>generate(ArrayList::new).limit(source.getRowCount()).toList();
     VectorBuffer buffer = new VectorBuffer();
     for (Column column : columns) {
-      Vector vector = source.readColumn(column, buffer);
+      Vector vector = InputFixture.readBothForms(source, column, buffer);
       for (int row = 0; row < rows.size(); row++) {
         rows.get(row).add(vector.getValue(row));
       }
@@ -86,8 +91,22 @@ class RunTest {
       List<Vector> vectors =
           new ArrayList<>(List.of(LongVector.of(random.longs(rowCount, -2, 2).toArray())));
       stored.forEach(column -> vectors.add(generateVector(column.type(), rowCount, random)));
-      ColumnSource source =
-          new PackedSource(columns, List.of(packer.packBatch(new Batch(rowCount, vectors))));
+      List<PackedRows> blocks = new ArrayList<>();
+      for (int from = 0; from < rowCount; ) {
+        int[] rows =
+            IntStream.range(
+                    from, random.nextBoolean() ? rowCount : random.nextInt(from, rowCount) + 1)
+                .toArray();
+        blocks.add(
+            packer.packBatch(
+                new Batch(
+                    rows.length,
+                    vectors.stream()
+                        .map(vector -> vector.selectRows(rows, rows.length))
+                        .toList())));
+        from += rows.length;
+      }
+      ColumnSource source = new PackedSource(columns, blocks);
       int[] order = layout.sortRows(vectors.getFirst(), source);
 
       ByteArrayOutputStream file = new ByteArrayOutputStream();
@@ -95,7 +114,7 @@ class RunTest {
       for (int column = 0; column < offsets.length; column++) {
         offsets[column] = file.size();
         output.clear();
-        packer.packColumn(vectors.get(column), order, output);
+        packer.packColumn(source, columns.get(column), order, output);
         RunColumn.appendCheckpoints(output, rowCount);
         file.write(output.getBytes(), 0, output.alignToByte());
       }

@@ -27,18 +27,24 @@ public final class ChunkEncoder {
     texts = new TextEncoder(output, maxRowCount);
   }
 
-  /** Encodes the next chunk of the current column. The vector is not retained. */
-  public ChunkStatistics writeChunk(Vector vector) {
+  /** Returns {@code vector} without its NULLs, in arrays that the next call overwrites. */
+  public ChunkValues removeNulls(Vector vector) {
     ValueRows rows = nullRemover.findValueRows(vector);
-    Vector values = nullRemover.selectValues(vector, rows.valueCount());
+    return new ChunkValues(rows, nullRemover.selectValues(vector, rows.valueCount()), null, 0);
+  }
+
+  /** Encodes the next chunk of the current column. Its arrays are not retained. */
+  public ChunkStatistics writeChunk(ChunkValues chunk) {
+    ValueRows rows = chunk.rows();
+    Vector values = chunk.values();
     if (rows.valueCount() == 0) {
       texts.flushDictionary();
       output.beginChunk(ChunkDecoder.NULL_TAG);
       output.endChunk(0);
       return new ChunkStatistics(Synopsis.ofNulls(rows.rowCount()), rows, values, 0);
     }
-    return values instanceof TextVector text
-        ? texts.writeChunk(text, rows)
+    return values instanceof TextVector
+        ? texts.writeChunk(chunk)
         : numbers.writeChunk(values, rows);
   }
 

@@ -13,7 +13,7 @@ import jdk.incubator.vector.VectorOperators;
  * @param isFloat whether values are rounded to float precision
  * @param scale a key is the value times {@code 10^scale}, or its IEEE 754 bits for {@link #BITS}
  */
-record DoubleFormat(boolean isFloat, int scale) {
+public record DoubleFormat(boolean isFloat, int scale) {
   private static final int BITS = 15;
   private static final int SAMPLE_SIZE = 32;
 
@@ -29,17 +29,17 @@ record DoubleFormat(boolean isFloat, int scale) {
 
   private static final long ROUNDING_BIAS_BITS = Double.doubleToRawLongBits(ROUNDING_BIAS);
 
-  static DoubleFormat fromByte(int encoded) {
+  public static DoubleFormat fromByte(int encoded) {
     Corruption.check(encoded >>> 1 <= BITS, "unknown double format");
     return new DoubleFormat((encoded & 1) != 0, encoded >>> 1);
   }
 
-  int toByte() {
+  public int toByte() {
     return (scale << 1) | (isFloat ? 1 : 0);
   }
 
   /** Chooses a format for {@code values[0..count)}, and writes their keys to {@code keys}. */
-  static DoubleFormat encodeValues(double[] values, int count, long[] keys) {
+  public static DoubleFormat encodeValues(double[] values, int count, long[] keys) {
     boolean isFloat = true;
     for (int i = 0; i < count && isFloat; i++) {
       isFloat = (float) values[i] == values[i] || Double.isNaN(values[i]);
@@ -64,7 +64,7 @@ record DoubleFormat(boolean isFloat, int scale) {
     return new DoubleFormat(isFloat, BITS);
   }
 
-  double decodeKey(long key) {
+  public double decodeKey(long key) {
     if (scale == BITS) {
       return isFloat ? Float.intBitsToFloat(flipNegative((int) key)) : SortKeys.toDouble(key);
     }
@@ -73,7 +73,7 @@ record DoubleFormat(boolean isFloat, int scale) {
   }
 
   /** The SIMD form of {@link #decodeKey}. */
-  void decodeKeys(long[] keys, int count, double[] output) {
+  public void decodeKeys(long[] keys, int count, double[] output) {
     int i =
         scale != BITS
             ? decodeDecimals(keys, count, output)

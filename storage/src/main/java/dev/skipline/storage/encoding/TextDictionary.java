@@ -29,6 +29,12 @@ public final class TextDictionary {
   // dictionary, equal strings share one range, so most rows need no hashing.
   private final long[] cachedRanges = new long[1 << RANGE_CACHE_BITS];
   private final char[] cachedIds = new char[1 << RANGE_CACHE_BITS];
+
+  /**
+   * The ID plus one of each {@link ChunkValues#entryIndexes entry index}, or 0 until it is seen.
+   */
+  private int[] idsByEntry = {};
+
   private int size;
 
   public int size() {
@@ -43,6 +49,7 @@ public final class TextDictionary {
     if (size > 0) {
       size = 0;
       bytes.truncate(0);
+      idsByEntry = IntArrays.EMPTY_ARRAY;
       slots = new long[INITIAL_SLOT_COUNT];
     }
   }
@@ -52,12 +59,32 @@ public final class TextDictionary {
    * Returns false if the number of new entries exceeded {@code limit}.
    */
   public boolean addStrings(TextVector text, char[] ids, @Nullable DistinctLimit limit) {
+    return addValues(
+        new ChunkValues(new ValueRows(text.size(), text.size(), null), text, null, 0), ids, limit);
+  }
+
+  /** Does the same, with no limit, for strings of which few are equal. */
+  public void addEntries(TextVector text, char[] ids) {
+    for (int row = 0; row < text.size(); row++) {
+      ids[row] = (char) findOrAddEntry(text.bytes(), text.starts()[row], text.ends()[row]);
+    }
+  }
+
+  /** Does {@link #addStrings} for the values of {@code chunk}. */
+  boolean addValues(ChunkValues chunk, char[] ids, @Nullable DistinctLimit limit) {
+    TextVector text = (TextVector) chunk.values();
+    int[] entryIndexes = chunk.entryIndexes();
+    idsByEntry = IntArrays.ensureCapacity(idsByEntry, chunk.entryCount());
     int count = text.size();
     Arrays.fill(cachedRanges, -1);
     int initialSize = size;
     for (int from = 0; from < count; from += DistinctLimit.CHECK_INTERVAL) {
       int to = Math.min(count, from + DistinctLimit.CHECK_INTERVAL);
-      addBatch(text, from, to, ids);
+      if (entryIndexes == null) {
+        addBatch(text, from, to, ids);
+      } else {
+        addIndexedBatch(text, entryIndexes, from, to, ids);
+      }
       if (limit != null && limit.isExceeded(to, size - initialSize)) {
         return false;
       }
@@ -74,6 +101,19 @@ public final class TextDictionary {
       ends[i] = offsets[ids[i] + 1];
     }
     return new TextVector(ids.length, bytes.getArray(), starts, ends, null);
+  }
+
+  /** Returns all entries in arrays of their own, and clears the dictionary. */
+  public TextVector takeEntries() {
+    TextVector entries =
+        new TextVector(
+            size,
+            bytes.toByteArray(),
+            Arrays.copyOf(offsets, size),
+            Arrays.copyOfRange(offsets, 1, size + 1),
+            null);
+    clear();
+    return entries;
   }
 
   /** Returns the IDs below {@code count} in the order of their strings. */
@@ -109,6 +149,25 @@ public final class TextDictionary {
     byte[] text = bytes.getArray();
     return Arrays.compareUnsigned(
         text, offsets[left], offsets[left + 1], text, offsets[right], offsets[right + 1]);
+  }
+
+  private void addIndexedBatch(TextVector text, int[] entryIndexes, int from, int to, char[] ids) {
+    for (int row = copyKnownIds(entryIndexes, from, to, ids);
+        row < to;
+        row = copyKnownIds(entryIndexes, row, to, ids)) {
+      idsByEntry[entryIndexes[row]] =
+          findOrAddEntry(text.bytes(), text.starts()[row], text.ends()[row]) + 1;
+    }
+  }
+
+  /** Resolves rows until the first whose entry has no ID, which it returns. */
+  private int copyKnownIds(int[] entryIndexes, int from, int to, char[] ids) {
+    int[] knownIds = idsByEntry;
+    int row = from;
+    for (; row < to && knownIds[entryIndexes[row]] != 0; row++) {
+      ids[row] = (char) (knownIds[entryIndexes[row]] - 1);
+    }
+    return row;
   }
 
   private void addBatch(TextVector text, int from, int to, char[] ids) {

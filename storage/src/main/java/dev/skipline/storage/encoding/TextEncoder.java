@@ -45,10 +45,12 @@ final class TextEncoder {
     codes = new long[maxRowCount];
   }
 
-  /** Writes or queues {@code text}, the values, at least one, of {@code rows}. */
-  ChunkStatistics writeChunk(TextVector text, ValueRows rows) {
+  /** Writes or queues a text chunk that has at least one value. */
+  ChunkStatistics writeChunk(ChunkValues chunk) {
+    TextVector text = (TextVector) chunk.values();
+    ValueRows rows = chunk.rows();
     char[] ids = freeIdArrays.isEmpty() ? new char[codes.length] : freeIdArrays.pop();
-    if (!dictionary.addStrings(text, ids, new DistinctLimit(text.size()))) {
+    if (!dictionary.addValues(chunk, ids, new DistinctLimit(text.size()))) {
       flushDictionary();
       TextPattern pattern = strings.chooseEncoding(text, 0);
       // A heap has no page bounds, which a sort key needs.
@@ -56,12 +58,12 @@ final class TextEncoder {
         freeIdArrays.push(ids);
         return new ChunkStatistics(writeDirect(text, rows, pattern), rows, text, text.size());
       }
-      dictionary.addStrings(text, ids, null);
+      dictionary.addValues(chunk, ids, null);
     }
     int[] usedIds = findUsedIds(ids, text.size());
     if (!pendingChunks.isEmpty() && !sharesDictionary(usedIds.length, rows.rowCount())) {
       flushDictionary();
-      dictionary.addStrings(text, ids, null);
+      dictionary.addValues(chunk, ids, null);
       usedIds = findUsedIds(ids, text.size());
     }
     pendingChunks.add(new PendingChunk(ids, rows.copy()));

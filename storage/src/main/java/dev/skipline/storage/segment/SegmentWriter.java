@@ -12,6 +12,7 @@ import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.encoding.ChunkEncoder;
 import dev.skipline.storage.encoding.ChunkStatistics;
+import dev.skipline.storage.encoding.ChunkValues;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.io.ByteSink;
 import dev.skipline.storage.io.ChecksummedFileWriter;
@@ -89,6 +90,18 @@ public final class SegmentWriter implements AutoCloseable {
    * arrays.
    */
   public void writeColumnChunk(int columnIndex, int chunkIndex, Vector values) throws IOException {
+    checkChunk(columnIndex, chunkIndex, values.size(), values);
+    appendChunk(columnIndex, chunkIndex, encoder.removeNulls(values));
+  }
+
+  /** Does the same for a chunk whose NULLs are already removed. */
+  public void writeColumnChunk(int columnIndex, int chunkIndex, ChunkValues chunk)
+      throws IOException {
+    checkChunk(columnIndex, chunkIndex, chunk.rows().rowCount(), chunk.values());
+    appendChunk(columnIndex, chunkIndex, chunk);
+  }
+
+  private void checkChunk(int columnIndex, int chunkIndex, int rowCount, Vector values) {
     Column column = columns.get(columnIndex);
     checkArgument(
         columnIndex * chunkRowCounts.length + chunkIndex == synopses.size(),
@@ -96,13 +109,17 @@ public final class SegmentWriter implements AutoCloseable {
         chunkIndex,
         columnIndex);
     checkArgument(
-        values.size() == chunkRowCounts[chunkIndex],
+        rowCount == chunkRowCounts[chunkIndex],
         "vector has %s rows, but its chunk has %s",
-        values.size(),
+        rowCount,
         chunkRowCounts[chunkIndex]);
     checkArgument(
         canStore(column.type(), values), "column %s cannot store a %s", column, values.getClass());
-    ChunkStatistics statistics = encoder.writeChunk(values);
+  }
+
+  private void appendChunk(int columnIndex, int chunkIndex, ChunkValues chunk) throws IOException {
+    Column column = columns.get(columnIndex);
+    ChunkStatistics statistics = encoder.writeChunk(chunk);
     synopses.add(statistics.synopsis());
     if (MembershipFilterBuilder.supportsType(column.type()) && allowsFilter.test(column.id())) {
       filterBuilder.addChunk(statistics);
