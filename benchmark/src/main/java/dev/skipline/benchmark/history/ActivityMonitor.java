@@ -55,6 +55,7 @@ final class ActivityMonitor {
       } catch (SQLException _) {
         continue; // The broker or the catalog is down.
       }
+      counts.put(Feature.MULTI_CONNECTION_LOADS, context.multiConnectionLoadCount().longValue());
       context
           .history()
           .appendEntry(new HistoryEntry.Activity(context.history().getMicros(), counts));

@@ -15,6 +15,7 @@ record ClientContext(
     EventTable table,
     HistoryFile history,
     AtomicInteger nextLoadNumber,
+    AtomicInteger multiConnectionLoadCount,
     CountDownLatch stopSignal) {
   Connection openConnection(int broker) throws SQLException {
     Properties properties = new Properties();

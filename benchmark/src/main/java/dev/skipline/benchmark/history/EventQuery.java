@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 record EventQuery(long fromSecond, long toSecond, Selection selection, long key, Shape shape) {
   private static final int SITE_RANGE_WIDTH = 40;
   private static final int TOP_ROW_COUNT = 10;
-  private static final int SAMPLED_DEVICE_COUNT = 2000;
+  private static final int SAMPLED_GROUP_COUNT = 2000;
+  private static final int DEVICE_MODULUS = 130_000;
   private static final List<Shape> SMALL_SHAPES =
       List.copyOf(EnumSet.range(Shape.TOTALS, Shape.ALL_ROWS));
 
@@ -44,6 +45,8 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
     TOP_DEVICES,
     /** The devices with the greatest single amounts, which takes a merge of all groups. */
     SAMPLED_DEVICES,
+    /** Likewise for remainders of the device, which every node's partial aggregate repeats. */
+    SAMPLED_REMAINDERS,
     DISTINCT_DEVICES
   }
 
@@ -58,12 +61,13 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
     return new EventQuery(0, table.getOldestSecond(), Selection.ALL, 0, Shape.BY_LOAD);
   }
 
-  /** Draws a grouping of the whole table that has nearly as many groups as rows. */
+  /** Draws a grouping of the whole table whose partial aggregates are too large for a broker. */
   static EventQuery sampleLargeGrouping(EventTable table, SplittableRandom random) {
     Shape shape =
-        switch (random.nextInt(4)) {
+        switch (random.nextInt(6)) {
           case 0 -> Shape.TOP_DEVICES;
           case 1 -> Shape.DISTINCT_DEVICES;
+          case 2, 3 -> Shape.SAMPLED_REMAINDERS;
           default -> Shape.SAMPLED_DEVICES;
         };
     return new EventQuery(
@@ -78,6 +82,15 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
   static EventQuery sampleQuery(EventTable table, int loadCount, SplittableRandom random) {
     if (random.nextInt(50) == 0) {
       return random.nextBoolean() ? ofExpiredRows(table) : ofRetainedRows(table);
+    }
+    if (random.nextInt(60) == 0) {
+      // A report that no rollup covers. It lasts a few loads, in which the brokers share its parts.
+      return new EventQuery(
+          table.getOldestSecond() + random.nextInt(3600),
+          table.getEndSecond(),
+          Selection.SITE_RANGE,
+          loadCount / 3 % EventTable.SITE_COUNT,
+          Shape.BY_CATEGORY);
     }
     Selection selection =
         List.of(Selection.values()).get(random.nextInt(Selection.values().length));
@@ -127,7 +140,8 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
               case TOKEN -> " AND token = " + key;
             };
     String totals = "count(*), coalesce(sum(amount), 0)" + source;
-    String devices = "device, min(token), max(token), " + totals + " GROUP BY 2 ORDER BY ";
+    String groups = ", min(token), max(token), " + totals + " GROUP BY 2 ORDER BY ";
+    String sampledGroups = groups + "max(amount) DESC, 2 LIMIT " + SAMPLED_GROUP_COUNT;
     return "SELECT load_version(), "
         + switch (shape) {
           case TOTALS -> totals;
@@ -137,9 +151,9 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
           case TOP_ROWS ->
               "*" + source + " ORDER BY event_time DESC, token DESC LIMIT " + TOP_ROW_COUNT;
           case ALL_ROWS -> "*" + source;
-          case TOP_DEVICES -> devices + "sum(amount) DESC, device LIMIT " + TOP_ROW_COUNT;
-          case SAMPLED_DEVICES ->
-              devices + "max(amount) DESC, device LIMIT " + SAMPLED_DEVICE_COUNT;
+          case TOP_DEVICES -> "device" + groups + "sum(amount) DESC, 2 LIMIT " + TOP_ROW_COUNT;
+          case SAMPLED_DEVICES -> "device" + sampledGroups;
+          case SAMPLED_REMAINDERS -> "device % " + DEVICE_MODULUS + sampledGroups;
           case DISTINCT_DEVICES -> "count(DISTINCT device)" + source;
         };
   }
@@ -164,19 +178,26 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
               .map(Row::toCsv)
               .toList();
       case ALL_ROWS -> matches.map(Row::toCsv).toList();
-      case TOP_DEVICES -> selectDevices(matches.toList(), Long::sum, TOP_ROW_COUNT);
-      case SAMPLED_DEVICES -> selectDevices(matches.toList(), Math::max, SAMPLED_DEVICE_COUNT);
+      case TOP_DEVICES -> selectGroups(matches.toList(), Row::device, Long::sum, TOP_ROW_COUNT);
+      case SAMPLED_DEVICES ->
+          selectGroups(matches.toList(), Row::device, Math::max, SAMPLED_GROUP_COUNT);
+      case SAMPLED_REMAINDERS ->
+          selectGroups(
+              matches.toList(),
+              row -> row.device() % DEVICE_MODULUS,
+              Math::max,
+              SAMPLED_GROUP_COUNT);
       case DISTINCT_DEVICES ->
           List.of(Integer.toString(LongOpenHashSet.toSet(matches.mapToLong(Row::device)).size()));
     };
   }
 
-  /** Returns the {@code limit} devices for which {@code aggregate} of the amounts is greatest. */
-  private static List<String> selectDevices(
-      List<Row> rows, LongBinaryOperator aggregate, int limit) {
+  /** Returns the {@code limit} groups for which {@code aggregate} of the amounts is greatest. */
+  private static List<String> selectGroups(
+      List<Row> rows, ToLongFunction<Row> key, LongBinaryOperator aggregate, int limit) {
     Long2LongOpenHashMap scores = new Long2LongOpenHashMap(rows.size());
-    rows.forEach(row -> scores.mergeLong(row.device(), row.amount(), aggregate));
-    Set<Long> devices =
+    rows.forEach(row -> scores.mergeLong(key.applyAsLong(row), row.amount(), aggregate));
+    Set<Long> selectedKeys =
         scores.long2LongEntrySet().stream()
             .collect(
                 Comparators.least(
@@ -188,8 +209,8 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
             .map(Long2LongMap.Entry::getLongKey)
             .collect(Collectors.toSet());
     return rows.stream()
-        .filter(row -> devices.contains(row.device()))
-        .collect(Collectors.groupingBy(Row::device))
+        .filter(row -> selectedKeys.contains(key.applyAsLong(row)))
+        .collect(Collectors.groupingBy(key::applyAsLong))
         .entrySet()
         .stream()
         .map(group -> {

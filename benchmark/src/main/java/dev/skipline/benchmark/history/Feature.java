@@ -9,9 +9,11 @@ public enum Feature {
   INDEX_QUERIES("projections LIKE '%\\_by\\_%'"),
   ROLLUP_QUERIES("projections LIKE '%\\_hourly%' OR projections LIKE '%\\_daily%'"),
   CACHED_QUERIES("cache_hits > 0"),
+  SHARED_CACHE_QUERIES("shared_cache_hits > 0"),
   HEDGED_QUERIES("hedges > 0"),
   RETRIED_QUERIES("retries > 0"),
   DISTRIBUTED_MERGES("merge_partitions > 0"),
+  COMBINED_GROUPINGS("combined_partials > 0"),
 
   // Changes between samples of the other system tables.
   COMPACTED_PARTS(null),
@@ -21,7 +23,10 @@ public enum Feature {
   REMOVED_NODES(null),
   REBALANCED_SEGMENTS(null),
   DRAINED_SEGMENTS(null),
-  REPAIRED_SEGMENTS(null);
+  REPAIRED_SEGMENTS(null),
+
+  // Counted by the clients.
+  MULTI_CONNECTION_LOADS(null);
 
   private final @Nullable String queryCondition;
 

@@ -31,13 +31,16 @@ public final class HistoryRecorder {
   public HistoryRecorder(
       List<ConnectionUrl> urls, EventTable table, HistoryFile history, int queriesPerSecond) {
     checkArgument(queriesPerSecond > 0, "the query rate must be positive: %s", queriesPerSecond);
-    context = new ClientContext(urls, table, history, new AtomicInteger(), new CountDownLatch(1));
+    context =
+        new ClientContext(
+            urls, table, history, new AtomicInteger(), new AtomicInteger(), new CountDownLatch(1));
     this.queriesPerSecond = queriesPerSecond;
   }
 
   /**
-   * Creates the table and records traffic until {@code foreground} returns. Then every broker must
-   * answer a full scan, which shows that every acknowledged load is still there.
+   * Creates the table with its bulk loads, and records traffic until {@code foreground} returns.
+   * Then every broker must answer a full scan, which shows that every acknowledged load is still
+   * there.
    */
   public void recordDuring(Workers.Task foreground)
       throws IOException, SQLException, InterruptedException {
@@ -46,13 +49,17 @@ public final class HistoryRecorder {
         ConnectionPool.executeSql(connection, statement);
       }
     }
+    WritingClient bulkLoader = new WritingClient(context, createRandom(-1));
+    for (int load = -1; load >= -EventTable.BULK_DAY_AGES.size(); load--) {
+      bulkLoader.runLoad(load, null);
+    }
     List<Workers.Task> tasks = new ArrayList<>(List.of(foreground, this::runSchemaChanges));
     tasks.addAll(Collections.nCopies(WRITER_COUNT, this::runWrites));
     tasks.addAll(Collections.nCopies(READER_COUNT, this::runSmallQueries));
     tasks.addAll(
         List.of(
             this::runLargeGroupings,
-            this::runBulkLoads,
+            _ -> replaceBulkLoads(bulkLoader),
             _ -> new ActivityMonitor(context).recordActivity()));
     Workers.runTasks(
         tasks.size(),
@@ -102,14 +109,9 @@ public final class HistoryRecorder {
     }
   }
 
-  /** Sends a bulk load for each of their days, and then replaces them in turn. */
-  private void runBulkLoads(int clientIndex) throws IOException, InterruptedException {
-    WritingClient client = new WritingClient(context, createRandom(clientIndex));
-    int dayCount = EventTable.BULK_DAY_AGES.size();
-    for (int load = -1;
-        context.continueAfter(load < -dayCount ? BULK_REPLACEMENT_PAUSE_MILLIS : 0);
-        load--) {
-      client.runLoad(load, load < -dayCount ? load + dayCount : null);
+  private void replaceBulkLoads(WritingClient client) throws IOException, InterruptedException {
+    for (int load = -1; context.continueAfter(BULK_REPLACEMENT_PAUSE_MILLIS); load--) {
+      client.runLoad(load - EventTable.BULK_DAY_AGES.size(), load);
     }
   }
 

@@ -1,19 +1,13 @@
 package dev.skipline.benchmark.history;
 
 import static dev.skipline.benchmark.driver.ConnectionPool.executeSql;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyIn;
 
 /** Adds, repeats, abandons, replaces and removes loads, and records each. Not thread-safe. */
 final class WritingClient {
@@ -22,18 +16,20 @@ final class WritingClient {
 
   private final ClientContext context;
   private final SplittableRandom random;
+  private final LoadSender sender;
   private final IntArrayList liveLoads = new IntArrayList();
 
   private final IntArrayList removedLoads = new IntArrayList();
 
   @FunctionalInterface
   interface Request {
-    void send(Connection connection) throws IOException, SQLException;
+    void send(Connection connection) throws IOException, SQLException, InterruptedException;
   }
 
   WritingClient(ClientContext context, SplittableRandom random) {
     this.context = context;
     this.random = random;
+    sender = new LoadSender(context, random);
   }
 
   void runRandomWrite() throws IOException, InterruptedException {
@@ -41,7 +37,8 @@ final class WritingClient {
     boolean removesLoad =
         liveLoads.size() >= MAX_LIVE_LOAD_COUNT || (choice == 2 && liveLoads.size() > 3);
     if (choice == 0) {
-      abandonLoad(context.nextLoadNumber().getAndIncrement());
+      int load = context.nextLoadNumber().getAndIncrement();
+      sendRequest("abandon " + load, false, connection -> sender.abandonLoad(connection, load));
     } else if (choice == 1 && !liveLoads.isEmpty()) {
       repeatLoadId();
     } else if (removesLoad && random.nextBoolean()) {
@@ -67,11 +64,12 @@ final class WritingClient {
         added,
         replaced,
         replaced == null ? "load " + added : "replace " + replaced + " with " + added,
-        connection -> sendLoad(connection, added, replaced));
+        connection -> sender.sendLoad(connection, added, replaced));
   }
 
   /** Sends {@code request} on a new connection to a random broker; returns whether it succeeded. */
-  boolean sendRequest(String action, boolean requiresRefusal, Request request) throws IOException {
+  boolean sendRequest(String action, boolean requiresRefusal, Request request)
+      throws IOException, InterruptedException {
     int broker = random.nextInt(context.urls().size());
     long startMicros = context.history().getMicros();
     String error = null;
@@ -117,85 +115,19 @@ final class WritingClient {
   }
 
   /** Resends a live or a removed load, or other rows under a live ID. None may change the table. */
-  private void repeatLoadId() throws IOException {
+  private void repeatLoadId() throws IOException, InterruptedException {
     int kind = random.nextInt(3);
     boolean isRemoved = kind == 0 && !removedLoads.isEmpty();
     IntArrayList loads = isRemoved ? removedLoads : liveLoads;
     int load = loads.getInt(random.nextInt(loads.size()));
     if (kind < 2) {
-      sendRequest("repeat " + load, isRemoved, connection -> sendLoad(connection, load, null));
-      return;
-    }
-    sendRequest(
-        "conflict with " + load,
-        true,
-        connection -> {
-          setLoadId(connection, load);
-          startCopy(connection, context.table().generateRows(load).subList(0, 100)).endCopy();
-        });
-  }
-
-  private static void setLoadId(Connection connection, int load) throws SQLException {
-    executeSql(connection, "SET skipline.load_id = 'load-" + load + "'");
-  }
-
-  /** An odd load is one COPY; an even load is a transaction of two. */
-  private void sendLoad(Connection connection, int load, @Nullable Integer replacedLoad)
-      throws IOException, SQLException {
-    List<EventTable.Row> rows = context.table().generateRows(load);
-    setLoadId(connection, load);
-    if (replacedLoad != null) {
-      executeSql(connection, "SET skipline.replace_load_id = 'load-" + replacedLoad + "'");
-    }
-    long rowCount;
-    if (load % 2 == 1) {
-      rowCount = startCopy(connection, rows).endCopy();
+      sendRequest(
+          "repeat " + load, isRemoved, connection -> sender.sendLoad(connection, load, null));
     } else {
-      executeSql(connection, "BEGIN");
-      rowCount =
-          startCopy(connection, rows.subList(0, 100)).endCopy()
-              + startCopy(connection, rows.subList(100, rows.size())).endCopy();
-      executeSql(connection, "COMMIT");
+      sendRequest(
+          "conflict with " + load,
+          true,
+          connection -> sender.sendConflictingLoad(connection, load));
     }
-    if (rowCount != rows.size()) {
-      context
-          .history()
-          .appendViolation(
-              "P1: load " + load + " has " + rows.size() + " rows, but COPY reported " + rowCount);
-    }
-  }
-
-  /** Closes the socket within a COPY, or between a COPY and its COMMIT. */
-  private void abandonLoad(int load) throws IOException {
-    sendRequest(
-        "abandon " + load,
-        false,
-        connection -> {
-          List<EventTable.Row> rows = context.table().generateRows(load);
-          if (random.nextBoolean()) {
-            startCopy(connection, rows).flushCopy();
-          } else {
-            executeSql(connection, "BEGIN");
-            startCopy(connection, rows).endCopy();
-          }
-          connection.abort(Runnable::run);
-        });
-  }
-
-  private CopyIn startCopy(Connection connection, List<EventTable.Row> rows) throws SQLException {
-    CopyIn copy =
-        connection
-            .unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyIn("COPY " + context.table().name() + " FROM STDIN WITH (FORMAT csv)");
-    for (List<EventTable.Row> batch : Lists.partition(rows, 1000)) {
-      byte[] csv =
-          batch.stream()
-              .map(EventTable.Row::toCsv)
-              .collect(Collectors.joining("\n", "", "\n"))
-              .getBytes(UTF_8);
-      copy.writeToCopy(csv, 0, csv.length);
-    }
-    return copy;
   }
 }

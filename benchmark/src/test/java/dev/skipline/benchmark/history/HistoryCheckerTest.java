@@ -202,7 +202,7 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"TOP_DEVICES", "SAMPLED_DEVICES", "DISTINCT_DEVICES"})
+  @EnumSource(names = {"TOP_DEVICES", "SAMPLED_DEVICES", "SAMPLED_REMAINDERS", "DISTINCT_DEVICES"})
   void detectsLostMergePartition(EventQuery.Shape shape) throws IOException {
     entries.add(new Write(400, 410, -1, null));
     List<Row> rows = generateRows(1, 2, 3, -1);

@@ -14,18 +14,23 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The calls multiplexed on one socket; its state is confined to its event loop. While calls are
  * pending it pings a silent peer, which tells a busy node from a paused or unreachable one.
  */
 final class ClientConnection extends FrameHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+  private static final long MISMATCH_RETRY_SECONDS = 5;
   private static final long TICK_MILLIS = 25;
   private static final long PING_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long CLOSE_AFTER_NANOS = TimeUnit.SECONDS.toNanos(15);
@@ -51,6 +56,11 @@ final class ClientConnection extends FrameHandler {
   private final EventLoop eventLoop;
   private final ChannelFuture connected;
   private final Map<Long, PendingCall<?>> pendingCalls = new HashMap<>();
+
+  /** The frames that wait for the peer's HELLO; null once it has arrived. */
+  private @Nullable List<Frame> heldFrames = new ArrayList<>();
+
+  private @Nullable String versionMismatch;
   private long nextCallId;
   private boolean tickScheduled;
   private boolean pingSent;
@@ -75,6 +85,11 @@ final class ClientConnection extends FrameHandler {
                   }
                 })
             .connect(address.host(), address.port());
+    connected.addListener(future -> {
+      if (!future.isSuccess()) {
+        failCalls(String.valueOf(future.cause().getMessage()));
+      }
+    });
   }
 
   boolean isClosed() {
@@ -89,6 +104,10 @@ final class ClientConnection extends FrameHandler {
     PendingCall<R> call =
         new PendingCall<>(method, new CompletableFuture<>(), System.nanoTime() + timeout.toNanos());
     eventLoop.execute(() -> {
+      if (versionMismatch != null) {
+        call.result().completeExceptionally(createFailure(versionMismatch));
+        return;
+      }
       if (pendingCalls.isEmpty() && !pingSent) {
         silentSinceNanos = System.nanoTime();
       }
@@ -106,13 +125,33 @@ final class ClientConnection extends FrameHandler {
   }
 
   private void sendFrame(Frame frame) {
-    connected.addListener(_ -> {
-      if (connected.isSuccess()) {
-        frame.sendTo(connected.channel());
-      } else {
-        failCalls(String.valueOf(connected.cause().getMessage()));
-      }
-    });
+    if (heldFrames == null) {
+      frame.sendTo(connected.channel());
+    } else {
+      heldFrames.add(frame);
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    Frame.createHello().sendTo(context.channel());
+  }
+
+  private void handleFirstFrame(Frame frame, List<Frame> waitingFrames) {
+    heldFrames = null;
+    versionMismatch = ProtocolVersion.findMismatch(frame);
+    if (versionMismatch == null) {
+      waitingFrames.forEach(this::sendFrame);
+      return;
+    }
+    LOGGER.warn("Refusing node {}: {}", address, versionMismatch);
+    failPendingCalls(versionMismatch);
+    // Until then calls fail at once, so that their retries cause no TLS handshakes.
+    var _ = eventLoop.schedule(this::closeChannel, MISMATCH_RETRY_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void closeChannel() {
+    var _ = connected.channel().close();
   }
 
   private void scheduleTick() {
@@ -141,7 +180,7 @@ final class ClientConnection extends FrameHandler {
       silenceNanos = silence;
       if (silence > CLOSE_AFTER_NANOS) {
         failCalls("no response to a ping");
-        var _ = connected.channel().close();
+        closeChannel();
       }
     } else if (!pendingCalls.isEmpty() && now - silentSinceNanos >= PING_AFTER_NANOS) {
       pingSent = true;
@@ -153,6 +192,10 @@ final class ClientConnection extends FrameHandler {
 
   @Override
   void handleFrame(Channel channel, Frame frame) {
+    if (heldFrames != null) {
+      handleFirstFrame(frame, heldFrames);
+      return;
+    }
     PendingCall<?> call = pendingCalls.remove(frame.callId());
     if (call != null) {
       runDecoder(frame, () -> call.completeWith(frame));
@@ -191,6 +234,10 @@ final class ClientConnection extends FrameHandler {
 
   private void failCalls(String reason) {
     closeReason = reason;
+    failPendingCalls(reason);
+  }
+
+  private void failPendingCalls(String reason) {
     List<PendingCall<?>> calls = List.copyOf(pendingCalls.values());
     pendingCalls.clear();
     calls.forEach(call -> call.result().completeExceptionally(createFailure(reason)));

@@ -18,6 +18,10 @@ record Frame(int type, long callId, ByteBuffer payload) {
   static final int RESPONSE = -1;
   static final int FAILURE = -2;
   static final int CANCEL = -3;
+
+  /** The first frame in each direction. Its call ID is the sender's {@link ProtocolVersion}. */
+  static final int HELLO = -4;
+
   static final int HEADER_BYTES = 16;
 
   /** Larger payloads are encrypted in pieces and decoded off the event loop. */
@@ -25,6 +29,10 @@ record Frame(int type, long callId, ByteBuffer payload) {
 
   /** The payload of a FAILURE frame. */
   record Failure(SqlState state, String message) {}
+
+  static Frame createHello() {
+    return new Frame(HELLO, ProtocolVersion.CURRENT, ByteBuffer.allocate(0));
+  }
 
   boolean isLarge() {
     return payload.remaining() > SMALL_PAYLOAD_BYTES;

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -117,8 +118,19 @@ public final class RpcServer implements AutoCloseable {
     /** Completing a call's entry cancels its handler. */
     private final Map<Long, CompletableFuture<Empty>> cancellations = new ConcurrentHashMap<>();
 
+    private boolean isVersionChecked;
+    private @Nullable String versionMismatch;
+
     @Override
     void handleFrame(Channel channel, Frame frame) {
+      if (!isVersionChecked) {
+        isVersionChecked = true;
+        versionMismatch = ProtocolVersion.findMismatch(frame);
+        if (frame.type() == Frame.HELLO) {
+          Frame.createHello().sendTo(channel);
+          return;
+        }
+      }
       if (frame.type() == Frame.CANCEL) {
         CompletableFuture<Empty> cancellation = cancellations.remove(frame.callId());
         if (cancellation != null) {
@@ -128,6 +140,13 @@ public final class RpcServer implements AutoCloseable {
       }
       CompletableFuture<Empty> cancellation = new CompletableFuture<>();
       cancellations.put(frame.callId(), cancellation);
+      if (versionMismatch != null) {
+        sendFailure(
+            channel,
+            frame.callId(),
+            new SqlException(SqlState.CLUSTER_UNAVAILABLE, versionMismatch));
+        return;
+      }
       runDecoder(
           frame,
           () -> {

@@ -3,6 +3,7 @@ package dev.skipline.cluster.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.io.DataInputStream;
@@ -18,8 +19,13 @@ import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RpcTest {
   private static final String SECRET = "0123456789abcdef0123456789abcdef";
@@ -89,22 +95,84 @@ class RpcTest {
 
   @Test
   void rejectsClientWithoutCertificate() throws Exception {
-    var tls = javax.net.ssl.SSLContext.getInstance("TLSv1.3");
-    tls.init(
-        null, new javax.net.ssl.TrustManager[] {new ClusterSecret(SECRET).getTrustManager()}, null);
+    var tls = SSLContext.getInstance("TLSv1.3");
+    tls.init(null, new TrustManager[] {new ClusterSecret(SECRET).getTrustManager()}, null);
     try (Socket socket = tls.getSocketFactory().createSocket(address.host(), address.port())) {
       assertThatThrownBy(
               () -> {
-                socket
-                    .getOutputStream()
-                    .write(
-                        ByteBuffer.allocate(Frame.HEADER_BYTES)
-                            .putInt(4, RpcMethod.PING.getFrameType())
-                            .array());
-                new DataInputStream(socket.getInputStream()).readInt();
+                writeEmptyFrame(socket, RpcMethod.PING.getFrameType(), 1);
+                readFrame(socket);
               })
           .isInstanceOf(IOException.class);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, ProtocolVersion.CURRENT + 1})
+  void refusesClientOfAnotherVersion(long version) throws Exception {
+    try (Socket socket =
+        createTlsContext().getSocketFactory().createSocket(address.host(), address.port())) {
+      if (version > 1) {
+        writeEmptyFrame(socket, Frame.HELLO, version);
+        assertThat(readFrame(socket)).isEqualTo(Frame.createHello());
+      }
+      writeEmptyFrame(socket, RpcMethod.PING.getFrameType(), 1);
+      Frame reply = readFrame(socket);
+      assertThat(reply.type()).isEqualTo(Frame.FAILURE);
+      assertThat(RecordCodec.decode(Frame.Failure.class, reply.payload()).message())
+          .contains("versions " + version + " and " + ProtocolVersion.CURRENT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, ProtocolVersion.CURRENT + 1})
+  void sendsNoRequestToServerOfAnotherVersion(long version) throws Exception {
+    try (ServerSocket listener =
+        createTlsContext()
+            .getServerSocketFactory()
+            .createServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var call =
+          client.call(
+              new NodeAddress("127.0.0.1", listener.getLocalPort()), ECHO, new byte[0], TIMEOUT);
+      try (Socket socket = listener.accept()) {
+        assertThat(readFrame(socket)).isEqualTo(Frame.createHello());
+        // Version 1 takes a HELLO for a call of an unknown method.
+        writeEmptyFrame(
+            socket,
+            version > 1 ? Frame.HELLO : Frame.FAILURE,
+            version > 1 ? version : ProtocolVersion.CURRENT);
+        assertThatThrownBy(call::join)
+            .cause()
+            .hasMessageContaining("versions " + version + " and " + ProtocolVersion.CURRENT)
+            .extracting("state")
+            .isEqualTo(SqlState.CLUSTER_UNAVAILABLE);
+        client.close();
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+  }
+
+  private static SSLContext createTlsContext() throws Exception {
+    ClusterSecret secret = new ClusterSecret(SECRET);
+    SSLContext tls = SSLContext.getInstance("TLSv1.3");
+    tls.init(
+        new KeyManager[] {secret.getKeyManager()},
+        new TrustManager[] {secret.getTrustManager()},
+        null);
+    return tls;
+  }
+
+  private static void writeEmptyFrame(Socket socket, int type, long callId) throws IOException {
+    socket
+        .getOutputStream()
+        .write(
+            ByteBuffer.allocate(Frame.HEADER_BYTES).putInt(0).putInt(type).putLong(callId).array());
+  }
+
+  private static Frame readFrame(Socket socket) throws IOException {
+    DataInputStream input = new DataInputStream(socket.getInputStream());
+    int length = input.readInt();
+    return new Frame(input.readInt(), input.readLong(), ByteBuffer.wrap(input.readNBytes(length)));
   }
 
   @Test

@@ -1,15 +1,18 @@
 package dev.skipline.cluster.catalog.raft;
 
+import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import dev.skipline.cluster.store.DurableFiles;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Set;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
 
 /**
  * The syncs that Ratis omits. It forces the content of log segments and of the term-and-vote file,
- * but not the directory entries that creating and renaming them change, nor a received snapshot.
+ * but not the directory entries that creating and renaming them change, nor a truncation, a segment
+ * that it finds at startup or a received snapshot.
  */
 final class DirectorySync {
   private final Path logDirectory;
@@ -27,10 +30,17 @@ final class DirectorySync {
     DurableFiles.syncPath(groupDirectory.resolve(".."));
   }
 
-  /** Syncs the log directory if a segment was created or renamed, or the term has grown. */
+  /** Syncs the log directory and its new or renamed files, if it has any or the term has grown. */
   synchronized void syncLog(long term) throws IOException {
     Set<Path> files = Set.copyOf(MoreFiles.listFiles(logDirectory));
     if (term > syncedTerm || !files.equals(syncedFiles)) {
+      for (Path file : Sets.difference(files, syncedFiles)) {
+        try {
+          DurableFiles.syncPath(file);
+        } catch (NoSuchFileException _) {
+          // Ratis has purged or renamed it since; the next call sees the new name.
+        }
+      }
       DurableFiles.syncPath(logDirectory);
       syncedFiles = files;
       syncedTerm = Math.max(syncedTerm, term);
