@@ -36,9 +36,9 @@ public final class Router {
   private final RpcClient client;
   private final ReadShares readShares = new ReadShares();
   private final AdmissionQueue shortScans =
-      new AdmissionQueue(64, Duration.ofSeconds(3), Duration.ofMillis(100));
+      new AdmissionQueue(48, Duration.ofSeconds(3), Duration.ofMillis(50));
   private final AdmissionQueue mediumScans =
-      new AdmissionQueue(24, Duration.ofSeconds(3), Duration.ofSeconds(1));
+      new AdmissionQueue(16, Duration.ofSeconds(3), Duration.ofMillis(400));
   private final AdmissionQueue longScans =
       new AdmissionQueue(8, Duration.ofSeconds(5), Duration.ofSeconds(5));
   private final AdmissionQueue wideScans =
