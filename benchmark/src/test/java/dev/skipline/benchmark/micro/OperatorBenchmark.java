@@ -4,7 +4,7 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.VectorBuilder;
-import dev.skipline.engine.collect.ValueLists;
+import dev.skipline.engine.collect.GroupValues;
 import dev.skipline.engine.group.GroupTable;
 import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.memory.MemoryReservation;
@@ -53,9 +53,9 @@ public class OperatorBenchmark extends Microbenchmark {
   }
 
   @Benchmark
-  public int countDistinct() {
+  public long countDistinct() {
     try (MemoryReservation memory = new MemoryReservation(budget)) {
-      ValueLists sets = new ValueLists(keyKind == TypeKind.TEXT, true, memory);
+      GroupValues sets = GroupValues.create(keyKind == TypeKind.TEXT, true, memory);
       sets.ensureCapacity(1);
       sets.addValues(groupIds, keys.getColumn(0));
       return sets.countValues(0);

@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Hash aggregation on one thread. Aggregates with the same input and state type, such as {@code
@@ -168,7 +169,7 @@ public final class Aggregator implements AutoCloseable {
   }
 
   List<Batch> buildPartialBatches(int maxBatchRows) {
-    return buildBatches(false, maxBatchRows);
+    return buildBatches(true, List.of(), maxBatchRows);
   }
 
   /** Returns the keys and results of all groups; exactly one row if there are no keys. */
@@ -176,21 +177,25 @@ public final class Aggregator implements AutoCloseable {
     if (keys.isEmpty()) {
       assignGroups(new Batch(1, List.of()), new int[1]);
     }
-    return buildBatches(true, Vectors.MAX_OUTPUT_ROWS);
+    return buildBatches(
+        false, IntStream.range(0, calls.size()).boxed().toList(), Vectors.MAX_OUTPUT_ROWS);
   }
 
-  private List<Batch> buildBatches(boolean isFinal, int maxBatchRows) {
+  /** Returns the keys, optionally the states, and then the results of {@code resultCalls}. */
+  List<Batch> buildBatches(boolean includesStates, List<Integer> resultCalls, int maxBatchRows) {
     List<Batch> batches = new ArrayList<>();
     for (int from = 0; from < getGroupCount(); from += maxBatchRows) {
       int count = Math.min(maxBatchRows, getGroupCount() - from);
       List<Vector> columns = new ArrayList<>(groups.getKeys(from, count).columns());
-      for (int call = 0; call < calls.size(); call++) {
-        Accumulator accumulator = states.get(statesByCall.getInt(call)).accumulator;
-        if (isFinal) {
-          columns.add(accumulator.buildResults(calls.get(call), from, count));
-        } else {
-          columns.addAll(accumulator.buildStates(from, count));
-        }
+      for (int call = 0; includesStates && call < calls.size(); call++) {
+        columns.addAll(buildStates(statesByCall.getInt(call), from, count));
+      }
+      for (int call : resultCalls) {
+        columns.add(
+            states
+                .get(statesByCall.getInt(call))
+                .accumulator
+                .buildResults(calls.get(call), from, count));
       }
       batches.add(new Batch(count, columns));
       memory.addBytes(batches.getLast().estimateBytes());

@@ -1,13 +1,10 @@
 package dev.skipline.engine.aggregate;
 
-import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
-import dev.skipline.engine.sort.Sorter;
-import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -102,37 +99,39 @@ public final class PartialMerger implements AutoCloseable {
    */
   public List<Batch> buildFinalBatches(
       List<SortKey> order, long limit, Runnable checkCancellation) {
-    if (partitions == null) {
+    boolean keepsAll = limit > MAX_UNPARTITIONED_GROUPS || PartialPartitioner.splitsByValue(output);
+    if (partitions == null && (keepsAll || aggregator.getGroupCount() < 256 + 4 * limit)) {
       return aggregator.buildFinalBatches();
     }
-    partitions.drainAggregator(aggregator);
-    if (limit > MAX_UNPARTITIONED_GROUPS || PartialPartitioner.splitsByValue(output)) {
-      List<Batch> results = new ArrayList<>();
-      mergePartitions(
-          batch -> {
-            resultMemory.addBytes(batch.estimateBytes());
-            results.add(batch);
-          },
-          checkCancellation);
-      return results;
+    if (!keepsAll) {
+      try (GroupSorter sorter = new GroupSorter(output, order, limit, budget)) {
+        forEachPartition(sorter::addGroups, checkCancellation);
+        return sorter.buildFinalBatches();
+      }
     }
-    List<DataType> types = Vectors.getTypes(output.keys());
-    output.aggregates().forEach(call -> types.add(call.type()));
-    try (Sorter sorter = new Sorter(types, order, limit, budget)) {
-      mergePartitions(sorter::addBatch, checkCancellation);
-      return sorter.buildBatches();
-    }
-  }
-
-  private void mergePartitions(Consumer<Batch> consumer, Runnable checkCancellation) {
-    getPartitions()
-        .mergePartitions(merged -> {
-          checkCancellation.run();
+    List<Batch> results = new ArrayList<>();
+    forEachPartition(
+        merged -> {
           List<Batch> batches = merged.buildFinalBatches();
           synchronized (this) {
-            batches.forEach(consumer);
+            resultMemory.addBytes(Batch.sumBytes(batches));
+            results.addAll(batches);
           }
-        });
+        },
+        checkCancellation);
+    return results;
+  }
+
+  private void forEachPartition(Consumer<Aggregator> consumer, Runnable checkCancellation) {
+    if (partitions == null) {
+      consumer.accept(aggregator);
+      return;
+    }
+    partitions.drainAggregator(aggregator);
+    partitions.mergePartitions(merged -> {
+      checkCancellation.run();
+      consumer.accept(merged);
+    });
   }
 
   @Override

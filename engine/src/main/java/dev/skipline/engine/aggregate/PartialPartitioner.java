@@ -8,7 +8,7 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.collect.ListSplitter;
+import dev.skipline.engine.collect.SetSplitter;
 import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.partition.RowPacker;
@@ -140,10 +140,12 @@ public final class PartialPartitioner {
     List<List<? extends Vector>> shares = new ArrayList<>();
     for (AggregateCall call : groups.aggregates()) {
       Vector states = partial.getColumn(keyCount + shares.size());
-      if (states instanceof TextVector lists) {
-        shares.add(
-            ListSplitter.splitLists(
-                lists, !Vectors.hasSortKeys(StateType.of(call).valueType()), partitionCount));
+      if (call.distinct()) {
+        for (int state = 0; state < AggregateStates.getStateTypes(call).size(); state++) {
+          shares.add(
+              SetSplitter.splitSets(
+                  (TextVector) partial.getColumn(keyCount + shares.size()), state, partitionCount));
+        }
       } else {
         List<Vector> counts =
             new ArrayList<>(

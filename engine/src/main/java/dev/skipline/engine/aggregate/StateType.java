@@ -70,7 +70,10 @@ public record StateType(Kind kind, DataType valueType, boolean boxed) {
                     ? List.of(DataType.BIGINT, valueType)
                     : List.of(DataType.BIGINT, valueType, valueType);
           };
-      case VALUES, DISTINCT_VALUES -> List.of(boxed ? DataType.ofArray(valueType) : DataType.TEXT);
+      case VALUES, DISTINCT_VALUES ->
+          kind == Kind.DISTINCT_VALUES && !boxed && !Vectors.hasSortKeys(valueType)
+              ? List.of(DataType.TEXT, DataType.TEXT)
+              : List.of(boxed ? DataType.ofArray(valueType) : DataType.TEXT);
       case DISTINCT_SKETCH, QUANTILE_SKETCH -> List.of(DataType.TEXT);
     };
   }

@@ -10,7 +10,7 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
-import dev.skipline.engine.collect.ValueLists;
+import dev.skipline.engine.collect.GroupValues;
 import dev.skipline.engine.group.GroupTable;
 import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects each group's values, for DISTINCT aggregates, exact percentiles and concatenations.
- * State: the values as an ARRAY if the state type is boxed, otherwise as {@link ValueLists} bytes.
- * The lists hold a boxed value as its index in a dictionary.
+ * State: the values as an ARRAY if the state type is boxed, otherwise as serialized {@link
+ * GroupValues}. The lists hold a boxed value as its index in a dictionary.
  */
 final class ValueCollector implements Accumulator {
   private static final int BOXED_VALUE_BYTES = 64;
@@ -29,7 +29,7 @@ final class ValueCollector implements Accumulator {
   private final DataType valueType;
   private final boolean boxed;
   private final MemoryReservation memory;
-  private final ValueLists lists;
+  private final GroupValues lists;
 
   /** The dictionary when duplicates are removed. */
   private final @Nullable GroupTable distinctValues;
@@ -42,7 +42,7 @@ final class ValueCollector implements Accumulator {
     valueType = type.valueType();
     boxed = type.boxed();
     boolean distinct = type.kind() == StateType.Kind.DISTINCT_VALUES;
-    lists = new ValueLists(!boxed && !Vectors.hasSortKeys(valueType), distinct, memory);
+    lists = GroupValues.create(!boxed && !Vectors.hasSortKeys(valueType), distinct, memory);
     distinctValues = boxed && distinct ? new GroupTable(List.of(valueType), memory) : null;
     allValues = boxed && !distinct ? new VectorBuilder(valueType, 0) : null;
   }
@@ -87,8 +87,8 @@ final class ValueCollector implements Accumulator {
 
   @Override
   public void mergeStates(int[] groupIds, Batch states) {
-    if (states.getColumn(0) instanceof TextVector serialized) {
-      lists.addLists(groupIds, serialized);
+    if (!boxed) {
+      lists.addSerialized(groupIds, states.columns());
       return;
     }
     for (int row = 0; row < states.rowCount(); row++) {
@@ -101,10 +101,9 @@ final class ValueCollector implements Accumulator {
 
   @Override
   public List<Vector> buildStates(int from, int count) {
-    return List.of(
-        boxed
-            ? Accumulator.buildBoxed(DataType.ofArray(valueType), from, count, this::boxValues)
-            : lists.serializeLists(from, count));
+    return boxed
+        ? List.of(Accumulator.buildBoxed(DataType.ofArray(valueType), from, count, this::boxValues))
+        : lists.serializeGroups(from, count);
   }
 
   private List<@Nullable Object> boxValues(int group) {

@@ -1,18 +1,68 @@
 package dev.skipline.engine.collect;
 
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.vector.TextVector;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 
-/** The bytes {@code [start, end)}, which hold whole entries of a {@link ValueLists} list. */
+/** The bytes {@code [start, end)} of a serialized list or set. */
 record ByteRange(byte[] bytes, int start, int end) {
+  private static final long MAX_BYTES = 1 << 30;
+
   int getLength() {
     return end - start;
   }
 
-  static void copyAll(List<ByteRange> ranges, byte[] target, int targetOffset) {
-    int offset = targetOffset;
+  static int checkSize(long byteCount) {
+    if (byteCount > MAX_BYTES) {
+      throw new SqlException(
+          SqlState.OUT_OF_MEMORY, "values collected by an aggregate exceed 1 GiB");
+    }
+    return (int) byteCount;
+  }
+
+  static long sumLengths(List<ByteRange> ranges) {
+    long byteCount = 0;
+    for (ByteRange range : ranges) {
+      byteCount += range.getLength();
+    }
+    return byteCount;
+  }
+
+  static byte[] concatenate(List<ByteRange> ranges) {
+    byte[] target = new byte[checkSize(sumLengths(ranges))];
+    int offset = 0;
     for (ByteRange range : ranges) {
       System.arraycopy(range.bytes, range.start, target, offset, range.getLength());
       offset += range.getLength();
     }
+    return target;
+  }
+
+  /**
+   * Returns a vector with the concatenated ranges of each row.
+   *
+   * @param charge accounts for bytes while they are copied; its arguments add up to 0
+   */
+  static TextVector concatenateRows(
+      int rowCount, IntFunction<List<ByteRange>> rangesByRow, LongConsumer charge) {
+    int[] starts = new int[rowCount];
+    int[] ends = new int[rowCount];
+    List<ByteRange> allRanges = new ArrayList<>();
+    int byteCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      List<ByteRange> ranges = rangesByRow.apply(row);
+      allRanges.addAll(ranges);
+      starts[row] = byteCount;
+      byteCount = checkSize(byteCount + sumLengths(ranges));
+      ends[row] = byteCount;
+      charge.accept(byteCount - starts[row]);
+    }
+    byte[] bytes = concatenate(allRanges);
+    charge.accept(-byteCount);
+    return new TextVector(rowCount, bytes, starts, ends, null);
   }
 }

@@ -4,17 +4,47 @@ import dev.skipline.engine.group.KeyHashes;
 import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
+import java.util.List;
 
-/** Removes duplicate {@link TextEntries}. */
-final class TextDeduplicator extends Deduplicator {
+/**
+ * Removes duplicate {@link TextEntries} in bulk. A long list is radix-partitioned first, so that
+ * the hash table stays in the CPU cache.
+ */
+final class TextDeduplicator {
+  private static final int PARTITION_BYTES = 1 << 17;
+  private static final int MAX_PARTITION_BITS = 10;
+
+  private final MemoryReservation memory;
+  private long[] table = {};
   private long[] hashes = {};
 
   TextDeduplicator(MemoryReservation memory) {
-    super(memory);
+    this.memory = memory;
   }
 
-  @Override
-  void countPartitionBytes(ByteRange range, int bits, int[] byteCounts) {
+  /** Returns the distinct entries of {@code ranges}, of {@code byteCount} bytes, in a new array. */
+  ByteRange removeDuplicates(List<ByteRange> ranges, int byteCount) {
+    int bits =
+        Math.min(
+            MAX_PARTITION_BITS, 32 - Integer.numberOfLeadingZeros(byteCount / PARTITION_BYTES));
+    byte[] entries = bits == 0 ? ByteRange.concatenate(ranges) : new byte[byteCount];
+    if (bits == 0) {
+      return new ByteRange(entries, 0, filterEntries(entries, 0, byteCount, 0));
+    }
+    int[] offsets = new int[1 << bits];
+    ranges.forEach(range -> countPartitionBytes(range, bits, offsets));
+    Vectors.convertCountsToOffsets(offsets);
+    ranges.forEach(range -> scatterEntries(range, bits, offsets, entries));
+    int end = 0;
+    for (int partition = 0; partition < offsets.length; partition++) {
+      end =
+          filterEntries(
+              entries, partition == 0 ? 0 : offsets[partition - 1], offsets[partition], end);
+    }
+    return new ByteRange(entries, 0, end);
+  }
+
+  private static void countPartitionBytes(ByteRange range, int bits, int[] byteCounts) {
     int offset = range.start();
     while (offset < range.end()) {
       int size = TextEntries.readSize(range.bytes(), offset);
@@ -23,8 +53,7 @@ final class TextDeduplicator extends Deduplicator {
     }
   }
 
-  @Override
-  void scatterEntries(ByteRange range, int bits, int[] offsets, byte[] target) {
+  private static void scatterEntries(ByteRange range, int bits, int[] offsets, byte[] target) {
     int offset = range.start();
     while (offset < range.end()) {
       int size = TextEntries.readSize(range.bytes(), offset);
@@ -39,12 +68,17 @@ final class TextDeduplicator extends Deduplicator {
     return (int) KeyHashes.hashBytes(bytes, offset, size) & ((1 << bits) - 1);
   }
 
-  /** A slot holds the high half of a hash, then the offset of its entry plus one. */
-  @Override
-  int filterEntries(byte[] entries, int from, int to, int target) {
+  /**
+   * Moves the distinct entries of {@code [from, to)} down to {@code target}, and returns their end.
+   * A slot holds the high half of a hash, then the offset of its entry plus one.
+   */
+  private int filterEntries(byte[] entries, int from, int to, int target) {
     int count = hashEntries(entries, from, to);
-    int bits = selectTableBits(count);
-    long[] slots = clearTable(1L << bits);
+    // Each collision is a branch miss, so the table is sparse while it fits the cache.
+    int bits = (count < 1 << 14 ? 34 : 33) - Integer.numberOfLeadingZeros(count);
+    table = memory.growArray(table, 1L << bits);
+    long[] slots = table;
+    Arrays.fill(slots, 0, 1 << bits, 0);
     int offset = from;
     int end = target;
     for (int i = 0; i < count; i++) {
@@ -53,7 +87,7 @@ final class TextDeduplicator extends Deduplicator {
       int slot = (int) (hash >>> -bits);
       while (slots[slot] != 0
           && !((slots[slot] ^ hash) >>> 32 == 0
-              && areEqual(entries, (int) slots[slot] - 1, offset, size))) {
+              && Vectors.areBytesEqual(entries, (int) slots[slot] - 1, entries, offset, size))) {
         slot = (slot + 1) & ((1 << bits) - 1);
       }
       if (slots[slot] == 0) {
@@ -64,10 +98,6 @@ final class TextDeduplicator extends Deduplicator {
       offset += size;
     }
     return end;
-  }
-
-  private static boolean areEqual(byte[] entries, int earlier, int later, int size) {
-    return Arrays.equals(entries, earlier, earlier + size, entries, later, later + size);
   }
 
   /** Stores the high half of each entry's hash above its size, and returns the entry count. */

@@ -1,6 +1,7 @@
 package dev.skipline.engine.group;
 
 import dev.skipline.engine.memory.MemoryReservation;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 
 /**
@@ -22,6 +23,7 @@ final class PackedKeyTable {
 
   private int keyCount;
   private boolean appendsOnly;
+  private int[] missingRows = {};
 
   PackedKeyTable(int width, MemoryReservation memory) {
     this.width = width;
@@ -58,7 +60,12 @@ final class PackedKeyTable {
       keyCount += count;
       return;
     }
-    if (insert && width == 1) {
+    int missingCount = width <= 2 ? findInFirstSlots(input, count, ids, offset) : count;
+    if (2 * missingCount < count) {
+      for (int i = 0; i < missingCount; i++) {
+        ids[offset + missingRows[i]] = mapKey(input, missingRows[i] * width, insert);
+      }
+    } else if (insert && width == 1) {
       addNarrowKeys(input, count, ids, offset);
     } else if (insert && width == 2) {
       addWideKeys(input, count, ids, offset);
@@ -67,6 +74,41 @@ final class PackedKeyTable {
         ids[offset + i] = mapKey(input, i * width, insert);
       }
     }
+  }
+
+  /**
+   * Looks up keys of one or two words in their first slots, and lists the others in {@link
+   * #missingRows}. With no branch and no store to the table, the cache misses of the rows overlap.
+   */
+  private int findInFirstSlots(long[] input, int count, int[] ids, int offset) {
+    missingRows = IntArrays.grow(missingRows, count, 0);
+    long[] table = slots;
+    if (width == 1) {
+      for (int i = 0; i < count; i++) {
+        long difference = table[(int) (mixWord(0, input[i]) >>> -slotBits)] ^ input[i];
+        ids[offset + i] = toId(difference, 0);
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        int index = 2 * (int) (mixWord(mixWord(0, input[2 * i]), input[2 * i + 1]) >>> -slotBits);
+        ids[offset + i] = toId(table[index] ^ input[2 * i], table[index + 1] ^ input[2 * i + 1]);
+      }
+    }
+    int missing = 0;
+    for (int i = 0; i < count; i++) {
+      missingRows[missing] = i;
+      missing += ids[offset + i] >>> 31;
+    }
+
+    return missing;
+  }
+
+  /**
+   * Given the XOR of a slot and a key, returns the slot's ID if it holds the key, and otherwise -1.
+   */
+  private static int toId(long firstDifference, long secondDifference) {
+    long difference = (firstDifference & ~ID_MASK) | secondDifference;
+    return (int) ((firstDifference - 1) | ((difference | -difference) >> 63));
   }
 
   /**

@@ -8,8 +8,7 @@ import java.util.Arrays;
 
 /** Interns strings in one byte array, indexed by a linear-probing table. */
 final class TextInterner implements ValueInterner {
-  private static final int BLOCK_ROWS = 128;
-  private static final int MAX_CACHED_VALUES = 1 << 14;
+  private static final int BLOCK_ROWS = 256;
 
   private final MemoryReservation memory;
 
@@ -18,7 +17,10 @@ final class TextInterner implements ValueInterner {
 
   private long[] hashes = {};
   private byte[] bytes = {};
-  private int[] starts = {};
+
+  /** Has one more element than there are values, so that a lookup need not read {@link #ends}. */
+  private int[] starts = {0};
+
   private int[] ends = {};
   private boolean[] nulls = {};
   private int byteCount;
@@ -63,31 +65,55 @@ final class TextInterner implements ValueInterner {
     KeyHashes.hashTexts(text, rowCount, hashes);
     for (int from = 0; from < rowCount; from += BLOCK_ROWS) {
       int to = Math.min(rowCount, from + BLOCK_ROWS);
-      if (valueCount > MAX_CACHED_VALUES) {
-        prefetchEntries(from, to, ids);
-      }
+      findHashes(from, to, ids);
+      verifyValues(text, from, to, ids);
       for (int row = from; row < to; row++) {
-        ids[row] = text.isNull(row) ? mapNull(insert) : mapText(text, row, insert);
+        if (text.isNull(row)) {
+          ids[row] = mapNull(insert);
+        } else if (ids[row] < 0) {
+          ids[row] = mapText(text, row, insert);
+        }
       }
     }
   }
 
   /**
-   * Loads the slot, the offsets and the bytes that each row will most likely need, one step at a
-   * time for all rows, so that their cache misses overlap. The values left in {@code scratch} are
-   * unused.
+   * Writes the ID in the first two slots of each row that has its hash, or else -1. No branch
+   * depends on a slot, so the cache misses of the rows overlap.
    */
-  private void prefetchEntries(int from, int to, int[] scratch) {
+  private void findHashes(int from, int to, int[] ids) {
+    long[] table = slots;
     for (int row = from; row < to; row++) {
-      int id = (int) slots[(int) (hashes[row] >>> 32) & (slots.length - 1)] - 1;
-      scratch[row] = id & ~(id >> 31);
+      long hash = hashes[row];
+      int slot = (int) (hash >>> 32);
+      ids[row] =
+          Math.max(
+                  matchHash(table[slot & (table.length - 1)], hash),
+                  matchHash(table[(slot + 1) & (table.length - 1)], hash))
+              - 1;
     }
+  }
+
+  private static int matchHash(long entry, long hash) {
+    return (int) (entry & ((((entry ^ hash) >>> 32) - 1) >> 63));
+  }
+
+  /** Replaces by -1 each ID whose value differs from its row. */
+  private void verifyValues(TextVector text, int from, int to, int[] ids) {
+    byte[] rowBytes = text.bytes();
+    int[] rowStarts = text.starts();
+    int[] rowEnds = text.ends();
     for (int row = from; row < to; row++) {
-      scratch[row] = Math.min((starts[scratch[row]] + ends[scratch[row]]) >>> 1, bytes.length - 1);
+      int id = ids[row];
+      if (id >= 0 && !hasValue(id, rowBytes, rowStarts[row], rowEnds[row] - rowStarts[row])) {
+        ids[row] = -1;
+      }
     }
-    for (int row = from; row < to; row++) {
-      scratch[row] = bytes[scratch[row]];
-    }
+  }
+
+  private boolean hasValue(int id, byte[] source, int start, int length) {
+    return starts[id + 1] - starts[id] == length
+        && Vectors.areBytesEqual(bytes, starts[id], source, start, length);
   }
 
   private int mapNull(boolean insert) {
@@ -105,8 +131,7 @@ final class TextInterner implements ValueInterner {
     int slot = (int) (hash >>> 32) & mask;
     for (; slots[slot] != 0; slot = (slot + 1) & mask) {
       int id = (int) slots[slot] - 1;
-      if ((slots[slot] ^ hash) >>> 32 == 0
-          && Arrays.equals(bytes, starts[id], ends[id], text.bytes(), start, end)) {
+      if ((slots[slot] ^ hash) >>> 32 == 0 && hasValue(id, text.bytes(), start, end - start)) {
         return id;
       }
     }
@@ -122,14 +147,14 @@ final class TextInterner implements ValueInterner {
   }
 
   private int appendValue(byte[] source, int start, int length) {
-    if (valueCount == starts.length || length > bytes.length - byteCount) {
+    if (valueCount + 1 == starts.length || length > bytes.length - byteCount) {
       bytes = memory.growArray(bytes, (long) byteCount + length);
-      starts = memory.growArray(starts, valueCount + 1L);
-      ends = memory.growArray(ends, valueCount + 1L);
+      starts = memory.growArray(starts, valueCount + 2L);
+      ends = memory.growArray(ends, starts.length);
     }
     Vectors.copyText(source, start, bytes, byteCount, length);
-    starts[valueCount] = byteCount;
     byteCount += length;
+    starts[valueCount + 1] = byteCount;
     ends[valueCount] = byteCount;
     return valueCount++;
   }

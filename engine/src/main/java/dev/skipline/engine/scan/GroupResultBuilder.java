@@ -20,7 +20,7 @@ final class GroupResultBuilder implements ResultBuilder {
   private static final int MAX_TABLE_GROUPS = 1 << 19;
 
   /** Larger batches hold collected values, which a merge on this node would hardly shrink. */
-  private static final long MAX_MERGED_BATCH_BYTES = 3 << 20;
+  private static final long MAX_MERGED_BATCH_BYTES = 32 << 20;
 
   private final Supplier<Aggregator> aggregatorFactory;
   private final boolean allowsPartitions;

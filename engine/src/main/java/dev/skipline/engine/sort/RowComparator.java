@@ -13,18 +13,23 @@ public final class RowComparator {
   public static int compareRows(
       Batch left, int leftRow, Batch right, int rightRow, List<SortKey> order) {
     for (SortKey key : order) {
-      Vector leftColumn = left.getColumn(key.column());
-      Vector rightColumn = right.getColumn(key.column());
-      boolean isLeftNull = leftColumn.isNull(leftRow);
-      if (isLeftNull != rightColumn.isNull(rightRow)) {
-        return isLeftNull == key.nullsFirst() ? -1 : 1;
-      }
       int result =
-          isLeftNull ? 0 : ValueOrder.compareRows(leftColumn, leftRow, rightColumn, rightRow);
+          compareValues(
+              left.getColumn(key.column()), leftRow, right.getColumn(key.column()), rightRow, key);
       if (result != 0) {
-        return (result < 0) == key.descending() ? 1 : -1;
+        return result;
       }
     }
     return 0;
+  }
+
+  static int compareValues(Vector left, int leftRow, Vector right, int rightRow, SortKey key) {
+    boolean isLeftNull = left.isNull(leftRow);
+    if (isLeftNull != right.isNull(rightRow)) {
+      return isLeftNull == key.nullsFirst() ? -1 : 1;
+    }
+    int result =
+        isLeftNull ? 0 : Integer.signum(ValueOrder.compareRows(left, leftRow, right, rightRow));
+    return key.descending() ? -result : result;
   }
 }

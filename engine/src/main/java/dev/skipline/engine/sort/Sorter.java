@@ -9,6 +9,7 @@ import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.vector.Vectors;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +38,21 @@ public final class Sorter implements AutoCloseable {
 
   /** Adds rows, and may retain {@code batch}. */
   public void addBatch(Batch batch) {
+    // A bound from the first rows saves sorting most of the others.
+    int rowCount = batch.rowCount();
+    if (lastRow == null && limit > 0 && rowCount / 8 > Math.max(limit, 32)) {
+      int headCount = rowCount / 8;
+      addBatch(batch.selectRows(Vectors.createSequence(0, headCount), headCount));
+      truncateToLimit();
+      addRows(
+          batch.selectRows(
+              Vectors.createSequence(headCount, rowCount - headCount), rowCount - headCount));
+    } else {
+      addRows(batch);
+    }
+  }
+
+  private void addRows(Batch batch) {
     Batch candidates = lastRow == null ? batch : selectCandidates(batch, lastRow);
     if (candidates.rowCount() == 0 || limit == 0) {
       return;
@@ -76,40 +92,55 @@ public final class Sorter implements AutoCloseable {
   }
 
   private Batch selectCandidates(Batch batch, Batch bound) {
-    int[] rows = new int[batch.rowCount()];
-    int count = selectByFirstKey(batch, bound, rows);
-    int selectedCount = 0;
-    for (int i = 0; i < count; i++) {
-      if (RowComparator.compareRows(batch, rows[i], bound, 0, order) < 0) {
-        rows[selectedCount++] = rows[i];
-      }
+    int[] tiedRows = Vectors.createSequence(0, batch.rowCount());
+    int tiedCount = tiedRows.length;
+    IntArrayList selected = new IntArrayList();
+    for (SortKey key : order) {
+      tiedCount =
+          compareKey(
+              batch.getColumn(key.column()),
+              bound.getColumn(key.column()),
+              key,
+              tiedRows,
+              tiedCount,
+              selected);
     }
-    return batch.selectRows(rows, selectedCount);
+    // Rows that are equal are selected by the same key, so they keep their order.
+    return batch.selectRows(selected.elements(), selected.size());
   }
 
-  /** Cheaply selects a superset of the rows that sort before {@code bound}. */
-  private int selectByFirstKey(Batch batch, Batch bound, int[] rows) {
-    if (order.isEmpty()) {
-      return 0;
+  /**
+   * Selects those of {@code rows} that sort before {@code bound}, keeps its equals, and returns
+   * their count.
+   */
+  private static int compareKey(
+      Vector column, Vector bound, SortKey key, int[] rows, int count, IntArrayList selected) {
+    int candidateCount = count;
+    if (column instanceof LongVector longs && bound.getValue(0) instanceof Long boundValue) {
+      candidateCount = dropLaterRows(longs, boundValue, key.descending() ? -1 : 0, rows, count);
     }
-    SortKey key = order.getFirst();
-    int count = 0;
-    if (batch.getColumn(key.column()) instanceof LongVector column
-        && bound.getColumn(key.column()).getValue(0) instanceof Long boundValue) {
-      long inversion = key.descending() ? -1 : 0;
-      long threshold = boundValue ^ inversion;
-      long[] values = column.values();
-      for (int row = 0; row < rows.length; row++) {
-        if ((values[row] ^ inversion) <= threshold || column.isNull(row)) {
-          rows[count++] = row;
-        }
-      }
-    } else {
-      for (; count < rows.length; count++) {
-        rows[count] = count;
+    int tiedCount = 0;
+    for (int i = 0; i < candidateCount; i++) {
+      int comparison = RowComparator.compareValues(column, rows[i], bound, 0, key);
+      if (comparison < 0) {
+        selected.add(rows[i]);
+      } else if (comparison == 0) {
+        rows[tiedCount++] = rows[i];
       }
     }
-    return count;
+    return tiedCount;
+  }
+
+  private static int dropLaterRows(
+      LongVector column, long bound, long inversion, int[] rows, int count) {
+    long[] values = column.values();
+    int keptCount = 0;
+    for (int i = 0; i < count; i++) {
+      if ((values[rows[i]] ^ inversion) <= (bound ^ inversion) || column.isNull(rows[i])) {
+        rows[keptCount++] = rows[i];
+      }
+    }
+    return keptCount;
   }
 
   private void truncateToLimit() {

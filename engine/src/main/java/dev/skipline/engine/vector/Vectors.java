@@ -108,6 +108,28 @@ public final class Vectors {
     }
   }
 
+  /** Like {@link Arrays#equals}, but without a branch on the length from 8 to 32 bytes. */
+  public static boolean areBytesEqual(
+      byte[] left, int leftStart, byte[] right, int rightStart, int length) {
+    if (length < Long.BYTES || length > 4 * Long.BYTES) {
+      return Arrays.equals(
+          left, leftStart, leftStart + length, right, rightStart, rightStart + length);
+    }
+    int span = length - Long.BYTES;
+    int step = Math.min(span, Long.BYTES);
+    return (findDifferences(left, leftStart, right, rightStart, span)
+            | findDifferences(left, leftStart + step, right, rightStart + step, span - 2 * step))
+        == 0;
+  }
+
+  /** Compares the longs at the offsets, and those {@code distance} bytes from them. */
+  private static long findDifferences(
+      byte[] left, int leftOffset, byte[] right, int rightOffset, int distance) {
+    return (LittleEndian.getLong(left, leftOffset) ^ LittleEndian.getLong(right, rightOffset))
+        | (LittleEndian.getLong(left, leftOffset + distance)
+            ^ LittleEndian.getLong(right, rightOffset + distance));
+  }
+
   public static int countNulls(Vector vector) {
     return vector.nulls() == null ? 0 : DenseKernels.countFlags(vector.nulls(), vector.size());
   }

@@ -1,0 +1,38 @@
+package dev.skipline.engine.collect;
+
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.memory.MemoryReservation;
+import java.util.List;
+
+/** A list or set of values for each group. */
+public sealed interface GroupValues permits ValueLists, LongSets, TextSets {
+  /** Creates collections of strings, or else of sort keys. */
+  static GroupValues create(boolean holdsText, boolean distinct, MemoryReservation memory) {
+    if (!distinct) {
+      return new ValueLists(holdsText, null, memory);
+    }
+    return holdsText ? new TextSets(memory) : new LongSets(memory);
+  }
+
+  void ensureCapacity(int groupCount);
+
+  /** Adds the rows that are not NULL. */
+  void addValues(int[] groupIds, Vector values);
+
+  /** Adds the results of {@link #serializeGroups}, whose bytes may be retained. */
+  void addSerialized(int[] groupIds, List<Vector> columns);
+
+  /**
+   * Returns the groups {@code [from, from + count)} as TEXT: two columns for sets of strings,
+   * otherwise one.
+   */
+  List<Vector> serializeGroups(int from, int count);
+
+  long countValues(int group);
+
+  /**
+   * Returns a group's strings, or its sort keys as values of {@code type}; a list keeps its order.
+   */
+  Vector readValues(int group, DataType type);
+}

@@ -1,0 +1,96 @@
+package dev.skipline.engine.collect;
+
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.vector.Vectors;
+import java.util.List;
+
+/** A set of strings for each group, in two parts: {@link NumericText} as longs, and the others. */
+final class TextSets implements GroupValues {
+  private final MemoryReservation memory;
+  private final LongSets numeric;
+  private final ValueLists others;
+  private long[] packedValues = {};
+
+  TextSets(MemoryReservation memory) {
+    this.memory = memory;
+    numeric = new LongSets(memory);
+    others = new ValueLists(true, new TextDeduplicator(memory), memory);
+  }
+
+  @Override
+  public void ensureCapacity(int groupCount) {
+    numeric.ensureCapacity(groupCount);
+    others.ensureCapacity(groupCount);
+  }
+
+  @Override
+  public void addValues(int[] groupIds, Vector values) {
+    TextVector text = (TextVector) values;
+    int count = text.size();
+    packedValues = memory.growArray(packedValues, count);
+    if (packAll(text, packedValues)) {
+      numeric.addValues(groupIds, new LongVector(count, packedValues, text.nulls()));
+      return;
+    }
+    boolean[] numericNulls = new boolean[count];
+    boolean[] otherNulls = new boolean[count];
+    for (int row = 0; row < count; row++) {
+      numericNulls[row] = text.isNull(row) || packedValues[row] == NumericText.NOT_NUMERIC;
+      otherNulls[row] = text.isNull(row) || packedValues[row] != NumericText.NOT_NUMERIC;
+    }
+    numeric.addValues(groupIds, new LongVector(count, packedValues, numericNulls));
+    others.addValues(
+        groupIds, new TextVector(count, text.bytes(), text.starts(), text.ends(), otherNulls));
+  }
+
+  /** Returns whether all rows are numeric. */
+  private static boolean packAll(TextVector text, long[] packed) {
+    byte[] bytes = text.bytes();
+    int[] starts = text.starts();
+    int[] ends = text.ends();
+    boolean areNumeric = true;
+    for (int row = 0, count = text.size(); row < count; row++) {
+      packed[row] = NumericText.packText(bytes, starts[row], ends[row]);
+      areNumeric &= packed[row] != NumericText.NOT_NUMERIC;
+    }
+    return areNumeric;
+  }
+
+  @Override
+  public void addSerialized(int[] groupIds, List<Vector> columns) {
+    numeric.addSerialized(groupIds, columns);
+    others.addSerialized(groupIds, columns.subList(1, 2));
+  }
+
+  @Override
+  public List<Vector> serializeGroups(int from, int count) {
+    return List.of(
+        numeric.serializeGroups(from, count).getFirst(),
+        others.serializeGroups(from, count).getFirst());
+  }
+
+  @Override
+  public long countValues(int group) {
+    return numeric.countValues(group) + others.countValues(group);
+  }
+
+  @Override
+  public Vector readValues(int group, DataType type) {
+    long[] packed = Vectors.toSortKeys(numeric.readValues(group, DataType.BIGINT));
+    Vector otherValues = others.readValues(group, type);
+    memory.checkAvailable(
+        2 * otherValues.estimateBytes() + 3L * NumericText.MAX_LENGTH * packed.length);
+    VectorBuilder values = new VectorBuilder(type, packed.length + otherValues.size());
+    values.appendVector(otherValues);
+    byte[] bytes = new byte[NumericText.MAX_LENGTH];
+    for (long value : packed) {
+      values.appendText(bytes, 0, NumericText.unpackText(value, bytes));
+    }
+    return values.build();
+  }
+}

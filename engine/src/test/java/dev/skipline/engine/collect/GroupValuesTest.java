@@ -1,0 +1,113 @@
+package dev.skipline.engine.collect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.engine.TestRows;
+import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.vector.Vectors;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class GroupValuesTest {
+  private static final int GROUP_COUNT = 3;
+  private static final int[] ALL_GROUPS = Vectors.createSequence(0, GROUP_COUNT);
+
+  private static GroupValues createSets(DataType type, MemoryBudget budget) {
+    GroupValues sets =
+        GroupValues.create(type.equals(DataType.TEXT), true, new MemoryReservation(budget));
+    sets.ensureCapacity(GROUP_COUNT);
+    return sets;
+  }
+
+  /** Ranges of changing width, density and position turn runs into bitmaps and back. */
+  private static List<Object> generateValues(Random random, DataType type, int maxCountBits) {
+    long base =
+        TestRows.pickElement(
+            random, List.of(0L, 0L, 0L, 0L, -5000L, 100_000L, Long.MAX_VALUE - 50, Long.MIN_VALUE));
+    long stride = TestRows.pickElement(random, List.of(1L, 1L, 1L, 1L, 7L, 1_000_003L, 1L << 50));
+    return random
+        .longs(random.nextInt(1 << random.nextInt(maxCountBits)), 0, 1L << random.nextInt(1, 22))
+        .<Object>mapToObj(
+            value -> type.equals(DataType.TEXT) ? formatValue((int) value) : base + stride * value)
+        .toList();
+  }
+
+  /** Strings have lengths and characters on both sides of the limits of {@link NumericText}. */
+  private static String formatValue(int value) {
+    String filler = "*+9:é+9".substring(value % 7, value % 7 + 1);
+    return "0".repeat(value % 100 == 0 ? 253 : value % 13)
+        + filler.repeat(value % 3)
+        + (value < 40 ? "" : value);
+  }
+
+  @Test
+  void mergedAndSplitSetsHoldEachValueOnce() {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 200); seed++) {
+      Random random = new Random(seed);
+      DataType type = seed % 5 == 0 ? DataType.TEXT : DataType.BIGINT;
+      List<Set<Object>> expected =
+          Stream.<Set<Object>>generate(HashSet::new).limit(GROUP_COUNT).toList();
+      List<GroupValues> partitions =
+          Stream.generate(() -> createSets(type, TestRows.createBudget()))
+              .limit(1 + seed % 3)
+              .toList();
+      for (int node = random.nextInt(3); node < 3; node++) {
+        GroupValues sets = createSets(type, TestRows.createBudget());
+        for (int batch = random.nextInt(2); batch < 2; batch++) {
+          List<Object> values = generateValues(random, type, seed % 4 == 0 ? 20 : 17);
+          int[] groupIds = random.ints(values.size(), 0, random.nextInt(GROUP_COUNT) + 1).toArray();
+          sets.addValues(groupIds, VectorBuilder.buildVector(type, values));
+          for (int row = 0; row < groupIds.length; row++) {
+            expected.get(groupIds[row]).add(values.get(row));
+          }
+        }
+        distributeSets(sets.serializeGroups(0, GROUP_COUNT), partitions);
+      }
+      for (int group = 0; group < GROUP_COUNT; group++) {
+        long count = 0;
+        Set<Object> actual = new HashSet<>();
+        for (GroupValues partition : partitions) {
+          count += partition.countValues(group);
+          actual.addAll(Vectors.boxValues(partition.readValues(group, type)));
+        }
+        assertThat(count).as("seed %d", seed).isEqualTo(expected.get(group).size());
+        assertThat(actual.equals(expected.get(group))).as("seed %d", seed).isTrue();
+      }
+    }
+  }
+
+  private static void distributeSets(List<Vector> states, List<GroupValues> partitions) {
+    for (int partition = 0; partition < partitions.size(); partition++) {
+      List<Vector> shares = new ArrayList<>(states);
+      for (int state = 0; state < states.size() && partitions.size() > 1; state++) {
+        shares.set(
+            state,
+            SetSplitter.splitSets((TextVector) states.get(state), state, partitions.size())
+                .get(partition));
+      }
+      partitions.get(partition).addSerialized(ALL_GROUPS, shares);
+    }
+  }
+
+  @Test
+  void memoryFollowsDistinctValuesAndNotInput() {
+    GroupValues sets = createSets(DataType.BIGINT, new MemoryBudget("query", 24 << 20, null));
+    Vector values = LongVector.of(new Random(1).longs(100_000).toArray());
+    int[] groupIds = new int[values.size()];
+    for (int round = 0; round < 100; round++) {
+      sets.addValues(groupIds, values);
+    }
+    assertThat(sets.countValues(0)).isEqualTo(values.size());
+  }
+}
