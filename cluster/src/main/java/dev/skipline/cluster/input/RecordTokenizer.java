@@ -76,6 +76,10 @@ final class RecordTokenizer {
     return bits;
   }
 
+  byte[] getBytes() {
+    return bytes;
+  }
+
   boolean hasRecord() {
     return position < bytes.length;
   }
@@ -126,6 +130,9 @@ final class RecordTokenizer {
   void readRecord() {
     int fieldLimit = fieldCount + MAX_RECORD_FIELDS;
     while (fieldCount < fieldLimit) {
+      if (!dialect.isPadded()) {
+        readPlainFields(Math.min(starts.length, fieldLimit - 1));
+      }
       int start = position;
       position = findStructuralByte(start);
       if (position == bytes.length || bytes[position] != special) {
@@ -148,6 +155,28 @@ final class RecordTokenizer {
       }
     }
     throw createError("the row has more than " + MAX_RECORD_FIELDS + " fields");
+  }
+
+  /** Appends fields while they end with a delimiter and have no special byte. */
+  private void readPlainFields(int fieldLimit) {
+    int count = fieldCount;
+    int start = position;
+    int word = start >>> 6;
+    for (long bits = structuralBits[word] & (-1L << start); count < fieldLimit; bits &= bits - 1) {
+      while (bits == 0) {
+        bits = structuralBits[++word];
+      }
+      int end = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      if (end >= bytes.length || bytes[end] != delimiter) {
+        break;
+      }
+      starts[count] = start;
+      ends[count] = end;
+      escaped[count++] = false;
+      start = end + 1;
+    }
+    fieldCount = count;
+    position = start;
   }
 
   private void finishLine(byte lineBreak) {

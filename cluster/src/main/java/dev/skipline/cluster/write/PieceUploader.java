@@ -8,7 +8,7 @@ import dev.skipline.cluster.input.PieceSink;
 import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.planner.database.QueryContext;
-import java.io.ByteArrayOutputStream;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +27,7 @@ public final class PieceUploader {
   private final WriteJob job;
   private final Shuffle shuffle;
   private final Deque<CompletableFuture<Empty>> messages = new ArrayDeque<>();
-  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+  private final ByteArrayList buffer = new ByteArrayList();
   private @Nullable StorageNodeInfo node;
   private @Nullable String preferredHost;
   private int pieceId;
@@ -55,7 +55,7 @@ public final class PieceUploader {
             sendBuffer(MAX_MESSAGES_IN_FLIGHT, context);
           }
           int length = Math.min(end - position, MESSAGE_BYTES - buffer.size());
-          buffer.write(bytes, position, length);
+          buffer.addElements(buffer.size(), bytes, position, length);
           position += length;
         }
       }
@@ -82,13 +82,15 @@ public final class PieceUploader {
   private void sendBuffer(int maxPendingCount, QueryContext context) {
     shuffle.checkFailure();
     StorageNodeInfo target = node != null ? node : startPiece();
-    WriteProtocol.Upload upload =
-        new WriteProtocol.Upload(job.getWriteId(), pieceId, pieceBytes, buffer.toByteArray());
+    // The call encodes the request before it returns, so a full buffer needs no copy.
+    buffer.trim(MESSAGE_BYTES);
+    byte[] bytes = buffer.size() == buffer.elements().length ? buffer.elements() : buffer.toByteArray();
+    WriteProtocol.Upload upload = new WriteProtocol.Upload(job.getWriteId(), pieceId, pieceBytes, bytes);
     messages.add(
         job.getClient()
             .call(target.address(), WriteProtocol.UPLOAD, upload, WriteProtocol.WORK_TIMEOUT));
     pieceBytes += buffer.size();
-    buffer.reset();
+    buffer.clear();
     try {
       while (messages.size() > maxPendingCount) {
         context.awaitResult(messages.remove());
