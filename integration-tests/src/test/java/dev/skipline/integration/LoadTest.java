@@ -156,14 +156,6 @@ class LoadTest {
     }
   }
 
-  private static void waitUntilResult(String sql, String expected) throws Exception {
-    long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(3);
-    while (!cluster.queryRows(sql).equals(List.of(expected)) && System.nanoTime() < deadlineNanos) {
-      Thread.sleep(200);
-    }
-    assertThat(cluster.queryRows(sql)).containsExactly(expected);
-  }
-
   private static List<Call> concatenate(Collection<List<Call>> loads) {
     return loads.stream().flatMap(List::stream).toList();
   }
@@ -255,7 +247,7 @@ class LoadTest {
     // Removal from merged parts shows that the rows of all streams have one load number.
     List<Call> kept = generateCalls(3, 4000);
     copyCalls("streamed", "b", kept);
-    waitUntilResult(
+    cluster.waitUntilResult(
         "SELECT pending_merges FROM system.compaction WHERE table_name = 'streamed'", "0");
     cluster.executeSql("ALTER TABLE streamed DROP LOAD 'b'");
     assertContent("streamed", concatenate(inputs));
@@ -356,7 +348,7 @@ class LoadTest {
     copyCalls("scattered", "a", concatenate(List.of(kept, old)));
     assertContent("scattered", concatenate(List.of(kept, old)));
     cluster.executeSql("ALTER TABLE scattered SET (retention_days = 30)");
-    waitUntilResult("SELECT count(*) FROM scattered", "2");
+    cluster.waitUntilResult("SELECT count(*) FROM scattered", "2");
     assertContent("scattered", kept);
   }
 
@@ -384,7 +376,7 @@ class LoadTest {
       loads.put("hour" + hour, generateCalls(hour, 3000));
       copyCalls("compacted", "hour" + hour, loads.get("hour" + hour));
     }
-    waitUntilResult(
+    cluster.waitUntilResult(
         "SELECT pending_merges FROM system.compaction WHERE table_name = 'compacted'", "0");
     // Four days, counting those of the late rows, times three projections.
     assertThat(

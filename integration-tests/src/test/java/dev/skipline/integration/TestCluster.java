@@ -1,6 +1,7 @@
 package dev.skipline.integration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.server.client.ConnectionUrl;
 import dev.skipline.server.local.ClusterOptions;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.StringJoiner;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 
@@ -184,6 +186,15 @@ public final class TestCluster implements AutoCloseable {
         .copyIn(
             "COPY " + table + " FROM STDIN WITH (FORMAT csv)",
             new ByteArrayInputStream(csv.getBytes(UTF_8)));
+  }
+
+  /** Waits until {@code sql} returns the single row {@code expected}. */
+  public void waitUntilResult(String sql, String expected) throws Exception {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(3);
+    while (!queryRows(sql).equals(List.of(expected)) && System.nanoTime() < deadlineNanos) {
+      Thread.sleep(200);
+    }
+    assertThat(queryRows(sql)).containsExactly(expected);
   }
 
   /** Sends SIGKILL and waits for the exits. */

@@ -36,7 +36,7 @@ public record RecordPiece(
     return totalBytes + columnBytes + rowCount * bytesPerRow + 16L * blocks.getFirst().byteCount();
   }
 
-  /** Passes each block's rows to {@code consumer}, as a batch of {@code layout.columns()} whose arrays the next block overwrites. */
+  /** Passes each block's rows to {@code consumer}, as a batch of {@code layout.columns()}. */
   public void decodeBlocks(MemorySegment data, Consumer<Batch> consumer) {
     BlockDecoder decoder =
         dialect == null

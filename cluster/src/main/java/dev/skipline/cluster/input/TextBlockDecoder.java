@@ -1,12 +1,5 @@
 package dev.skipline.cluster.input;
 
-import dev.skipline.core.vector.DoubleVector;
-import java.util.stream.IntStream;
-import dev.skipline.core.vector.LongVector;
-import dev.skipline.core.type.Representation;
-import dev.skipline.core.vector.TextVector;
-import dev.skipline.core.vector.Vector;
-
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
@@ -25,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Decodes blocks of CSV or of PostgreSQL's text format: first the fields, then column by column.
  */
 final class TextBlockDecoder implements BlockDecoder {
-  /** The rows that are split and then parsed together. A few cache lines of each fit in L1. */
-  private static final int ROWS_PER_TILE = 64;
+  /** The fields that are split and then parsed together, while they are in the L1 cache. */
+  private static final int FIELDS_PER_TILE = 2048;
 
   private final String fileName;
   private final TextDialect dialect;
@@ -39,12 +32,7 @@ final class TextBlockDecoder implements BlockDecoder {
   /** Columns in which PostgreSQL's syntax has failed once, and whose values are now normalized. */
   private final BitSet normalizedColumns = new BitSet();
 
-  private final List<FieldCache> caches;
-  private final List<VectorBuffer> buffers;
-  private final int[] missedRows = new int[ROWS_PER_TILE];
-
-  /** The rows of the block that precede the current tile. */
-  private int rowCount;
+  private int expectedRowCount;
 
   /** Locates the first number like 1.234. It is an error once a decimal comma appears too. */
   private @Nullable SqlException ambiguousPointError;
@@ -56,50 +44,31 @@ final class TextBlockDecoder implements BlockDecoder {
     textFormat = new TextFormat(zone);
     tokenizer = new RecordTokenizer(dialect);
     normalizer = new ValueNormalizer(dialect);
-    caches = layout.columns().stream().map(_ -> new FieldCache()).toList();
-    buffers = layout.columns().stream().map(_ -> new VectorBuffer()).toList();
   }
 
   @Override
   public Batch decodeBlock(byte[] block, long firstRow) {
     tokenizer.startBlock(block);
-    rowCount = 0;
+    List<VectorBuilder> builders =
+        layout.columns().stream()
+            .map(column -> new VectorBuilder(column.type(), expectedRowCount))
+            .toList();
     for (long row = firstRow; tokenizer.hasRecord(); ) {
       tokenizer.truncateFields(0);
       rowNumbers.clear();
-      while (tokenizer.hasRecord() && rowNumbers.size() < ROWS_PER_TILE) {
+      while (tokenizer.hasRecord() && tokenizer.getFieldCount() < FIELDS_PER_TILE) {
         readRecord(row++);
       }
-      for (int index = 0; index < buffers.size(); index++) {
-        decodeColumn(block, index);
+      for (int index = 0; index < builders.size(); index++) {
+        parseColumn(block, index, builders.get(index));
       }
-      rowCount += rowNumbers.size();
     }
     if (ambiguousPointError != null && normalizer.hasSeenDecimalComma()) {
       throw ambiguousPointError;
     }
-    return new Batch(rowCount, IntStream.range(0, buffers.size()).mapToObj(index -> finishColumn(block, index)).toList());
-  }
-
-  private Vector finishColumn(byte[] block, int index) {
-    VectorBuffer buffer = buffers.get(index);
-    boolean[] nulls = buffer.getNulls(rowCount);
-    int firstNullRow = 0;
-    while (firstNullRow < rowCount && !nulls[firstNullRow]) {
-      firstNullRow++;
-    }
-    Vector vector =
-        buffer.convertWords(
-            layout.columns().get(index).type().getRepresentation(),
-            buffer.getLongs(rowCount),
-            rowCount,
-            firstNullRow < rowCount ? nulls : null);
-    if (vector instanceof TextVector text) {
-      // The cached values are ranges of this block.
-      caches.get(index).clear();
-      return new TextVector(rowCount, block, text.starts(), text.ends(), text.nulls());
-    }
-    return vector;
+    int rowCount = builders.getFirst().size();
+    expectedRowCount = rowCount + rowCount / 16;
+    return new Batch(rowCount, builders.stream().map(VectorBuilder::build).toList());
   }
 
   private void readRecord(long row) {
@@ -146,60 +115,26 @@ final class TextBlockDecoder implements BlockDecoder {
     return true;
   }
 
-  /** Stores one column of the tile in its buffer, as the words of {@link VectorBuffer#convertWords}. */
-  private void decodeColumn(byte[] block, int index) {
-    int endRow = rowCount + rowNumbers.size();
-    long[] words = buffers.get(index).getLongs(endRow);
-    boolean[] nulls = buffers.get(index).getNulls(endRow);
-    FieldCache cache = caches.get(index);
-    int firstField = layout.fieldIndexes().get(index);
-    int missCount = cache.findValues(tokenizer, firstField, layout.fieldCount(), rowCount, endRow, words, nulls, missedRows);
-    if (missCount == 0) {
-      return;
-    }
-    Vector parsed = parseMissedRows(block, index, missCount);
-    // How a value is normalized can depend on the values before it.
-    boolean isCacheable = !normalizedColumns.get(index);
-    for (int i = 0; i < missCount; i++) {
-      int row = missedRows[i];
-      words[row] =
-          parsed instanceof LongVector longs
-              ? longs.values()[i]
-              : Double.doubleToRawLongBits(((DoubleVector) parsed).values()[i]);
-      nulls[row] = parsed.isNull(i);
-      if (isCacheable) {
-        cache.putValue(tokenizer, firstField + (row - rowCount) * layout.fieldCount(), words[row], nulls[row]);
-      }
-    }
-  }
-
-  /** Returns numbers as such, and texts as BIGINT ranges of {@code block}. */
-  private Vector parseMissedRows(byte[] block, int index, int missCount) {
+  private void parseColumn(byte[] block, int index, VectorBuilder builder) {
     Column column = layout.columns().get(index);
     DataType type = column.type();
     boolean isNullable = !isListed(column, dialect.forceNotNullColumns());
     boolean forcesNull = isListed(column, dialect.forceNullColumns());
-    boolean isText = type.getRepresentation() == Representation.TEXT;
-    VectorBuilder builder = new VectorBuilder(isText ? DataType.BIGINT : type, missCount);
-    int firstField = layout.fieldIndexes().get(index);
-    int field = firstField;
+    boolean isLenient = dialect.isLenient() && type.kind() != TypeKind.TEXT;
+
+    int field = layout.fieldIndexes().get(index);
     try {
-      for (int i = 0; i < missCount; i++) {
-        field = firstField + (missedRows[i] - rowCount) * layout.fieldCount();
-        int start = tokenizer.getStart(field);
-        int end = tokenizer.getEnd(field);
+      for (int row = 0; row < rowNumbers.size(); row++, field += layout.fieldCount()) {
         if (tokenizer.equalsNullText(field)
             && (tokenizer.isEscaped(field) ? forcesNull : isNullable)) {
           builder.appendNull();
-        } else if (isText) {
-          builder.appendLong(((long) start << Integer.SIZE) | TextFormat.checkText(type, block, start, end));
-        } else if (dialect.isLenient()) {
+        } else if (isLenient) {
           parseLeniently(block, field, index, type, builder);
         } else {
-          textFormat.parseInto(type, block, start, end, builder);
+          textFormat.parseInto(
+              type, block, tokenizer.getStart(field), tokenizer.getEnd(field), builder);
         }
       }
-      return builder.build();
     } catch (SqlException failure) {
       boolean suggestsEncoding =
           dialect.isLenient()
@@ -246,7 +181,6 @@ final class TextBlockDecoder implements BlockDecoder {
         return;
       } catch (SqlException _) {
         normalizedColumns.set(index);
-        caches.get(index).clear();
       }
     }
     builder.appendValue(

@@ -92,7 +92,7 @@ final class BitOutput {
     MemorySegment.copy(source, ValueLayout.JAVA_BYTE, start, bytes, offset, length);
   }
 
-  private void reserveBits(long count) {
+  void reserveBits(long count) {
     long requiredLength = ((bitCount + count) >>> 3) + PackedBits.PADDING_BYTES;
     if (requiredLength > bytes.length) {
       bytes = storage.getBytes(requiredLength);

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class ColumnPacker {
 
   private static final int SHORT_TEXT_BYTES = 2 * Long.BYTES;
+  private static final int PROBE_COUNT = 2048;
 
   private final VectorBuffer columnBuffer = new VectorBuffer();
   private final VectorBuffer scratch = new VectorBuffer();
@@ -180,21 +181,18 @@ final class ColumnPacker {
   private PackedColumn packText(
       TextVector vector, int[] rows, int count, long[] numbers, BitOutput output) {
     entryIds = entryIds.length < vector.size() ? new char[vector.size()] : entryIds;
-    dictionary.clear();
+    TextVector strings =
+        new TextVector(vector.size(), vector.bytes(), vector.starts(), vector.ends(), null);
+    // NULL rows would hide from the limit that nearly all values are distinct, so values are
+    // probed.
+    boolean mayRepeat =
+        count == rows.length
+            || count < 4 * PROBE_COUNT
+            || assignEntryIds(
+                (TextVector) scratch.selectRows(strings, rows, 0, PROBE_COUNT), count);
     // IDs are assigned in source order, so that the random reads of the sort touch 2 bytes per row.
-    if (count == 0
-        || !dictionary.addStrings(
-            vector,
-            entryIds,
-            new DistinctLimit(Math.min(count, 2 * CodedColumn.MAX_ENTRY_COUNT)))) {
-      TextVector values =
-          (TextVector)
-              scratch.selectRows(
-                  new TextVector(
-                      vector.size(), vector.bytes(), vector.starts(), vector.ends(), null),
-                  rows,
-                  0,
-                  count);
+    if (count == 0 || !mayRepeat || !assignEntryIds(strings, count)) {
+      TextVector values = (TextVector) scratch.selectRows(strings, rows, 0, count);
       long textLength = computeLengths(values, numbers);
       PackedColumn header = packNumbers(numbers, count, output);
       copyText(values, textLength, output);
@@ -202,6 +200,15 @@ final class ColumnPacker {
     }
     gatherIds(entryIds, rows, count, numbers);
     return writeEntries(packNumbers(numbers, count, output), output);
+  }
+
+  /** Returns false if too many of a column's {@code valueCount} values are distinct. */
+  private boolean assignEntryIds(TextVector strings, int valueCount) {
+    dictionary.clear();
+    return dictionary.addStrings(
+        strings,
+        entryIds,
+        new DistinctLimit(Math.min(valueCount, 2 * CodedColumn.MAX_ENTRY_COUNT)));
   }
 
   private PackedColumn writeEntries(PackedColumn header, BitOutput output) {

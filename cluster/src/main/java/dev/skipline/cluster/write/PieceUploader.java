@@ -84,8 +84,10 @@ public final class PieceUploader {
     StorageNodeInfo target = node != null ? node : startPiece();
     // The call encodes the request before it returns, so a full buffer needs no copy.
     buffer.trim(MESSAGE_BYTES);
-    byte[] bytes = buffer.size() == buffer.elements().length ? buffer.elements() : buffer.toByteArray();
-    WriteProtocol.Upload upload = new WriteProtocol.Upload(job.getWriteId(), pieceId, pieceBytes, bytes);
+    byte[] bytes =
+        buffer.size() == buffer.elements().length ? buffer.elements() : buffer.toByteArray();
+    WriteProtocol.Upload upload =
+        new WriteProtocol.Upload(job.getWriteId(), pieceId, pieceBytes, bytes);
     messages.add(
         job.getClient()
             .call(target.address(), WriteProtocol.UPLOAD, upload, WriteProtocol.WORK_TIMEOUT));

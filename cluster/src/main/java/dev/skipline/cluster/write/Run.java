@@ -146,6 +146,7 @@ final class Run {
     }
     int[] offsets = new int[selectedCount == 0 ? 0 : columnOffsets.length];
     output.clear();
+    output.reserveBits(file.byteSize() / rowCount * selectedCount * (Byte.SIZE + 1));
     for (int column = 0; column < offsets.length; column++) {
       offsets[column] = output.alignToByte();
       new RunColumn(file, columnOffsets[column], rowCount)
