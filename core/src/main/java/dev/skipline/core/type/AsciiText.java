@@ -2,11 +2,9 @@ package dev.skipline.core.type;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.math.LongMath;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import java.math.RoundingMode;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 
@@ -39,21 +37,6 @@ final class AsciiText {
 
   static void appendString(ByteArrayList output, String text) {
     output.addElements(output.size(), text.getBytes(UTF_8));
-  }
-
-  /** Appends the magnitude of {@code value}, padded with zeros to {@code minDigits}. */
-  static void appendDigits(ByteArrayList output, long value, int minDigits) {
-    long leading = value / 100_000_000;
-    long trailing = Math.abs(value % 100_000_000);
-    int digitCount = Long.BYTES;
-    if (leading != 0 || minDigits > Long.BYTES) {
-      appendDigits(output, leading, minDigits - Long.BYTES);
-    } else {
-      digitCount = Math.max(minDigits, LongMath.log10(trailing | 1, RoundingMode.FLOOR) + 1);
-    }
-    int start = output.size();
-    ByteWords.writeDigits(extendOutput(output, Long.BYTES), start, trailing, digitCount);
-    output.removeElements(start + digitCount, start + Long.BYTES);
   }
 
   /** Adds {@code length} bytes to {@code output} and returns its array. */

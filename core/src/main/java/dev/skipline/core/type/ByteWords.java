@@ -9,6 +9,7 @@ final class ByteWords {
   static final long LOW_BITS = 0x0101010101010101L;
   static final long HIGH_BITS = 0x8080808080808080L;
 
+  private static final long WORD_LIMIT = 100_000_000;
   private static final long ZEROS = '0' * LOW_BITS;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -17,6 +18,10 @@ final class ByteWords {
 
   static long readWord(byte[] bytes, int offset) {
     return (long) WORDS.get(bytes, offset);
+  }
+
+  static void writeWord(byte[] bytes, int offset, long word) {
+    WORDS.set(bytes, offset, word);
   }
 
   /**
@@ -43,13 +48,42 @@ final class ByteWords {
    * eight bytes.
    */
   static void writeDigits(byte[] bytes, int offset, long value, int digitCount) {
+    writeWord(bytes, offset, (splitDigits(value) | ZEROS) >>> (Long.SIZE - digitCount * Byte.SIZE));
+  }
+
+  /**
+   * Writes the magnitude of {@code value}, padded with zeros to {@code minDigits}, and returns the
+   * end. Up to seven bytes of filler follow.
+   */
+  static int writeMagnitude(byte[] bytes, int offset, long value, int minDigits) {
+    if (value <= -WORD_LIMIT || value >= WORD_LIMIT || minDigits > Long.BYTES) {
+      return writeLongMagnitude(bytes, offset, value, minDigits);
+    }
+    return writeShortMagnitude(bytes, offset, Math.abs(value), Math.max(1, minDigits));
+  }
+
+  private static int writeShortMagnitude(byte[] bytes, int offset, long value, int minDigits) {
+    long digits = splitDigits(value);
+    int skippedCount =
+        Math.min(Long.BYTES - minDigits, Long.numberOfTrailingZeros(digits) / Byte.SIZE);
+    writeWord(bytes, offset, (digits | ZEROS) >>> (skippedCount * Byte.SIZE));
+    return offset + Long.BYTES - skippedCount;
+  }
+
+  private static int writeLongMagnitude(byte[] bytes, int offset, long value, int minDigits) {
+    int position = writeMagnitude(bytes, offset, value / WORD_LIMIT, minDigits - Long.BYTES);
+    writeDigits(bytes, position, Math.abs(value % WORD_LIMIT), Long.BYTES);
+    return position + Long.BYTES;
+  }
+
+  /** Returns the eight digits of a {@code value} below 10^8, the first in the lowest byte. */
+  private static long splitDigits(long value) {
     // Splits into two lanes of four digits, four of two and eight of one, dividing by reciprocals.
     long fours = (value / 10_000) | ((value % 10_000) << 32);
     long hundreds = ((fours * 10_486) >>> 20) & 0x0000007F0000007FL;
     long twos = hundreds | ((fours - hundreds * 100) << 16);
     long tens = ((twos * 103) >>> 10) & 0x000F000F000F000FL;
-    long digits = tens | ((twos - tens * 10) << 8);
-    WORDS.set(bytes, offset, (digits | ZEROS) >>> (Long.SIZE - digitCount * Byte.SIZE));
+    return tens | ((twos - tens * 10) << 8);
   }
 
   /** Returns the number whose digits are the bytes of {@code digits}, or -1 if one exceeds 9. */

@@ -1,6 +1,5 @@
 package dev.skipline.core.type;
 
-import static dev.skipline.core.type.AsciiText.appendDigits;
 import static dev.skipline.core.type.AsciiText.appendString;
 import static dev.skipline.core.type.Timestamps.MICROS_PER_HOUR;
 import static dev.skipline.core.type.Timestamps.MICROS_PER_SECOND;
@@ -15,16 +14,15 @@ import java.util.List;
 final class DateTimePrinter {
   private static final List<String> INTERVAL_UNITS = List.of(" year", " mon", " day");
 
-  private static final int MAX_TIMESTAMP_BYTES = "29999-12-31 23:59:59.999999+00:00:01".length();
-
   private DateTimePrinter() {}
 
-  static void appendDateTime(ByteArrayList output, TypeKind kind, long value, ZoneOffsets zone) {
+  /** Writes a date or a timestamp and returns the end. */
+  static int writeDateTime(
+      byte[] bytes, int position, TypeKind kind, long value, ZoneOffsets zone) {
     long offset = kind == TypeKind.TIMESTAMPTZ ? zone.getOffset(value) : 0;
     LocalDate date =
         LocalDate.ofEpochDay(kind == TypeKind.DATE ? value : Timestamps.toEpochDay(value + offset));
-    int position = output.size();
-    byte[] bytes = AsciiText.extendOutput(output, MAX_TIMESTAMP_BYTES);
+
     int year = Timestamps.toYearOfEra(date.getYear());
     int yearDigitCount = year < 10_000 ? 4 : 5;
     ByteWords.writeDigits(bytes, position, year, yearDigitCount);
@@ -45,10 +43,12 @@ final class DateTimePrinter {
         position = writeField(bytes, position, ':', seconds % 60);
       }
     }
-    output.removeElements(position, output.size());
     if (date.getYear() <= 0) {
-      appendString(output, " BC");
+      bytes[position++] = ' ';
+      bytes[position++] = 'B';
+      bytes[position++] = 'C';
     }
+    return position;
   }
 
   static void appendInterval(ByteArrayList output, Interval interval) {
@@ -76,11 +76,10 @@ final class DateTimePrinter {
   }
 
   private static void appendTime(ByteArrayList output, long micros) {
-    appendDigits(output, micros / MICROS_PER_HOUR, 2);
     int start = output.size();
-    int end =
-        writeMinutesAndSeconds(
-            AsciiText.extendOutput(output, MAX_TIMESTAMP_BYTES), start, micros % MICROS_PER_HOUR);
+    byte[] bytes = AsciiText.extendOutput(output, TextFormat.MAX_NUMBER_BYTES);
+    int hoursEnd = ByteWords.writeMagnitude(bytes, start, micros / MICROS_PER_HOUR, 2);
+    int end = writeMinutesAndSeconds(bytes, hoursEnd, micros % MICROS_PER_HOUR);
     output.removeElements(end, output.size());
   }
 

@@ -1,9 +1,7 @@
 package dev.skipline.core.type;
 
-import static dev.skipline.core.type.AsciiText.appendCharacter;
-import static dev.skipline.core.type.AsciiText.appendDigits;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -13,18 +11,43 @@ import java.util.List;
 final class NumberPrinter {
   private NumberPrinter() {}
 
-  /** Appends a decimal, or with a {@code scale} of 0 an integer. */
-  static void appendDecimal(ByteArrayList output, long unscaled, int scale) {
-    if (unscaled < 0) {
-      appendCharacter(output, '-');
-    }
-    appendDigits(output, unscaled, scale + 1);
-    if (scale > 0) {
-      output.add(output.size() - scale, (byte) '.');
-    }
+  /** Writes a decimal, or with a {@code scale} of 0 an integer, and returns the end. */
+  static int writeDecimal(byte[] bytes, int offset, long unscaled, int scale) {
+    bytes[offset] = '-';
+    int end =
+        ByteWords.writeMagnitude(bytes, offset + (int) (unscaled >>> 63), unscaled, scale + 1);
+    return scale == 0 ? end : insertPoint(bytes, end - scale, end);
   }
 
-  /** Returns the shortest text that parses back to {@code value}. */
+  private static int insertPoint(byte[] bytes, int position, int end) {
+    for (int i = end; i > position; i--) {
+      bytes[i] = bytes[i - 1];
+    }
+    bytes[position] = '.';
+    return end + 1;
+  }
+
+  /** Writes the shortest text that parses back to {@code value}, and returns the end. */
+  static int writeFloatingPoint(byte[] bytes, int offset, double value, boolean isReal) {
+    // No two decimals of up to 6 digits round to the same real, or of up to 15 to the same double.
+    double factor = isReal ? 1e3 : 1e6;
+    double scaled = Math.rint(value * factor);
+    double parsed = isReal ? (float) (scaled / factor) : scaled / factor;
+    if (parsed != value
+        || Math.abs(scaled) >= (isReal ? 1e6 : 1e15)
+        || (Math.abs(value) < 1e-4 && Double.compare(value, 0) != 0)) {
+      byte[] text = formatFloatingPoint(value, isReal).getBytes(UTF_8);
+      System.arraycopy(text, 0, bytes, offset, text.length);
+      return offset + text.length;
+    }
+    int end = writeDecimal(bytes, offset, (long) scaled, isReal ? 3 : 6);
+    while (bytes[end - 1] == '0') {
+      end--;
+    }
+    return bytes[end - 1] == '.' ? end - 1 : end;
+  }
+
+  /** The general and slower form of {@link #writeFloatingPoint}. */
   static String formatFloatingPoint(double value, boolean isReal) {
     String text = isReal ? Float.toString((float) value) : Double.toString(value);
     double magnitude = Math.abs(value);

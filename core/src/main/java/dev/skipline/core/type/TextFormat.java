@@ -22,6 +22,9 @@ import java.util.List;
 public final class TextFormat {
   public static final TextFormat UTC = new TextFormat(ZoneOffset.UTC);
 
+  /** The space needed to write any value of a LONG or DOUBLE type, filler included. */
+  static final int MAX_NUMBER_BYTES = 48;
+
   private final ZoneOffsets zone;
 
   public TextFormat(ZoneId zone) {
@@ -82,24 +85,32 @@ public final class TextFormat {
   public void formatRow(DataType type, Vector vector, int row, ByteArrayList output) {
     switch (vector) {
       case LongVector longs -> {
-        long value = longs.values()[row];
-        if (type.kind() == TypeKind.BOOLEAN) {
-          AsciiText.appendCharacter(output, value != 0 ? 't' : 'f');
-        } else if (type.kind().isDateTime()) {
-          DateTimePrinter.appendDateTime(output, type.kind(), value, zone);
-        } else {
-          NumberPrinter.appendDecimal(output, value, type.scale());
-        }
+        int start = output.size();
+        byte[] bytes = AsciiText.extendOutput(output, MAX_NUMBER_BYTES);
+        output.size(writeLong(type, longs.values()[row], bytes, start));
       }
-      case DoubleVector doubles ->
-          AsciiText.appendString(
-              output,
-              NumberPrinter.formatFloatingPoint(
-                  doubles.values()[row], type.kind() == TypeKind.REAL));
+      case DoubleVector doubles -> {
+        int start = output.size();
+        byte[] bytes = AsciiText.extendOutput(output, MAX_NUMBER_BYTES);
+        output.size(
+            NumberPrinter.writeFloatingPoint(
+                bytes, start, doubles.values()[row], type.kind() == TypeKind.REAL));
+      }
       case TextVector text ->
           output.addElements(output.size(), text.bytes(), text.starts()[row], text.getLength(row));
       case ObjectVector objects -> formatObject(type, objects.values()[row], output);
     }
+  }
+
+  /** Writes the text of a LONG value at {@code offset} and returns its end. */
+  int writeLong(DataType type, long value, byte[] bytes, int offset) {
+    if (type.kind() == TypeKind.BOOLEAN) {
+      bytes[offset] = (byte) (value != 0 ? 't' : 'f');
+      return offset + 1;
+    }
+    return type.kind().isDateTime()
+        ? DateTimePrinter.writeDateTime(bytes, offset, type.kind(), value, zone)
+        : NumberPrinter.writeDecimal(bytes, offset, value, type.scale());
   }
 
   /** Returns the text of a boxed value. */

@@ -7,7 +7,6 @@ import com.google.common.base.Splitter;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.planner.sql.SqlErrors;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +25,9 @@ final class CopyFormat {
   final boolean hasHeader;
   final byte delimiter;
   final byte[] nullText;
+
+  /** Text without these bytes is written unchanged, unless it must be quoted as a whole. */
+  final boolean[] specialBytes = new boolean[256];
 
   private final boolean csv;
   private final byte quote;
@@ -63,12 +65,15 @@ final class CopyFormat {
           SqlState.UNDEFINED_COLUMN, "FORCE_QUOTE names a column that COPY does not return");
     }
     if (delimiter == quote
-        || hasSpecialCharacter(nullText, nullText.length)
+        || hasSpecialCharacter(nullText, 0, nullText.length)
         || (!csv && Character.toString(delimiter).matches("[\\\\.a-z0-9]"))) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "COPY delimiter, quote and null representation would be ambiguous");
     }
+    ESCAPED_CHARACTERS.chars().forEach(character -> specialBytes[character] = true);
+    specialBytes[delimiter] = true;
+    specialBytes[quote] = true;
   }
 
   private static byte parseCharacter(String name, String value) {
@@ -85,46 +90,52 @@ final class CopyFormat {
     return forceQuotedColumns.contains(columnName);
   }
 
-  /** Appends the text of a value that is not NULL, quoted or escaped as the format requires. */
-  void appendField(byte[] field, int length, boolean forceQuoted, ByteArrayList line) {
+  /**
+   * Writes {@code text[start..end)} to {@code line[position..]}, quoted or escaped as the format
+   * requires, and returns the end. That takes at most twice its length plus two bytes.
+   */
+  int writeField(byte[] text, int start, int end, boolean forceQuoted, byte[] line, int position) {
     if (!csv) {
-      appendEscaped(field, length, line);
-    } else if (forceQuoted
-        || hasSpecialCharacter(field, length)
-        || Arrays.equals(field, 0, length, nullText, 0, nullText.length)
-        || Arrays.equals(field, 0, length, END_OF_DATA_MARKER, 0, END_OF_DATA_MARKER.length)) {
-      appendQuoted(field, length, line);
-    } else {
-      line.addElements(line.size(), field, 0, length);
+      return writeEscaped(text, start, end, line, position);
     }
+    if (forceQuoted
+        || hasSpecialCharacter(text, start, end)
+        || Arrays.equals(text, start, end, nullText, 0, nullText.length)
+        || Arrays.equals(text, start, end, END_OF_DATA_MARKER, 0, END_OF_DATA_MARKER.length)) {
+      return writeQuoted(text, start, end, line, position);
+    }
+    System.arraycopy(text, start, line, position, end - start);
+    return position + end - start;
   }
 
-  private void appendEscaped(byte[] field, int length, ByteArrayList line) {
-    for (int index = 0; index < length; index++) {
-      byte character = field[index];
+  private int writeEscaped(byte[] text, int start, int end, byte[] line, int position) {
+    for (int index = start; index < end; index++) {
+      byte character = text[index];
       int escapeIndex =
           character >= ' ' && character != '\\' ? -1 : ESCAPED_CHARACTERS.indexOf(character);
       if (escapeIndex >= 0 || character == delimiter) {
-        line.add((byte) '\\');
+        line[position++] = '\\';
       }
-      line.add(escapeIndex >= 0 ? (byte) ESCAPE_LETTERS.charAt(escapeIndex) : character);
+      line[position++] = escapeIndex >= 0 ? (byte) ESCAPE_LETTERS.charAt(escapeIndex) : character;
     }
+    return position;
   }
 
-  private void appendQuoted(byte[] field, int length, ByteArrayList line) {
-    line.add(quote);
-    for (int index = 0; index < length; index++) {
-      if (field[index] == quote || field[index] == escape) {
-        line.add(escape);
+  private int writeQuoted(byte[] text, int start, int end, byte[] line, int position) {
+    line[position++] = quote;
+    for (int index = start; index < end; index++) {
+      if (text[index] == quote || text[index] == escape) {
+        line[position++] = escape;
       }
-      line.add(field[index]);
+      line[position++] = text[index];
     }
-    line.add(quote);
+    line[position] = quote;
+    return position + 1;
   }
 
-  private boolean hasSpecialCharacter(byte[] field, int length) {
-    for (int index = 0; index < length; index++) {
-      byte character = field[index];
+  private boolean hasSpecialCharacter(byte[] text, int start, int end) {
+    for (int index = start; index < end; index++) {
+      byte character = text[index];
       if (character == delimiter || character == quote || character == '\n' || character == '\r') {
         return true;
       }

@@ -23,7 +23,8 @@ final class JsonPrinter implements ResultPrinter {
   }
 
   @Override
-  public void printRow(List<@Nullable String> values) {
+  public void printRow(byte[] @Nullable [] encodedValues) {
+    List<@Nullable String> values = ResultPrinter.decodeValues(encodedValues);
     json.writeStartObject();
     for (int index = 0; index < values.size(); index++) {
       String value = values.get(index);

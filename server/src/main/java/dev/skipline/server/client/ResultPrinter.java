@@ -1,6 +1,9 @@
 package dev.skipline.server.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +18,16 @@ interface ResultPrinter {
 
   record ResultColumn(String name, ValueKind kind) {}
 
-  void printRow(List<@Nullable String> values) throws IOException;
+  /** Prints a row of UTF-8 values, in which null stands for NULL. */
+  void printRow(byte[] @Nullable [] values) throws IOException;
+
+  static List<@Nullable String> decodeValues(byte[] @Nullable [] values) {
+    List<@Nullable String> texts = new ArrayList<>(values.length);
+    for (byte[] value : values) {
+      texts.add(value == null ? null : new String(value, UTF_8));
+    }
+    return texts;
+  }
 
   /** Ends a complete result. */
   void finishResult() throws IOException;

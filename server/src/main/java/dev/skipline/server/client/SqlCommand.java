@@ -27,6 +27,7 @@ import java.sql.Statement;
 import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,9 @@ public final class SqlCommand implements Callable<Integer> {
     if (scriptFile != null) {
       scripts.add(decodeScript(Files.readAllBytes(scriptFile)));
     }
-    try (Connection opened = connectionOptions.getUrl().connect()) {
+    Properties properties = new Properties();
+    properties.setProperty("binaryTransfer", "false");
+    try (Connection opened = connectionOptions.getUrl().connect(properties)) {
       BaseConnection connection = opened.unwrap(BaseConnection.class);
       if (scripts.isEmpty()) {
         Console console = System.console();
@@ -197,15 +200,16 @@ public final class SqlCommand implements Callable<Integer> {
     ResultPrinter printer =
         switch (format) {
           case TABLE -> new TablePrinter(output, columns);
-          case CSV -> new CsvPrinter(output, columns, !keepsFormulas);
+          case CSV -> new CsvPrinter(outputBytes, columns, !keepsFormulas);
           case JSON -> new JsonPrinter(output, columns);
         };
-    List<@Nullable String> values = new ArrayList<>();
+    byte[] @Nullable [] values = new byte[columns.size()][];
     try {
       while (rows.next()) {
-        values.clear();
+
         for (int column = 1; column <= columns.size(); column++) {
-          values.add(rows.getString(column));
+          // Without binary transfer, getBytes returns the text of the value.
+          values[column - 1] = rows.getBytes(column);
         }
         printer.printRow(values);
       }

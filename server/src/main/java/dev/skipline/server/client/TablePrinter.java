@@ -31,7 +31,8 @@ final class TablePrinter implements ResultPrinter {
   }
 
   @Override
-  public void printRow(List<@Nullable String> values) throws IOException {
+  public void printRow(byte[] @Nullable [] encodedValues) throws IOException {
+    List<@Nullable String> values = ResultPrinter.decodeValues(encodedValues);
     List<String> cells = values.stream().map(TablePrinter::formatCell).toList();
     if (++rowCount <= SAMPLED_ROW_COUNT) {
       sampledLines.add(cells);

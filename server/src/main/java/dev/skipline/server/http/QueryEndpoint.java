@@ -1,26 +1,23 @@
 package dev.skipline.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.sun.net.httpserver.HttpExchange;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.User;
-import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
-import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.Vector;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.session.ParsedStatement;
 import dev.skipline.planner.session.Session;
 import dev.skipline.planner.session.StatementResult;
 import dev.skipline.server.session.BrokerServices;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.exc.JacksonIOException;
@@ -46,7 +43,7 @@ public final class QueryEndpoint {
         DeferredResponse response = new DeferredResponse(exchange);
         // Closed only on success, because closing a generator completes the open JSON structures.
         JsonGenerator json = JsonMapper.shared().createGenerator(response);
-        runStatement(session, request, json);
+        runStatement(session, request, json, response);
         json.writeRaw('\n').close();
         response.finishResponse();
       }
@@ -57,7 +54,9 @@ public final class QueryEndpoint {
     }
   }
 
-  private void runStatement(Session session, QueryRequest request, JsonGenerator json) {
+  private void runStatement(
+      Session session, QueryRequest request, JsonGenerator json, OutputStream response)
+      throws IOException {
     long startNanos = System.nanoTime();
     List<ParsedStatement> statements = session.parseStatements(requireNonNull(request.sql()));
     if (statements.size() != 1) {
@@ -78,7 +77,8 @@ public final class QueryEndpoint {
       switch (result) {
         case StatementResult.Command command -> json.writeStringProperty("command", command.tag());
         case StatementResult.Rows rows ->
-            writeRows(rows, request.getMaxRows(), new TextFormat(session.getTimeZone()), json);
+            writeRows(
+                rows, request.getMaxRows(), new TextFormat(session.getTimeZone()), json, response);
         case StatementResult.CopyIn _, StatementResult.CopyOut _ ->
             throw new SqlException(
                 SqlState.FEATURE_NOT_SUPPORTED, "COPY needs the PostgreSQL protocol");
@@ -94,7 +94,12 @@ public final class QueryEndpoint {
   }
 
   private static void writeRows(
-      StatementResult.Rows rows, long maxRows, TextFormat textFormat, JsonGenerator json) {
+      StatementResult.Rows rows,
+      long maxRows,
+      TextFormat textFormat,
+      JsonGenerator json,
+      OutputStream response)
+      throws IOException {
     List<Column> columns = rows.columns();
     json.writeArrayPropertyStart("columns");
     for (Column column : columns) {
@@ -103,7 +108,9 @@ public final class QueryEndpoint {
           .writeStringProperty("type", column.type().toString())
           .writeEndObject();
     }
-    json.writeEndArray().writeArrayPropertyStart("rows");
+    json.writeEndArray().writeArrayPropertyStart("rows").flush();
+    JsonRowWriter writer =
+        new JsonRowWriter(Lists.transform(columns, Column::type), textFormat, response);
     long rowCount = 0;
     boolean isTruncated = false;
     while (!isTruncated) {
@@ -112,42 +119,11 @@ public final class QueryEndpoint {
         break;
       }
       int count = (int) Math.min(batch.rowCount(), maxRows - rowCount);
-      writeBatch(batch, count, columns, textFormat, json);
+      writer.writeRows(batch, count);
       rowCount += count;
       isTruncated = count < batch.rowCount();
     }
     json.writeEndArray().writeNumberProperty("row_count", rowCount);
     json.writeBooleanProperty("truncated", isTruncated);
-  }
-
-  private static void writeBatch(
-      Batch batch, int rowCount, List<Column> columns, TextFormat textFormat, JsonGenerator json) {
-    ByteArrayList text = new ByteArrayList();
-    for (int row = 0; row < rowCount; row++) {
-      json.writeStartArray();
-      for (int column = 0; column < columns.size(); column++) {
-        Vector vector = batch.getColumn(column);
-        DataType type = columns.get(column).type();
-        if (vector.isNull(row)) {
-          json.writeNull();
-        } else {
-          text.clear();
-          textFormat.formatRow(type, vector, row, text);
-          writeValue(type.kind(), text, json);
-        }
-      }
-      json.writeEndArray();
-    }
-  }
-
-  private static void writeValue(TypeKind kind, ByteArrayList text, JsonGenerator json) {
-    if (kind == TypeKind.BOOLEAN) {
-      json.writeBoolean(text.getByte(0) == 't');
-    } else if (kind.isNumeric() && Character.isDigit(text.getByte(text.size() - 1))) {
-      json.writeNumber(new String(text.elements(), 0, text.size(), UTF_8));
-    } else {
-      // Also NaN and the infinities, for which JSON has no number.
-      json.writeUTF8String(text.elements(), 0, text.size());
-    }
   }
 }

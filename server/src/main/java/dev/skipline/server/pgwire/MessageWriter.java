@@ -4,6 +4,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.PostgresType;
+import dev.skipline.core.type.TextBlock;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
@@ -120,7 +121,37 @@ final class MessageWriter {
     endMessage();
   }
 
-  /** Writes the rows {@code [startRow, endRow)} of {@code batch}. */
+  /** Writes the rows {@code [startRow, endRow)} of {@code batch} with every column as text. */
+  void writeTextRows(Batch batch, int startRow, int endRow, TextBlock block) throws IOException {
+    int columnCount = block.getColumnCount();
+    while (startRow < endRow) {
+      int rowCount = block.formatRows(batch, startRow, endRow);
+      buffer.size(completeBytes);
+      int position =
+          buffer.extend(
+              block.getByteCount() + rowCount * (7 + 4 * columnCount) + TextBlock.PADDING_BYTES);
+      for (int row = 0; row < rowCount; row++) {
+        position = writeTextRow(block, row * columnCount, position);
+      }
+      completeMessages(position);
+      startRow += rowCount;
+    }
+  }
+
+  private int writeTextRow(TextBlock block, int firstField, int start) {
+    byte[] bytes = buffer.elements();
+    int position = start + 7;
+    for (int field = firstField; field < firstField + block.getColumnCount(); field++) {
+      buffer.setInt(position, block.getLength(field));
+      position = block.copyField(field, bytes, position + 4);
+    }
+    bytes[start] = 'D';
+    buffer.setInt(start + 1, position - start - 1);
+    buffer.setShort(start + 5, block.getColumnCount());
+    return position;
+  }
+
+  /** Like {@link #writeTextRows}, for any formats. */
   void writeDataRows(
       Batch batch,
       int startRow,
@@ -210,7 +241,11 @@ final class MessageWriter {
 
   private void endMessage() throws IOException {
     buffer.setInt(completeBytes + 1, buffer.size() - completeBytes - 1);
-    completeBytes = buffer.size();
+    completeMessages(buffer.size());
+  }
+
+  private void completeMessages(int end) throws IOException {
+    completeBytes = end;
     if (completeBytes >= FLUSH_THRESHOLD_BYTES) {
       flush();
     }

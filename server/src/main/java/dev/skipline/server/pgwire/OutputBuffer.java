@@ -26,7 +26,10 @@ final class OutputBuffer extends ByteArrayList {
   }
 
   void appendShort(int value) {
-    int offset = extend(2);
+    setShort(extend(2), value);
+  }
+
+  void setShort(int offset, int value) {
     SHORT.set(a, offset, (short) value);
   }
 

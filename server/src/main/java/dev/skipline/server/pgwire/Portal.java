@@ -2,11 +2,13 @@ package dev.skipline.server.pgwire;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Booleans;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TextBlock;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.planner.session.ParsedStatement;
@@ -131,6 +133,8 @@ final class Portal implements AutoCloseable {
     Arrays.setAll(types, index -> rows.columns().get(index).type());
     boolean[] isBinary = resultFormats.expand(types.length);
     TextFormat textFormat = new TextFormat(session.getTimeZone());
+    TextBlock block =
+        Booleans.contains(isBinary, true) ? null : new TextBlock(List.of(types), textFormat);
     long rowCount = 0;
     while (rowCount < maxRows) {
       if (batch == null || nextRow == batch.rowCount()) {
@@ -141,7 +145,11 @@ final class Portal implements AutoCloseable {
         }
       }
       int count = (int) Math.min(batch.rowCount() - nextRow, maxRows - rowCount);
-      writer.writeDataRows(batch, nextRow, nextRow + count, types, isBinary, textFormat);
+      if (block != null) {
+        writer.writeTextRows(batch, nextRow, nextRow + count, block);
+      } else {
+        writer.writeDataRows(batch, nextRow, nextRow + count, types, isBinary, textFormat);
+      }
       nextRow += count;
       rowCount += count;
     }
