@@ -237,6 +237,11 @@ public final class Aggregator implements AutoCloseable {
     return groups.internValues(key, values);
   }
 
+  /** See {@link GroupTable#findKeys}. */
+  public void findGroups(Batch keyValues, int[] groupIds) {
+    groups.findKeys(keyValues, groupIds);
+  }
+
   /** Writes the group ID of each row of {@code keyValues}, creating groups as needed. */
   public void assignGroups(Batch keyValues, int[] groupIds) {
     int oldCount = getGroupCount();

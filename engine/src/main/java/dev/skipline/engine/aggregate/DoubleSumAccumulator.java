@@ -1,36 +1,21 @@
 package dev.skipline.engine.aggregate;
 
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.DoubleVector;
-import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.DenseKernels;
-import java.util.List;
 
 /**
  * A compensated sum. States: count, sum, and the accumulated rounding error, which is meaningless
  * once the sum is infinite or NaN.
  */
-final class DoubleSumAccumulator implements Accumulator {
-  private final MemoryReservation memory;
-
-  /** The three states, interleaved. The count is exact up to 2^53. */
-  private double[] states = {};
-
+final class DoubleSumAccumulator extends DoubleAccumulator {
   DoubleSumAccumulator(MemoryReservation memory) {
-    this.memory = memory;
-  }
-
-  @Override
-  public void ensureCapacity(int groupCount) {
-    states = memory.growArray(states, 3L * groupCount);
+    super(memory);
   }
 
   @Override
@@ -65,31 +50,6 @@ final class DoubleSumAccumulator implements Accumulator {
     if (Double.isInfinite(sum) && Double.isFinite(oldSum) && Double.isFinite(value)) {
       throw createOverflowError();
     }
-  }
-
-  static SqlException createOverflowError() {
-    return new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: overflow");
-  }
-
-  /** Splits interleaved triples into a BIGINT column and two DOUBLE columns. */
-  static List<Vector> splitStates(double[] states, int from, int count) {
-    long[] counts = new long[count];
-    double[] first = new double[count];
-    double[] second = new double[count];
-    for (int i = 0; i < count; i++) {
-      counts[i] = (long) states[3 * (from + i)];
-      first[i] = states[3 * (from + i) + 1];
-      second[i] = states[3 * (from + i) + 2];
-    }
-    return List.of(
-        LongVector.of(counts),
-        new DoubleVector(count, first, null),
-        new DoubleVector(count, second, null));
-  }
-
-  @Override
-  public List<Vector> buildStates(int from, int count) {
-    return splitStates(states, from, count);
   }
 
   @Override

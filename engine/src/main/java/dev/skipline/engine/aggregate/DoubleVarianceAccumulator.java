@@ -6,23 +6,14 @@ import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.memory.MemoryReservation;
-import java.util.List;
 
 /**
  * The variance of doubles by pairwise updates, which avoid subtracting large squares. States:
  * count, mean, and the sum of squared deviations, which is NaN after any non-finite value.
  */
-final class DoubleVarianceAccumulator implements Accumulator {
-  private final MemoryReservation memory;
-  private double[] states = {};
-
+final class DoubleVarianceAccumulator extends DoubleAccumulator {
   DoubleVarianceAccumulator(MemoryReservation memory) {
-    this.memory = memory;
-  }
-
-  @Override
-  public void ensureCapacity(int groupCount) {
-    states = memory.growArray(states, 3L * groupCount);
+    super(memory);
   }
 
   @Override
@@ -56,13 +47,8 @@ final class DoubleVarianceAccumulator implements Accumulator {
     states[index + 1] += shift;
     states[index + 2] += squaredDeviations + oldCount * difference * shift;
     if (Double.isInfinite(states[index + 2])) {
-      throw DoubleSumAccumulator.createOverflowError();
+      throw createOverflowError();
     }
-  }
-
-  @Override
-  public List<Vector> buildStates(int from, int count) {
-    return DoubleSumAccumulator.splitStates(states, from, count);
   }
 
   @Override

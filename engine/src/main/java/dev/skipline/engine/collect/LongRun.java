@@ -124,6 +124,11 @@ final class LongRun {
     return (int) header == partition ? (int) (header >>> 32) : 0;
   }
 
+  /** Returns the size of the next partition that has values, or 0 at the end. */
+  int countNextValues() {
+    return (int) header == PARTITION_COUNT ? 0 : (int) (header >>> 32);
+  }
+
   /** Copies the next partition that has values to {@code target} from {@code targetIndex}. */
   void readPartition(long[] target, int targetIndex) {
     byte[] bytes = section.bytes();

@@ -57,12 +57,28 @@ final class LongSet {
     this.deduplicator = deduplicator;
   }
 
-  void addValue(long value) {
-    long word = (value >> 6) - firstWord;
-    if (Long.compareUnsigned(word, words.length) < 0) {
-      words[(int) word] |= 1L << value;
-      return;
+  /** Suits a sole set, whose bitmap stays in the CPU cache. */
+  void addValues(long[] values, int count) {
+    int index = 0;
+    while (index < count) {
+      index = setBits(values, index, count);
+      if (index < count) {
+        if (bufferSize == buffer.length) {
+          freeBuffer();
+        }
+        int copiedCount =
+            words.length > 0 ? 1 : Math.min(count - index, buffer.length - bufferSize);
+        System.arraycopy(values, index, buffer, bufferSize, copiedCount);
+        bufferSize += copiedCount;
+        index += copiedCount;
+      }
     }
+  }
+
+  /**
+   * Buffers even a value that the bitmap could take, which among many sets would miss the cache.
+   */
+  void addValue(long value) {
     if (bufferSize == buffer.length) {
       freeBuffer();
     }
@@ -118,7 +134,9 @@ final class LongSet {
     if (bufferSize >= MIN_COMPACTED_VALUES && !moveToBitmap(0) && !hasRuns()) {
       bufferSize = deduplicator.removeDuplicates(buffer, bufferSize);
     }
-    if (3 * bufferSize < buffer.length) {
+    // A buffer should have several values for each cache line of the bitmap.
+    if (3 * bufferSize < buffer.length
+        && buffer.length >= Math.min(MAX_BUFFER_VALUES, words.length / 4)) {
       return;
     }
     if (buffer.length < MAX_BUFFER_VALUES) {
@@ -157,7 +175,9 @@ final class LongSet {
    * otherwise out of it. Returns whether they are.
    */
   private boolean moveToBitmap(long pendingCount) {
-    if (bufferSize > 0) {
+    if (setBits(buffer, 0, bufferSize) == bufferSize) {
+      bufferSize = 0;
+    } else {
       extendBounds(
           DenseKernels.findGreatest(buffer, bufferSize, -1),
           DenseKernels.findGreatest(buffer, bufferSize, 0));
@@ -175,10 +195,17 @@ final class LongSet {
       }
       growBitmap(first, wordCount);
     }
-    setBits(buffer, bufferSize);
+    setBits(buffer, 0, bufferSize);
     bufferSize = 0;
     if (hasRuns()) {
-      drainRuns(this::setBits);
+      long[] values = {};
+      for (LongRun run : removeRuns()) {
+        for (int count = run.countNextValues(); count > 0; count = run.countNextValues()) {
+          values = LongArrays.grow(values, count, 0);
+          run.readPartition(values, 0);
+          setBits(values, 0, count);
+        }
+      }
     }
     return true;
   }
@@ -207,10 +234,18 @@ final class LongSet {
     }
   }
 
-  private void setBits(long[] values, int count) {
-    for (int i = 0; i < count; i++) {
-      words[(int) ((values[i] >> 6) - firstWord)] |= 1L << values[i];
+  /** Adds values from index {@code from} until one is outside the bitmap, and returns its index. */
+  private int setBits(long[] values, int from, int to) {
+    long[] bits = words;
+    long first = firstWord;
+    for (int i = from; i < to; i++) {
+      long word = (values[i] >> 6) - first;
+      if (Long.compareUnsigned(word, bits.length) >= 0) {
+        return i;
+      }
+      bits[(int) word] |= 1L << values[i];
     }
+    return to;
   }
 
   private long countBits() {
@@ -239,18 +274,24 @@ final class LongSet {
     return getOverflow().runs.stream().map(LongRun::new).toList();
   }
 
-  /** Removes the runs, and passes their distinct values and the count of those by partition. */
-  private void drainRuns(ObjIntConsumer<long[]> consumer) {
+  private List<LongRun> removeRuns() {
     Overflow state = getOverflow();
     List<LongRun> runs = openRuns();
-    long byteCount = ByteRange.sumLengths(state.runs);
+    memory.addBytes(-ByteRange.sumLengths(state.runs));
     state.runs = new ArrayList<>();
     state.runValueCount = 0;
+    return runs;
+  }
+
+  /** Passes the distinct values of each partition and their count, and returns the total count. */
+  private long mergeRuns(List<LongRun> runs, ObjIntConsumer<long[]> consumer) {
+    long totalCount = 0;
     for (int partition = 0; partition < LongRun.PARTITION_COUNT; partition++) {
       int count = deduplicator.mergePartition(runs, partition);
       consumer.accept(deduplicator.getDistinctValues(), count);
+      totalCount += count;
     }
-    memory.addBytes(-byteCount);
+    return totalCount;
   }
 
   /** Keeps memory proportional to the distinct values and not to the input. */
@@ -275,13 +316,15 @@ final class LongSet {
       return;
     }
     LongArrayList pending = new LongArrayList();
-    drainRuns((values, count) -> {
-      if (pending.size() >= MAX_BUFFER_VALUES && count > 0) {
-        addRun(writeRun(pending.elements(), pending.size()));
-        pending.clear();
-      }
-      pending.addElements(pending.size(), values, 0, count);
-    });
+    mergeRuns(
+        removeRuns(),
+        (values, count) -> {
+          if (pending.size() >= MAX_BUFFER_VALUES && count > 0) {
+            addRun(writeRun(pending.elements(), pending.size()));
+            pending.clear();
+          }
+          pending.addElements(pending.size(), values, 0, count);
+        });
     addRun(writeRun(pending.elements(), pending.size()));
   }
 
@@ -337,14 +380,7 @@ final class LongSet {
 
   long countValues() {
     consolidateValues();
-    long count = countBits() + bufferSize;
-    if (hasRuns()) {
-      List<LongRun> runs = openRuns();
-      for (int partition = 0; partition < LongRun.PARTITION_COUNT; partition++) {
-        count += deduplicator.mergePartition(runs, partition);
-      }
-    }
-    return count;
+    return hasRuns() ? mergeRuns(openRuns(), (_, _) -> {}) : countBits() + bufferSize;
   }
 
   long[] listValues() {
@@ -353,11 +389,8 @@ final class LongSet {
       return words.length > 0 ? listBits() : Arrays.copyOf(buffer, bufferSize);
     }
     LongArrayList values = allocateList(countValues());
-    List<LongRun> runs = openRuns();
-    for (int partition = 0; partition < LongRun.PARTITION_COUNT; partition++) {
-      int count = deduplicator.mergePartition(runs, partition);
-      values.addElements(values.size(), deduplicator.getDistinctValues(), 0, count);
-    }
+    mergeRuns(
+        openRuns(), (distinct, count) -> values.addElements(values.size(), distinct, 0, count));
     return values.elements();
   }
 }

@@ -35,6 +35,10 @@ final class LongSets implements GroupValues {
     LongSet[] setsByGroup = sets;
     long[] values = Vectors.toSortKeys(vector);
     boolean[] nulls = vector.nulls();
+    if (groupCount == 1 && nulls == null) {
+      setsByGroup[0].addValues(values, vector.size());
+      return;
+    }
     for (int row = 0, count = vector.size(); row < count; row++) {
       if (nulls == null || !nulls[row]) {
         setsByGroup[groupIds[row]].addValue(values[row]);

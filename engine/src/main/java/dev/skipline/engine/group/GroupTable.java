@@ -39,6 +39,7 @@ public final class GroupTable implements AutoCloseable {
   private final @Nullable ValueInterner soleInterner;
 
   private long[] packedKeys = {};
+  private boolean allowsDuplicateKeys;
 
   public GroupTable(List<DataType> keyTypes, MemoryBudget budget) {
     this(keyTypes, new MemoryReservation(budget));
@@ -87,9 +88,16 @@ public final class GroupTable implements AutoCloseable {
     mapKeys(keys, true, groupIds);
   }
 
-  /** Writes each row's group ID, or -1 if it has none, to {@code groupIds}. */
+  /**
+   * Writes each row's group ID, or -1 if it has none or duplicates are allowed, to {@code
+   * groupIds}.
+   */
   public void findKeys(Batch keys, int[] groupIds) {
-    mapKeys(keys, false, groupIds);
+    if (allowsDuplicateKeys || getGroupCount() == 0) {
+      Arrays.fill(groupIds, 0, keys.rowCount(), -1);
+    } else {
+      mapKeys(keys, false, groupIds);
+    }
   }
 
   /**
@@ -115,6 +123,7 @@ public final class GroupTable implements AutoCloseable {
    * empty.
    */
   public void allowDuplicateKeys(boolean allowed) {
+    allowsDuplicateKeys = allowed;
     table.setAppendsOnly(allowed);
     if (soleInterner instanceof TextInterner text) {
       text.setAppendsOnly(allowed);

@@ -8,7 +8,8 @@ import java.util.Arrays;
 
 /** Interns strings in one byte array, indexed by a linear-probing table. */
 final class TextInterner implements ValueInterner {
-  private static final int BLOCK_ROWS = 256;
+  private static final int BLOCK_ROWS = 128;
+  private static final int MAX_CACHED_VALUES = 1 << 12;
 
   private final MemoryReservation memory;
 
@@ -16,6 +17,7 @@ final class TextInterner implements ValueInterner {
   private long[] slots = new long[16];
 
   private long[] hashes = {};
+  private final int[] prefetchBuffer = new int[BLOCK_ROWS];
   private byte[] bytes = {};
 
   /** Has one more element than there are values, so that a lookup need not read {@link #ends}. */
@@ -65,7 +67,14 @@ final class TextInterner implements ValueInterner {
     KeyHashes.hashTexts(text, rowCount, hashes);
     for (int from = 0; from < rowCount; from += BLOCK_ROWS) {
       int to = Math.min(rowCount, from + BLOCK_ROWS);
+      boolean exceedsCache = valueCount > MAX_CACHED_VALUES;
+      if (exceedsCache) {
+        prefetchSlots(from, to, ids);
+      }
       findHashes(from, to, ids);
+      if (exceedsCache) {
+        prefetchValues(from, to, ids);
+      }
       verifyValues(text, from, to, ids);
       for (int row = from; row < to; row++) {
         if (text.isNull(row)) {
@@ -77,10 +86,24 @@ final class TextInterner implements ValueInterner {
     }
   }
 
-  /**
-   * Writes the ID in the first two slots of each row that has its hash, or else -1. No branch
-   * depends on a slot, so the cache misses of the rows overlap.
-   */
+  /** Short loops keep many more cache misses in flight. The values that these store are unused. */
+  private void prefetchSlots(int from, int to, int[] scratch) {
+    for (int row = from; row < to; row++) {
+      scratch[row] = (int) slots[(int) (hashes[row] >>> 32) & (slots.length - 1)];
+    }
+  }
+
+  private void prefetchValues(int from, int to, int[] ids) {
+    int[] offsets = prefetchBuffer;
+    for (int row = from; row < to; row++) {
+      offsets[row - from] = starts[ids[row] + 1];
+    }
+    for (int i = 0; i < to - from; i++) {
+      offsets[i] = bytes[Math.max(0, offsets[i] - 1)] + bytes[Math.max(0, offsets[i] - 24)];
+    }
+  }
+
+  /** Writes the ID in the first two slots of each row that has its hash, or else -1. */
   private void findHashes(int from, int to, int[] ids) {
     long[] table = slots;
     for (int row = from; row < to; row++) {

@@ -85,7 +85,15 @@ final class GroupAssigner {
             <= Math.min(MAX_COMBINATIONS, MAX_COMBINATIONS_PER_ROW * dictionaryRowCount)) {
       isDense = true;
       groupsByCombination = IntArrays.grow(groupsByCombination, combinationCount, 0);
-      Arrays.fill(groupsByCombination, 0, combinationCount, UNASSIGNED);
+      if (codedKeys.length == 1
+          && codedKeys[0] instanceof CodedValues.Mapped mapped
+          && rowCount >= combinationCount) {
+        // Most entries will be needed, and in dictionary order their bytes are read sequentially.
+        aggregator.findGroups(
+            new Batch(combinationCount, List.of(mapped.dictionary())), groupsByCombination);
+      } else {
+        Arrays.fill(groupsByCombination, 0, combinationCount, UNASSIGNED);
+      }
     }
     soleGroup = combinationCount == 1 ? mapCombinations(new int[1], 1)[0] : UNASSIGNED;
     for (int key = 0; !isDense && key < codedKeys.length; key++) {
