@@ -9,6 +9,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.storage.part.FileId;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -178,8 +179,11 @@ public final class FileStore {
    * from the page cache. Also returns false if the file system has no direct I/O.
    */
   boolean isIntactOnDisk(LocalFile file, IntConsumer throttle) {
-    try (FileChannel channel = FileChannel.open(getPath(file), DIRECT_IO)) {
-      return computeChecksum(channel, READ_BYTES, throttle) == file.checksum();
+    try (FileChannel channel = FileChannel.open(getPath(file), DIRECT_IO);
+        Arena arena = Arena.ofConfined()) {
+      // With a heap buffer, JDK 25 leaks its temporary native buffer on every direct read.
+      ByteBuffer buffer = arena.allocate(READ_BYTES, READ_BYTES).asByteBuffer();
+      return computeChecksum(channel, buffer, throttle) == file.checksum();
     } catch (IOException | UnsupportedOperationException _) {
       return false;
     }
@@ -205,14 +209,15 @@ public final class FileStore {
 
   static int computeChecksum(Path path, IntConsumer throttle) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
-      return computeChecksum(channel, Math.clamp(channel.size(), 1, READ_BYTES), throttle);
+      return computeChecksum(
+          channel, ByteBuffer.allocate(Math.clamp(channel.size(), 1, READ_BYTES)), throttle);
     }
   }
 
-  private static int computeChecksum(FileChannel channel, int readBytes, IntConsumer throttle)
+  private static int computeChecksum(FileChannel channel, ByteBuffer buffer, IntConsumer throttle)
       throws IOException {
     CRC32C checksum = new CRC32C();
-    ByteBuffer buffer = ByteBuffer.allocate(readBytes);
+
     // Direct I/O refuses a read at the unaligned end of a file.
     long remaining = channel.size();
     while (remaining > 0 && channel.read(buffer.clear()) > 0) {
