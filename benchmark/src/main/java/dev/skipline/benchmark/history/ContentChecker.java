@@ -9,15 +9,14 @@ import com.google.common.collect.Sets;
 import dev.skipline.benchmark.history.HistoryEntry.Digest;
 import dev.skipline.benchmark.history.HistoryEntry.Read;
 import dev.skipline.benchmark.history.HistoryEntry.Write;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,7 +33,7 @@ final class ContentChecker {
   private final List<Write> writes;
   private final Consumer<String> violations;
   private final EventQuery expiredRowsQuery;
-  private final LoadingCache<Integer, List<EventTable.Row>> rowsByLoad;
+  private final LoadingCache<Integer, LoadRows> rowsByLoad;
 
   /** The totals of the loads whose expired rows retention has removed. */
   private final Set<String> removedExpiredTotals = new HashSet<>();
@@ -47,8 +46,8 @@ final class ContentChecker {
     rowsByLoad =
         Caffeine.newBuilder()
             .maximumWeight(2_000_000 + 2L * EventTable.BULK_DAY_AGES.size() * table.bulkRowCount())
-            .<Integer, List<EventTable.Row>>weigher((_, rows) -> rows.size())
-            .build(table::generateRows);
+            .<Integer, LoadRows>weigher((_, load) -> load.rows().size())
+            .build(load -> LoadRows.of(table.generateRows(load)));
   }
 
   void checkReads(List<Read> reads) {
@@ -88,27 +87,40 @@ final class ContentChecker {
                     + " was read both before and after "
                     + write));
 
-    Map<Set<Write>, List<Read>> mismatchesByState = new HashMap<>();
-    for (Set<Write> previous : previousStates) {
-      listStates(previous, lastStart, firstEnd)
-          .forEach(state ->
-              mismatchesByState.computeIfAbsent(
-                  state,
-                  _ -> {
-                    Set<Integer> loads = getLiveLoads(state);
-                    return retainedReads.parallelStream()
-                        .filter(read -> !read.result().equals(evaluateQuery(read.query(), loads)))
-                        .toList();
-                  }));
-    }
-    int fewestMismatches =
-        mismatchesByState.values().stream().mapToInt(List::size).min().orElseThrow();
-    List<Set<Write>> states =
-        mismatchesByState.entrySet().stream()
-            .filter(entry -> entry.getValue().size() == fewestMismatches)
-            .map(Map.Entry::getKey)
+    List<Set<Write>> candidates =
+        previousStates.stream()
+            .flatMap(previous -> listStates(previous, lastStart, firstEnd))
+            .distinct()
             .toList();
-    for (Read read : requireNonNull(mismatchesByState.get(states.getFirst()))) {
+    // The cheap reads rule out most candidates before any read of the bulk loads is evaluated.
+    List<Set<Write>> states =
+        candidates.stream()
+            .filter(state ->
+                findMismatches(state, retainedReads, query -> !readsBulkLoads(query))
+                    .findAny()
+                    .isEmpty())
+            .filter(state ->
+                findMismatches(state, retainedReads, this::readsBulkLoads).findAny().isEmpty())
+            .toList();
+    if (states.isEmpty()) {
+      states = reportClosestStates(candidates, retainedReads);
+    }
+    checkExpiredRows(
+        states, reads.stream().filter(read -> read.query().equals(expiredRowsQuery)).toList());
+    return states;
+  }
+
+  /** Reports the reads that the best candidates do not explain, and returns those candidates. */
+  private List<Set<Write>> reportClosestStates(List<Set<Write>> candidates, List<Read> reads) {
+    TreeMap<Long, List<Set<Write>>> statesByMismatchCount =
+        candidates.stream()
+            .collect(
+                Collectors.groupingBy(
+                    state -> findMismatches(state, reads, _ -> true).count(),
+                    TreeMap::new,
+                    Collectors.toList()));
+    List<Set<Write>> states = statesByMismatchCount.firstEntry().getValue();
+    for (Read read : findMismatches(states.getFirst(), reads, _ -> true).toList()) {
       violations.accept(
           "P1/P2: no permitted set of loads explains %s%n    %s%n    the closest gives %s"
               .formatted(
@@ -116,9 +128,20 @@ final class ContentChecker {
                   read.query().renderSql(table.name()),
                   evaluateQuery(read.query(), getLiveLoads(states.getFirst()))));
     }
-    checkExpiredRows(
-        states, reads.stream().filter(read -> read.query().equals(expiredRowsQuery)).toList());
     return states;
+  }
+
+  private Stream<Read> findMismatches(
+      Set<Write> state, List<Read> reads, Predicate<EventQuery> queryFilter) {
+    Set<Integer> loads = getLiveLoads(state);
+    return reads.parallelStream()
+        .filter(read ->
+            queryFilter.test(read.query())
+                && !read.result().equals(evaluateQuery(read.query(), loads)));
+  }
+
+  private boolean readsBulkLoads(EventQuery query) {
+    return query.fromSecond() < table.startSecond();
   }
 
   /** A result without rows reports no version, so any state within its interval may explain it. */
@@ -184,7 +207,7 @@ final class ContentChecker {
         query,
         query.evaluateQuery(
             loads.stream()
-                .filter(load -> load >= 0 || query.fromSecond() < table.startSecond())
-                .flatMap(load -> rowsByLoad.get(load).stream())));
+                .filter(load -> load >= 0 || readsBulkLoads(query))
+                .map(rowsByLoad::get)));
   }
 }

@@ -4,10 +4,12 @@ import com.google.common.collect.Comparators;
 import dev.skipline.benchmark.history.EventTable.Row;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongBinaryOperator;
@@ -31,7 +33,17 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
     SITE_RANGE,
     ACCOUNT,
     CATEGORY,
-    TOKEN
+    TOKEN;
+
+    long getKey(Row row) {
+      return switch (this) {
+        case ALL -> row.second();
+        case SITE_RANGE -> row.site();
+        case ACCOUNT -> row.account();
+        case CATEGORY -> row.category();
+        case TOKEN -> row.token();
+      };
+    }
   }
 
   enum Shape {
@@ -159,10 +171,10 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
   }
 
   /** Returns the expected rows without their version, as comma-separated values in any order. */
-  List<String> evaluateQuery(Stream<Row> rows) {
-    Stream<Row> matches = rows.filter(this::isSelected);
+  List<String> evaluateQuery(Stream<LoadRows> loads) {
+    Stream<Row> matches = loads.flatMap(this::selectRows);
     return switch (shape) {
-      case TOTALS -> List.of(formatTotals(matches.toList()));
+      case TOTALS -> List.of(formatTotals(matches));
       case BY_CATEGORY -> groupRows(matches, Row::category, category -> "c" + category);
       case BY_HOUR ->
           groupRows(
@@ -221,31 +233,37 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
               + ","
               + tokens.getMax()
               + ","
-              + formatTotals(group.getValue());
+              + formatTotals(group.getValue().stream());
         })
         .toList();
   }
 
-  private boolean isSelected(Row row) {
-    return row.second() >= fromSecond
-        && row.second() < toSecond
-        && switch (selection) {
-          case ALL -> true;
-          case SITE_RANGE -> row.site() >= key && row.site() < key + SITE_RANGE_WIDTH;
-          case ACCOUNT -> row.account() == key;
-          case CATEGORY -> row.category() == key;
-          case TOKEN -> row.token() == key;
-        };
+  private Stream<Row> selectRows(LoadRows load) {
+    if (selection == Selection.ALL) {
+      return load.selectRows(selection, fromSecond, toSecond - 1);
+    }
+    return load.selectRows(
+            selection, key, selection == Selection.SITE_RANGE ? key + SITE_RANGE_WIDTH - 1 : key)
+        .filter(row -> row.second() >= fromSecond && row.second() < toSecond);
   }
 
   private static List<String> groupRows(
       Stream<Row> rows, ToLongFunction<Row> key, LongFunction<String> formatter) {
-    return rows.collect(Collectors.groupingBy(key::applyAsLong)).entrySet().stream()
-        .map(group -> formatter.apply(group.getKey()) + "," + formatTotals(group.getValue()))
+    var groups = new Long2ObjectOpenHashMap<LongSummaryStatistics>();
+    rows.forEach(row ->
+        groups
+            .computeIfAbsent(key.applyAsLong(row), _ -> new LongSummaryStatistics())
+            .accept(row.amount()));
+    return groups.long2ObjectEntrySet().stream()
+        .map(group -> formatter.apply(group.getLongKey()) + "," + formatTotals(group.getValue()))
         .toList();
   }
 
-  private static String formatTotals(List<Row> rows) {
-    return rows.size() + "," + rows.stream().mapToLong(Row::amount).sum();
+  private static String formatTotals(Stream<Row> rows) {
+    return formatTotals(rows.mapToLong(Row::amount).summaryStatistics());
+  }
+
+  private static String formatTotals(LongSummaryStatistics amounts) {
+    return amounts.getCount() + "," + amounts.getSum();
   }
 }

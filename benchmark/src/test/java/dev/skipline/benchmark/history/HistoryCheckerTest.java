@@ -248,7 +248,7 @@ class HistoryCheckerTest {
   }
 
   private void addRead(long startMicros, long version, EventQuery query, List<Row> rows) {
-    Digest result = Digest.of(query, query.evaluateQuery(rows.stream()));
+    Digest result = Digest.of(query, query.evaluateQuery(Stream.of(LoadRows.of(rows))));
     entries.add(
         new Read(
             startMicros,
