@@ -55,7 +55,10 @@ public final class DenseAggregator {
 
   private long[] packedCounts = {};
 
-  /** {@code groupsByCodes} returns the group ID of each of the given codes. */
+  /**
+   * {@code groupsByCodes} returns the group ID of each code, at the front of an array that it may
+   * reuse.
+   */
   public DenseAggregator(Aggregator aggregator, UnaryOperator<int[]> groupsByCodes) {
     this.aggregator = aggregator;
     this.groupsByCodes = groupsByCodes;
@@ -186,7 +189,7 @@ public final class DenseAggregator {
     }
     heldRowCount = 0;
     OccupiedCodes occupied = findOccupiedCodes();
-    int[] groupIds = groupsByCodes.apply(occupied.codes());
+    int[] groupIds = Arrays.copyOf(groupsByCodes.apply(occupied.codes()), occupied.getCount());
     for (int input = 0; input < inputs.length; input++) {
       aggregator.mergeStates(
           inputs[input],
