@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * nodes that the query already uses, as long as their load is close to the lowest.
  */
 final class ReplicaChooser {
-  /**
-   * For comparison only: "random" ignores load and affinity, "affinity" keeps large tasks nearer
-   * home, and "home" always reads the home replica.
-   */
-  private static final String POLICY = System.getProperty("skipline.routing", "load");
-
   private static final double AWAY_FROM_HOME_FACTOR = 1.1;
   private static final double NEW_NODE_FACTOR = 1.8;
+
+  /** A large task loses more by a page cache miss than by a request; see journal/routing.md. */
+  private static final double LARGE_TASK_ROWS = 200_000;
+
+  private static final double LARGE_AWAY_FROM_HOME_FACTOR = 1.5;
+  private static final double LARGE_NEW_NODE_FACTOR = 1.2;
   private static final double AVOIDED_NODE_FACTOR = 1e4;
 
   /** Rows per core that one query can assign to a node before the node's cost has doubled. */
@@ -54,7 +53,9 @@ final class ReplicaChooser {
    * left.
    */
   @Nullable RoutedNode chooseReplica(StoredFile file, long rowCount, IntPredicate excluded) {
-    double sizeWeight = POLICY.equals("affinity") ? Math.min(1, rowCount / 2e5) : 0;
+    double size = Math.min(1, rowCount / LARGE_TASK_ROWS);
+    double awayFactor = AWAY_FROM_HOME_FACTOR * (1 - size) + LARGE_AWAY_FROM_HOME_FACTOR * size;
+    double newNodeFactor = NEW_NODE_FACTOR * (1 - size) + LARGE_NEW_NODE_FACTOR * size;
     Candidate best = null;
     double bestCost = Double.POSITIVE_INFINITY;
     int homeIndex =
@@ -68,14 +69,11 @@ final class ReplicaChooser {
       }
       double cost =
           candidate.cost
-              * (i == homeIndex ? 1 : AWAY_FROM_HOME_FACTOR + 0.4 * sizeWeight)
+              * (i == homeIndex ? 1 : awayFactor)
               * (candidate.assignedRows == 0
-                  ? NEW_NODE_FACTOR - 0.6 * sizeWeight
+                  ? newNodeFactor
                   : 1 + candidate.assignedRows / DOUBLING_ROWS / candidate.node.getCoreCount());
-      if ((POLICY.equals("home") || POLICY.equals("random")) && candidate.node.isHealthy()) {
-        cost =
-            POLICY.equals("home") && i == homeIndex ? 0 : ThreadLocalRandom.current().nextDouble();
-      }
+
       if (best == null || cost < bestCost) {
         best = candidate;
         bestCost = cost;

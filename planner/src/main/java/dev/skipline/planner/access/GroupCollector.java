@@ -87,7 +87,7 @@ final class GroupCollector implements AutoCloseable {
    */
   private List<PartRead> addThroughCache(List<PartRead> reads, ScanOutput output) {
     List<PartRead> uncached = new ArrayList<>();
-    ResultCache.PartialSize size = cache.getPartialSize(groups);
+    ResultCache.PartialSize size = cache.getPartialSize(ResultCache.Grouping.of(groups, output));
     List<CacheUnit> units =
         CacheUnit.divideReads(
             cache,
@@ -149,7 +149,7 @@ final class GroupCollector implements AutoCloseable {
     if (!missing.isEmpty()) {
       computeEntries(missing, fringes, output);
       fringes.clear();
-      cache.recordPartialBytes(groups, largestPartialBytes);
+      cache.recordPartialBytes(ResultCache.Grouping.of(groups, output), largestPartialBytes);
     }
     if (shared != null) {
       shared.storeOffers();

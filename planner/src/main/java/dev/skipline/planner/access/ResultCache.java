@@ -50,12 +50,20 @@ public final class ResultCache {
   /** The SHA-256 digest of a serialized plan. */
   record Plan(HashCode digest) {}
 
+  /** What decides the size of a plan's partials. */
+  record Grouping(List<Expression> values, boolean truncated) {
+    static Grouping of(ScanOutput.Groups groups, ScanOutput output) {
+      return new Grouping(
+          GroupQuery.listGroupingValues(groups), output instanceof ScanOutput.LeadingGroups);
+    }
+  }
+
   record Key(Plan plan, List<FileId> partIds) {}
 
   private final AsyncCache<Key, Optional<List<Batch>>> entries;
   private final long maxEntryBytes;
 
-  private final Cache<List<Expression>, PartialSize> partialSizes =
+  private final Cache<Grouping, PartialSize> partialSizes =
       Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
 
   public ResultCache(long capacityBytes) {
@@ -76,19 +84,18 @@ public final class ResultCache {
     return Math.clamp(byteCount, 0, Integer.MAX_VALUE);
   }
 
-  PartialSize getPartialSize(ScanOutput.Groups groups) {
-    return GroupQuery.listGroupingValues(groups).isEmpty()
+  PartialSize getPartialSize(Grouping grouping) {
+    return grouping.values.isEmpty()
         ? PartialSize.SMALL
-        : Objects.requireNonNullElse(
-            partialSizes.getIfPresent(GroupQuery.listGroupingValues(groups)), PartialSize.UNKNOWN);
+        : Objects.requireNonNullElse(partialSizes.getIfPresent(grouping), PartialSize.UNKNOWN);
   }
 
   /** A selective filter makes any grouping small, so one large partial outweighs all small ones. */
-  void recordPartialBytes(ScanOutput.Groups groups, long byteCount) {
+  void recordPartialBytes(Grouping grouping, long byteCount) {
     if (byteCount >= MIN_LARGE_PARTIAL_BYTES) {
-      partialSizes.put(GroupQuery.listGroupingValues(groups), PartialSize.LARGE);
+      partialSizes.put(grouping, PartialSize.LARGE);
     } else {
-      partialSizes.asMap().putIfAbsent(GroupQuery.listGroupingValues(groups), PartialSize.SMALL);
+      partialSizes.asMap().putIfAbsent(grouping, PartialSize.SMALL);
     }
   }
 
