@@ -9,6 +9,7 @@ import com.google.common.collect.Sets;
 import dev.skipline.benchmark.history.HistoryEntry.Digest;
 import dev.skipline.benchmark.history.HistoryEntry.Read;
 import dev.skipline.benchmark.history.HistoryEntry.Write;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +30,9 @@ import java.util.stream.Stream;
  * write that began after one of them ended.
  */
 final class ContentChecker {
+  private static final int BATCH_SIZE = 200;
+
+  private final List<Runnable> deferredChecks = new ArrayList<>();
   private final EventTable table;
   private final List<Write> writes;
   private final Consumer<String> violations;
@@ -60,16 +64,17 @@ final class ContentChecker {
                     read -> requireNonNull(read.version()), TreeMap::new, Collectors.toList()));
     for (List<Read> versionReads : readsByVersion.values()) {
       states = checkVersion(states, versionReads);
-      // The cache would otherwise prefer removed loads, which were read often, to new ones.
-      rowsByLoad.invalidateAll(
-          states.getFirst().stream().map(Write::removedLoad).filter(Objects::nonNull).toList());
+      if (deferredChecks.size() >= BATCH_SIZE) {
+        runDeferredChecks(states.getFirst());
+      }
     }
+    runDeferredChecks(states.getFirst());
     List<Read> emptyReads =
         reads.stream()
             .filter(read -> read.version() == null && !read.query().equals(expiredRowsQuery))
             .toList();
     // Reads that are close in time need the same loads, which keeps the row cache effective.
-    Lists.partition(emptyReads, 200)
+    Lists.partition(emptyReads, BATCH_SIZE)
         .forEach(batch -> batch.parallelStream().forEach(this::checkEmptyRead));
   }
 
@@ -99,36 +104,57 @@ final class ContentChecker {
                 findMismatches(state, retainedReads, query -> !readsBulkLoads(query))
                     .findAny()
                     .isEmpty())
-            .filter(state ->
-                findMismatches(state, retainedReads, this::readsBulkLoads).findAny().isEmpty())
             .toList();
+    if (states.size() == 1) {
+      deferChecks(
+          states.getFirst(), retainedReads.stream().filter(read -> readsBulkLoads(read.query())));
+    } else {
+      states =
+          states.stream()
+              .filter(state ->
+                  findMismatches(state, retainedReads, this::readsBulkLoads).findAny().isEmpty())
+              .toList();
+    }
     if (states.isEmpty()) {
-      states = reportClosestStates(candidates, retainedReads);
+      states = findClosestStates(candidates, retainedReads);
+      deferChecks(states.getFirst(), retainedReads.stream());
     }
     checkExpiredRows(
         states, reads.stream().filter(read -> read.query().equals(expiredRowsQuery)).toList());
     return states;
   }
 
-  /** Reports the reads that the best candidates do not explain, and returns those candidates. */
-  private List<Set<Write>> reportClosestStates(List<Set<Write>> candidates, List<Read> reads) {
-    TreeMap<Long, List<Set<Write>>> statesByMismatchCount =
-        candidates.stream()
-            .collect(
-                Collectors.groupingBy(
-                    state -> findMismatches(state, reads, _ -> true).count(),
-                    TreeMap::new,
-                    Collectors.toList()));
-    List<Set<Write>> states = statesByMismatchCount.firstEntry().getValue();
-    for (Read read : findMismatches(states.getFirst(), reads, _ -> true).toList()) {
-      violations.accept(
-          "P1/P2: no permitted set of loads explains %s%n    %s%n    the closest gives %s"
-              .formatted(
-                  read,
-                  read.query().renderSql(table.name()),
-                  evaluateQuery(read.query(), getLiveLoads(states.getFirst()))));
-    }
-    return states;
+  private List<Set<Write>> findClosestStates(List<Set<Write>> candidates, List<Read> reads) {
+    return candidates.stream()
+        .collect(
+            Collectors.groupingBy(
+                state -> findMismatches(state, reads, _ -> true).count(),
+                TreeMap::new,
+                Collectors.toList()))
+        .firstEntry()
+        .getValue();
+  }
+
+  /** One version has too few slow reads to use all cores, so those of many run together. */
+  private void deferChecks(Set<Write> state, Stream<Read> reads) {
+    Set<Integer> loads = getLiveLoads(state);
+    reads.forEach(read ->
+        deferredChecks.add(() -> {
+          Digest expected = evaluateQuery(read.query(), loads);
+          if (!read.result().equals(expected)) {
+            violations.accept(
+                "P1/P2: no permitted set of loads explains %s%n    %s%n    the closest gives %s"
+                    .formatted(read, read.query().renderSql(table.name()), expected));
+          }
+        }));
+  }
+
+  private void runDeferredChecks(Set<Write> latestState) {
+    deferredChecks.parallelStream().forEach(Runnable::run);
+    deferredChecks.clear();
+    // The cache would otherwise prefer removed loads, which were read often, to new ones.
+    rowsByLoad.invalidateAll(
+        latestState.stream().map(Write::removedLoad).filter(Objects::nonNull).toList());
   }
 
   private Stream<Read> findMismatches(
