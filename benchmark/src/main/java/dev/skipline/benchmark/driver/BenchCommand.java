@@ -189,6 +189,7 @@ public final class BenchCommand implements Callable<Integer> {
     Dataset dataset = datasetOptions.getDataset();
     Duration timeout = Duration.ofSeconds(timeoutSeconds);
     List<ConnectionUrl> urls = brokers.getUrls();
+    List<RunRecord> records = new ArrayList<>();
     Path directory = Files.createTempDirectory("skipline-bench-");
     try (ConnectionPool monitorConnection = new ConnectionPool(urls, 1, List.of(), timeout);
         ConnectionPool connections = new ConnectionPool(urls, connectionCount, settings, timeout)) {
@@ -220,7 +221,6 @@ public final class BenchCommand implements Callable<Integer> {
                   dataset, urls, brokers.getTable(), LoadFileFormat.PARQUET, directory));
       RunRecord warmup = runner.runPlan(createClosedLoop(workload, warmupSeconds));
       new RunReport(warmup, System.out).printErrors();
-      List<RunRecord> records = new ArrayList<>();
       for (double rate : rates) {
         records.add(
             runner.runPlan(
@@ -239,15 +239,15 @@ public final class BenchCommand implements Callable<Integer> {
       if (classSeconds > 0) {
         printCpuPerClass(runner, workload, labels);
       }
-      boolean isSuccessful = true;
-      for (RunRecord record : records) {
-        isSuccessful &=
-            verifyAnswers(dataset, record) && record.countSuccesses() == record.executions().size();
-      }
-      return isSuccessful ? 0 : 1;
     } finally {
       Files.delete(directory);
     }
+    boolean isSuccessful = true;
+    for (RunRecord record : records) {
+      isSuccessful &=
+          verifyAnswers(dataset, record) && record.countSuccesses() == record.executions().size();
+    }
+    return isSuccessful ? 0 : 1;
   }
 
   private static boolean verifyAnswers(Dataset dataset, RunRecord record) {

@@ -87,7 +87,10 @@ final class GroupCollector implements AutoCloseable {
    */
   private List<PartRead> addThroughCache(List<PartRead> reads, ScanOutput output) {
     List<PartRead> uncached = new ArrayList<>();
-    ResultCache.PartialSize size = cache.getPartialSize(ResultCache.Grouping.of(groups, output));
+    ResultCache.PartialSize size =
+        cache.getPartialSize(
+            ResultCache.Grouping.of(groups, output),
+            reads.stream().mapToLong(read -> read.part().segments().size()).sum());
     List<CacheUnit> units =
         CacheUnit.divideReads(
             cache,

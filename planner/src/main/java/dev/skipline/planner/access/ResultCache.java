@@ -19,7 +19,6 @@ import dev.skipline.storage.part.FileId;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -32,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class ResultCache {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
   private static final long MIN_LARGE_PARTIAL_BYTES = 48 << 10;
+
+  /** Smaller partials are large too if one from each segment would add up to this. */
+  private static final long MIN_LARGE_TOTAL_BYTES = 16 << 20;
 
   /** What earlier queries have shown about the partials of a grouping. */
   enum PartialSize {
@@ -63,7 +65,7 @@ public final class ResultCache {
   private final AsyncCache<Key, Optional<List<Batch>>> entries;
   private final long maxEntryBytes;
 
-  private final Cache<Grouping, PartialSize> partialSizes =
+  private final Cache<Grouping, Long> largestPartialBytes =
       Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
 
   public ResultCache(long capacityBytes) {
@@ -84,18 +86,20 @@ public final class ResultCache {
     return Math.clamp(byteCount, 0, Integer.MAX_VALUE);
   }
 
-  PartialSize getPartialSize(Grouping grouping) {
-    return grouping.values.isEmpty()
-        ? PartialSize.SMALL
-        : Objects.requireNonNullElse(partialSizes.getIfPresent(grouping), PartialSize.UNKNOWN);
+  PartialSize getPartialSize(Grouping grouping, long segmentCount) {
+    Long byteCount = largestPartialBytes.getIfPresent(grouping);
+    if (byteCount == null) {
+      return grouping.values.isEmpty() ? PartialSize.SMALL : PartialSize.UNKNOWN;
+    }
+    return byteCount >= MIN_LARGE_PARTIAL_BYTES || byteCount * segmentCount >= MIN_LARGE_TOTAL_BYTES
+        ? PartialSize.LARGE
+        : PartialSize.SMALL;
   }
 
   /** A selective filter makes any grouping small, so one large partial outweighs all small ones. */
   void recordPartialBytes(Grouping grouping, long byteCount) {
-    if (byteCount >= MIN_LARGE_PARTIAL_BYTES) {
-      partialSizes.put(grouping, PartialSize.LARGE);
-    } else {
-      partialSizes.asMap().putIfAbsent(grouping, PartialSize.SMALL);
+    if (!grouping.values.isEmpty()) {
+      largestPartialBytes.asMap().merge(grouping, byteCount, Math::max);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.skipline.planner.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
@@ -67,6 +68,16 @@ class CacheUnitTest {
     assertThat(listKeys(PARTS, ResultCache.PartialSize.SMALL))
         .hasSize(9)
         .containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
+  void partialsOfManySegmentsCountAsLarge() {
+    var grouping = new ResultCache.Grouping(List.of(Expression.TRUE), false);
+    assertThat(cache.getPartialSize(grouping, 9000)).isEqualTo(ResultCache.PartialSize.UNKNOWN);
+    cache.recordPartialBytes(grouping, 20_000);
+    cache.recordPartialBytes(grouping, 100);
+    assertThat(cache.getPartialSize(grouping, 90)).isEqualTo(ResultCache.PartialSize.SMALL);
+    assertThat(cache.getPartialSize(grouping, 9000)).isEqualTo(ResultCache.PartialSize.LARGE);
   }
 
   private List<ResultCache.Key> listKeys(List<Part> parts, ResultCache.PartialSize size) {

@@ -1,0 +1,41 @@
+# Choosing a replica
+
+## Problem
+
+Each segment has three replicas, and three goals pull in different directions. Even CPU asks for the least
+loaded replica. Few requests ask for a node that the query already uses. And a page cache that is smaller than
+the data asks for the same replica every time, since reading all three triples the working set.
+
+## The cost of a node
+
+A replica's cost is its reported CPU use, times a factor for requests in flight, times a penalty once its
+latency is twice the cluster's. The factors multiply so that a preference is relative: an additive bonus would
+allow a large imbalance on a lightly loaded cluster. Latency is needed beside CPU because a node starved by
+another process reports little CPU use and would attract work.
+
+## Four policies
+
+30 one-core storage VMs and one 4-core broker; 1.0 billion rows × 40 columns over 30 days, three replicas.
+A node holds 6.3 GB and has about 2 GB of page cache. The reference mix ran at 150 queries/s with caches on, for
+30 s per policy, in three alternating rounds. Commit 681ed83 has all four behind a session setting.
+
+| Policy | CPU ms per query | Busiest node / mean | Short classes' p99, ms | Nodes per identifier lookup |
+|---|---|---|---|---|
+| A random replica | 87.8, 84.8, 83.6 | 1.39, 1.33, 1.25 | 543, 456, 513 | 29.5 |
+| Always the home replica, chosen by hash | 69.2, 67.0, 56.7 | 1.45, 1.31, 1.36 | 612, 527, 449 | 28.5 |
+| Lowest cost; ×1.1 away from home, ×1.8 for one more node | 74.0, 73.1, 68.0 | 1.13, 1.17, 1.18 | 196, 531, 394 | 20.6 |
+| **The same for small tasks; ×1.5 and ×1.2 from 200,000 rows** | 62.1, 62.2, 66.5 | 1.14, 1.21, 1.19 | 246, 403, 323 | 20.7 |
+
+Neither policy that ignores load meets the target of 1.25, as DESIGN.md's simulation predicted. The third was
+the first design. It saved requests, but a scan that follows the nodes already contacted reads a different
+replica in every query, and so paid for most of random routing's page cache misses. A request costs a fixed
+amount while a miss costs in proportion to the rows, so the last policy interpolates by task size. Commit
+536cd7d removed the others.
+
+The p99 column is noisy: each figure rests on about 37 queries.
+
+## Planned rows are not rows read
+
+Membership filters are on the storage nodes, so to a broker an identifier lookup looked like a scan of its whole
+window. It was routed as a large task, queued behind quarter scans and refused with them. Brokers now learn, per
+shape of filter, which share of the planned rows gets read (`ReadShares`).
