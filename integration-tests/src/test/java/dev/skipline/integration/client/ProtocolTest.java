@@ -6,12 +6,14 @@ import static org.awaitility.Awaitility.await;
 
 import dev.skipline.integration.TestCluster;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 
 /** Checks message sequences; see {@link WireClient#readMessage} for their notation. */
 class ProtocolTest {
@@ -89,6 +91,98 @@ class ProtocolTest {
     client.runQuery("COMMIT");
     client.sendMessage('E', "second", 1);
     assertThat(client.synchronize()).isEqualTo("E:34000 Z:I");
+  }
+
+  @Test
+  void endsPortalsWithTheirTransactionOrSavepoint() throws IOException {
+    client.runQuery("BEGIN");
+    openPortal("committed");
+    client.runQuery("COMMIT; BEGIN; SAVEPOINT released");
+    openPortal("outer");
+    client.runQuery("RELEASE released; SAVEPOINT kept");
+    openPortal("inner");
+    assertThat(fetchRow("committed")).isEqualTo("E:34000 Z:E");
+    assertThat(fetchRow("outer")).isEqualTo("E:25P02 Z:E");
+    client.runQuery("ROLLBACK TO kept");
+    assertThat(fetchRow("outer")).isEqualTo("D:1 s Z:T");
+    assertThat(fetchRow("inner")).isEqualTo("E:34000 Z:E");
+  }
+
+  @Test
+  void doesNotResumeAFailedPortal() throws IOException {
+    client.runQuery("BEGIN");
+    client.sendParse("", "SELECT 1 / id FROM numbers WHERE id < 3");
+    client.sendBind("failing", "");
+    client.synchronize();
+    client.runQuery("SAVEPOINT kept");
+    assertThat(fetchRow("failing")).isEqualTo("E:22012 Z:E");
+    client.runQuery("ROLLBACK TO kept");
+    assertThat(fetchRow("failing")).isEqualTo("E:34000 Z:E");
+  }
+
+  @Test
+  void doesNotRunAPortalThatWasBoundBeforeAnError() throws IOException {
+    client.runQuery("BEGIN");
+    client.sendParse("", "ROLLBACK");
+    client.sendBind("rollback", "");
+    client.synchronize();
+    client.runQuery("SELECT missing");
+    assertThat(fetchRow("rollback")).isEqualTo("E:55000 Z:E");
+  }
+
+  @Test
+  void refusesParseAndBindInAFailedTransaction() throws IOException {
+    client.sendParse("statement", "SELECT 1");
+    client.synchronize();
+    client.runQuery("BEGIN; SELECT missing");
+    client.sendParse("", "SELECT 1");
+    assertThat(client.synchronize()).isEqualTo("E:25P02 Z:E");
+    client.sendBind("", "statement");
+    assertThat(client.synchronize()).isEqualTo("E:25P02 Z:E");
+  }
+
+  @Test
+  void cancelRequestLeavesSuspendedPortalsUsable() throws IOException {
+    client.runQuery("BEGIN");
+    openPortal("suspended");
+    sendCancelRequest(client.getCancelKey());
+    client.sendMessage('E', "suspended", 0);
+    assertThat(client.synchronize()).isEqualTo("D:1 D:2 D:3 C:SELECT 3 Z:T");
+  }
+
+  @Test
+  void answersDescribeBeforeAFailingExecute() throws IOException {
+    client.sendParse("", "SELECT 1");
+    client.sendBind("", "");
+    client.sendMessage('D', 'P', "");
+    assertThat(fetchRow("missing")).isEqualTo("1 2 T E:34000 Z:I");
+  }
+
+  @Test
+  void reportsEveryParameterThatPostgresqlReports() throws Exception {
+    try (Connection connection = cluster.connect()) {
+      TestCluster.executeSql(connection, "SET default_transaction_read_only = on");
+      assertThat(connection.unwrap(PGConnection.class).getParameterStatuses())
+          .hasSize(13)
+          .containsEntry("default_transaction_read_only", "on")
+          .containsEntry("in_hot_standby", "off")
+          .containsEntry("is_superuser", "on")
+          .containsEntry("session_authorization", "admin");
+    }
+  }
+
+  /** Opens a portal over the numbers 0 to 3, the last from a second scan, and fetches the first. */
+  private void openPortal(String name) throws IOException {
+    client.sendParse(
+        "",
+        "(SELECT id FROM numbers WHERE id < 3 ORDER BY id) UNION ALL SELECT id FROM numbers WHERE id = 3");
+    client.sendBind(name, "");
+    assertThat(fetchRow(name)).isEqualTo("1 2 D:0 s Z:T");
+  }
+
+  private String fetchRow(String portal) throws IOException {
+    client.sendMessage('E', portal, 1);
+    return client.synchronize();
   }
 
   @Test

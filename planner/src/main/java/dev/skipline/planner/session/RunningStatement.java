@@ -33,6 +33,7 @@ final class RunningStatement implements AutoCloseable {
   private @Nullable BatchCursor cursor;
   private boolean logsSuccess = true;
   private boolean finished;
+  private volatile boolean isSuspended;
   private volatile long loadVersion;
   private final AtomicLong rowCount = new AtomicLong();
 
@@ -112,6 +113,17 @@ final class RunningStatement implements AutoCloseable {
     logsSuccess = false;
   }
 
+  void suspendResult() {
+    isSuspended = true;
+  }
+
+  void cancelUnlessSuspended() {
+    if (!isSuspended) {
+      context.cancel(
+          new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+    }
+  }
+
   /** Runs one step of the statement; a failure ends the statement. */
   <T> T runStep(Supplier<T> step) {
     try {
@@ -135,6 +147,7 @@ final class RunningStatement implements AutoCloseable {
     return new BatchCursor() {
       @Override
       public @Nullable Batch readBatch() {
+        isSuspended = false;
         Batch batch = runStep(() -> Optional.ofNullable(rows.readBatch())).orElse(null);
         if (batch == null) {
           close();

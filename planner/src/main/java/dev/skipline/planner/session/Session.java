@@ -52,6 +52,14 @@ public interface Session extends AutoCloseable {
 
   TransactionStatus getTransactionStatus();
 
+  int getSavepointCount();
+
+  /** Throws if the transaction has failed and {@code statement} would not end the failure. */
+  void checkTransactionAccepts(ParsedStatement statement);
+
+  /** Exempts each open result from {@link #cancelStatement} until it is next read. */
+  void suspendResults();
+
   /** Returns the settings that clients track, as the same instance until one of them changes. */
   Map<String, String> getReportedSettings();
 

@@ -21,8 +21,9 @@ enum Setting {
   DEFAULT_TRANSACTION_ISOLATION(
       "default_transaction_isolation", "read committed", false, SettingValues::parseIsolationLevel),
   DEFAULT_TRANSACTION_READ_ONLY(
-      "default_transaction_read_only", "off", false, SettingValues::parseSwitch),
+      "default_transaction_read_only", "off", true, SettingValues::parseSwitch),
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1", false, SettingValues::parseFloatDigits),
+  IN_HOT_STANDBY("in_hot_standby", "off", true),
   INTEGER_DATETIMES("integer_datetimes", "on", true),
   INTERVAL_STYLE("IntervalStyle", "postgres", true),
   /** Has no effect, because statements take no locks. */

@@ -1,8 +1,6 @@
 package dev.skipline.planner.session;
 
 import com.google.common.collect.Lists;
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.User;
@@ -84,6 +82,13 @@ final class SqlSession implements Session {
     }
     RunningStatement statement = startStatement(parsed.text(), parameters);
     return statement.runStep(() -> startExecution(parsed.statement(), parameters, statement));
+  }
+
+  @Override
+  public void checkTransactionAccepts(ParsedStatement parsed) {
+    if (transaction.getStatus() == TransactionStatus.FAILED) {
+      checkRunnable(parsed.statement());
+    }
   }
 
   private void checkRunnable(SqlStatement tree) {
@@ -269,10 +274,19 @@ final class SqlSession implements Session {
   }
 
   @Override
+  public int getSavepointCount() {
+    return transaction.getSavepointCount();
+  }
+
+  @Override
+  public void suspendResults() {
+    openStatements.forEach(RunningStatement::suspendResult);
+  }
+
+  @Override
   public void cancelStatement() {
     for (RunningStatement statement : openStatements) {
-      statement.context.cancel(
-          new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request"));
+      statement.cancelUnlessSuspended();
     }
   }
 

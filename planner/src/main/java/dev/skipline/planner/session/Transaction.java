@@ -204,6 +204,10 @@ final class Transaction {
     }
   }
 
+  int getSavepointCount() {
+    return savepoints.size();
+  }
+
   void createSavepoint(String name) {
     if (status == TransactionStatus.IDLE) {
       throw new SqlException(

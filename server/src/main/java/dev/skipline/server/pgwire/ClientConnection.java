@@ -224,6 +224,9 @@ final class ClientConnection implements Runnable {
       int secretKey = server.registerSession(opened);
       try {
         session = opened;
+        writer.writeParameterStatus("session_authorization", user.name());
+        writer.writeParameterStatus(
+            "is_superuser", user.hasPrivilege(User.Privilege.ADMIN) ? "on" : "off");
         writer.writeBackendKeyData(opened.getProcessId(), secretKey);
         serveRequests(opened, protocol);
       } finally {

@@ -1,11 +1,15 @@
 package dev.skipline.server.pgwire;
 
+import com.google.common.collect.Maps;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A session's prepared statements or portals, limited in count and total size. */
 final class NamedObjects<T> {
@@ -75,6 +79,10 @@ final class NamedObjects<T> {
     totalBytes += bytes;
   }
 
+  @Nullable T find(String name) {
+    return objects.get(name);
+  }
+
   T get(String name) {
     T object = objects.get(name);
     if (object == null) {
@@ -93,6 +101,14 @@ final class NamedObjects<T> {
 
   void removeNamed() {
     objects.keySet().stream().filter(name -> !name.isEmpty()).toList().forEach(this::remove);
+  }
+
+  void removeIf(Predicate<T> predicate) {
+    List.copyOf(Maps.filterValues(objects, predicate::test).keySet()).forEach(this::remove);
+  }
+
+  void forEach(Consumer<T> action) {
+    objects.values().forEach(action);
   }
 
   void clear() {

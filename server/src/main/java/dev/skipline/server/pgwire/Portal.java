@@ -35,6 +35,9 @@ final class Portal implements AutoCloseable {
   private long startNanos;
   private boolean isClosed;
 
+  /** The number of savepoints that are older than this portal. */
+  private int savepointDepth;
+
   /** {@code size} is what counts against the session's limit. */
   Portal(
       Session session,
@@ -49,6 +52,16 @@ final class Portal implements AutoCloseable {
     this.parameters = parameters;
     this.resultFormats = resultFormats;
     this.size = size;
+    savepointDepth = session.getSavepointCount();
+  }
+
+  /** Call it after savepoints were released. */
+  void updateSavepointDepth() {
+    savepointDepth = Math.min(savepointDepth, session.getSavepointCount());
+  }
+
+  boolean isNewerThanLastSavepoint() {
+    return savepointDepth >= session.getSavepointCount();
   }
 
   int getSize() {
@@ -117,6 +130,11 @@ final class Portal implements AutoCloseable {
 
   private StatementResult startStatement() {
     if (result == null) {
+      if (isClosed) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the portal was closed by an error in its transaction");
+      }
       startNanos = System.nanoTime();
       result = session.executeStatement(requireNonNull(statement.getParsed()), parameters);
       stalls.beginStatement();

@@ -49,6 +49,9 @@ final class QueryProtocol implements AutoCloseable {
   /** A Describe that is answered when the next message shows whether the portal is to be run. */
   private @Nullable Portal portalToDescribe;
 
+  /** The portal of the Execute message being handled. It cannot resume after an error. */
+  private @Nullable Portal executingPortal;
+
   QueryProtocol(
       Session session,
       MessageReader reader,
@@ -69,6 +72,7 @@ final class QueryProtocol implements AutoCloseable {
     }
     boolean endsRequest = type == 'Q' || type == 'S' || type == 'F';
     isSkippingToSync = false;
+    executingPortal = null;
     try {
       if (type != 'E') {
         answerDeferredDescribe(null);
@@ -77,7 +81,12 @@ final class QueryProtocol implements AutoCloseable {
     } catch (RuntimeException | AssertionError | VirtualMachineError failure) {
       isSkippingToSync = !endsRequest;
       portalToDescribe = null;
-      portals.clear();
+      if (session.getTransactionStatus() != Session.TransactionStatus.FAILED) {
+        portals.removeIf(portal -> portal.equals(executingPortal));
+      }
+      if (session.getSavepointCount() == 0) {
+        portals.forEach(Portal::close);
+      }
       session.failTransaction();
       writer.writeError("ERROR", metrics.recordFailure(failure));
     }
@@ -170,6 +179,7 @@ final class QueryProtocol implements AutoCloseable {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
     }
+    parsed.forEach(session::checkTransactionAccepts);
     statements.put(
         name, new PreparedStatement(parsed.isEmpty() ? null : parsed.getFirst(), parameterOids));
     writer.writeEmptyMessage(MessageWriter.PARSE_COMPLETE);
@@ -178,6 +188,7 @@ final class QueryProtocol implements AutoCloseable {
   private void handleBind(MessageBody body) throws IOException {
     String portalName = body.readString();
     PreparedStatement statement = statements.get(body.readString());
+    checkTransactionAccepts(statement.getParsed());
     List<Expression.Constant> parameters = statement.readParameters(body, session);
     FormatCodes resultFormats = FormatCodes.read(body);
     body.checkEnd();
@@ -216,24 +227,29 @@ final class QueryProtocol implements AutoCloseable {
   }
 
   private void handleExecute(MessageBody body) throws IOException {
-    Portal portal = portals.get(body.readString());
+    String name = body.readString();
     int maxRows = body.readInt();
     body.checkEnd();
-    Session.TransactionStatus previousStatus = session.getTransactionStatus();
-    answerDeferredDescribe(portal);
+    executingPortal = portals.find(name);
+    answerDeferredDescribe(executingPortal);
+    Portal portal = portals.get(name);
+    checkTransactionAccepts(portal.getParsed());
     if (portal.getParsed() == null) {
       writer.writeEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
       return;
     }
     String tag = portal.execute(reader, writer, maxRows > 0 ? maxRows : Long.MAX_VALUE);
     if (tag == null) {
+      session.suspendResults();
       writer.writeEmptyMessage(MessageWriter.PORTAL_SUSPENDED);
       return;
     }
     completeCommand(portal, tag);
-    Session.TransactionStatus status = session.getTransactionStatus();
-    if (status != previousStatus && status == Session.TransactionStatus.IDLE) {
-      portals.clear();
+  }
+
+  private void checkTransactionAccepts(@Nullable ParsedStatement statement) {
+    if (statement != null) {
+      session.checkTransactionAccepts(statement);
     }
   }
 
@@ -251,6 +267,9 @@ final class QueryProtocol implements AutoCloseable {
         statements.remove(name);
       }
       case SqlStatement.Deallocate _, SqlStatement.DiscardAll _ -> statements.removeNamed();
+      case SqlStatement.Commit _, SqlStatement.Rollback _ -> portals.clear();
+      case SqlStatement.ReleaseSavepoint _ -> portals.forEach(Portal::updateSavepointDepth);
+      case SqlStatement.RollbackToSavepoint _ -> portals.removeIf(Portal::isNewerThanLastSavepoint);
       default -> {}
     }
     if (portal.isLoad() && !hasUncommittedLoad) {
