@@ -59,6 +59,10 @@ class MemoryLimitTest {
               cluster.queryRows(
                   "SELECT id / 2, count(*) FROM t GROUP BY 1 ORDER BY 2, 1 DESC LIMIT 1"))
           .containsExactly((ROW_COUNT / 2 - 1) + "|2");
+      assertThat(
+              cluster.queryRows(
+                  "SELECT id % 1999999, count(DISTINCT id) FROM t GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3"))
+          .containsExactly("0|3", "1|3", "2|2");
     }
   }
 

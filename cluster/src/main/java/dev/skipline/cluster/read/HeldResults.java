@@ -65,7 +65,9 @@ final class HeldResults {
     memory.reserveBytes(byteCount);
     UUID resultId = UUID.randomUUID();
     entries.put(resultId, new Entry(result, memory));
-    return new ReadProtocol.Held(resultId, partialBytes, result.statistics());
+    boolean hasLargeGroup =
+        PartialPartitioner.hasLargeGroup(result.partials().stream().flatMap(List::stream).toList());
+    return new ReadProtocol.Held(resultId, partialBytes, hasLargeGroup, result.statistics());
   }
 
   ReadProtocol.Body takeResult(UUID resultId) {
@@ -109,7 +111,8 @@ final class HeldResults {
             PartialPartitioner.partitionPartials(
                 request.groups(),
                 entry.result.partials().stream().flatMap(List::stream).toList(),
-                request.partitionCount());
+                request.partitionCount(),
+                request.splitsByValue());
         entry.result = null;
       }
       checkArgument(

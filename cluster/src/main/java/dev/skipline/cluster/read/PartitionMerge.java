@@ -107,7 +107,8 @@ record PartitionMerge(
             source.resultIndex(),
             request.query().groups(),
             request.partitionIndex(),
-            request.partitionCount());
+            request.partitionCount(),
+            request.splitsByValue());
     return new Fetch(
         source,
         results.renewResult(source.resultId())

@@ -74,6 +74,7 @@ public final class ReadProtocol {
       boolean returnsPartials,
       int partitionIndex,
       int partitionCount,
+      boolean splitsByValue,
       List<Source> sources,
       List<Batch> brokerPartials) {}
 
@@ -82,7 +83,8 @@ public final class ReadProtocol {
       int resultIndex,
       ScanOutput.Groups groups,
       int partitionIndex,
-      int partitionCount) {}
+      int partitionCount,
+      boolean splitsByValue) {}
 
   record Partition(List<Batch> partials) {}
 
@@ -114,7 +116,8 @@ public final class ReadProtocol {
    *
    * @param partialBytes the size of each result group's partials
    */
-  public record Held(UUID resultId, long[] partialBytes, ScanStatistics statistics)
+  public record Held(
+      UUID resultId, long[] partialBytes, boolean hasLargeGroup, ScanStatistics statistics)
       implements Body {
     public long sumBytes() {
       return Arrays.stream(partialBytes).sum();

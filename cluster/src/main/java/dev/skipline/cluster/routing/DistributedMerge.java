@@ -5,6 +5,7 @@ import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialPartitioner;
 import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.planner.access.ScanStream;
 import dev.skipline.planner.access.ScanTask;
@@ -42,6 +43,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
 
   private final Router router;
   private final GroupQuery query;
+  private final boolean splitsByValue;
   private final List<ReadProtocol.Source> sources;
   private final List<List<Batch>> brokerPartitions;
   private final List<Integer> nodeIds;
@@ -50,10 +52,13 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
   private DistributedMerge(
       Router router,
       GroupQuery query,
+      boolean splitsByValue,
       List<ReadProtocol.Source> sources,
       List<List<Batch>> brokerPartitions) {
     this.router = router;
-    this.query = query;
+    this.query =
+        splitsByValue ? new GroupQuery(query.groups(), List.of(), ScanOutput.NO_LIMIT) : query;
+    this.splitsByValue = splitsByValue;
     this.sources = sources;
     this.brokerPartitions = brokerPartitions;
     nodeIds = router.listHealthyNodeIds();
@@ -72,6 +77,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
       List<Batch> localPartials,
       QueryContext context) {
     List<Batch> partials = new ArrayList<>(localPartials);
+    boolean byValue = scan.holdsLargeGroup() && PartialPartitioner.canSplitByValue(query.groups());
     int partitionCount =
         Math.clamp(Math.ceilDiv(scan.getHeldBytes(), BYTES_PER_PARTITION), 1, MAX_PARTITION_COUNT);
     context.getStatistics().addCount(QueryStatistics.Counter.MERGE_PARTITIONS, partitionCount);
@@ -90,11 +96,14 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
             new DistributedMerge(
                     router,
                     query,
+                    byValue,
                     scan.listSources(),
-                    PartialPartitioner.partitionPartials(query.groups(), partials, partitionCount))
+                    PartialPartitioner.partitionPartials(
+                        query.groups(), partials, partitionCount, byValue))
                 .collectResults(results, context);
         if (lostResultId == null) {
-          return PartialPartitioner.combineResults(query.groups(), results, context.getMemory());
+          return PartialPartitioner.combineResults(
+              query.groups(), results, byValue, context.getMemory());
         }
       }
     }
@@ -170,6 +179,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
                 false,
                 partition,
                 brokerPartitions.size(),
+                splitsByValue,
                 sources,
                 brokerPartitions.get(partition)),
             Dispatcher.REQUEST_TIMEOUT);

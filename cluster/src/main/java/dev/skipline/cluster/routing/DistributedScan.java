@@ -265,6 +265,10 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     });
   }
 
+  boolean holdsLargeGroup() {
+    return remoteResults.values().stream().anyMatch(result -> result.held().hasLargeGroup());
+  }
+
   long getHeldBytes() {
     return remoteResults.values().stream().mapToLong(result -> result.held().sumBytes()).sum();
   }

@@ -195,6 +195,7 @@ final class PartialCombiner implements Dispatcher.Protocol<PartialCombiner.Bundl
                 true,
                 0,
                 1,
+                false,
                 tasks.getFirst().sources,
                 List.of()),
             Dispatcher.REQUEST_TIMEOUT);

@@ -135,7 +135,7 @@ class DistributedScanTest {
             chunkIds.length,
             ScanStatistics.ZERO);
     ReadProtocol.Held held =
-        new ReadProtocol.Held(UUID.randomUUID(), new long[] {1000}, ScanStatistics.ZERO);
+        new ReadProtocol.Held(UUID.randomUUID(), new long[] {1000}, false, ScanStatistics.ZERO);
     if (behavior == Behavior.DELAYED) {
       Thread.sleep(48);
     }

@@ -99,7 +99,7 @@ public final class PartialMerger implements AutoCloseable {
    */
   public List<Batch> buildFinalBatches(
       List<SortKey> order, long limit, Runnable checkCancellation) {
-    boolean keepsAll = limit > MAX_UNPARTITIONED_GROUPS || PartialPartitioner.splitsByValue(output);
+    boolean keepsAll = limit > MAX_UNPARTITIONED_GROUPS;
     if (partitions == null && (keepsAll || aggregator.getGroupCount() < 256 + 4 * limit)) {
       return aggregator.buildFinalBatches();
     }

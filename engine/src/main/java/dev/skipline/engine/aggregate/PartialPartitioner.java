@@ -26,15 +26,15 @@ import java.util.stream.Stream;
 
 /**
  * Splits partial batches so that several nodes can each merge one partition. Partitions have
- * disjoint keys, except for distinct counts, which may have few keys: there they have disjoint
- * values, and their counts are added.
+ * disjoint keys, unless distinct counts of large groups are split <i>by value</i>: then they have
+ * disjoint values, and their counts are added.
  */
 public final class PartialPartitioner {
   private PartialPartitioner() {}
 
   /** Returns {@code partitionCount} lists of batches. Every node assigns a row to the same one. */
   public static List<List<Batch>> partitionPartials(
-      ScanOutput.Groups groups, List<Batch> partials, int partitionCount) {
+      ScanOutput.Groups groups, List<Batch> partials, int partitionCount, boolean byValue) {
     List<List<Batch>> partitions =
         Stream.<List<Batch>>generate(ArrayList::new).limit(partitionCount).toList();
     List<DataType> types = AggregateStates.getPartialTypes(groups);
@@ -46,7 +46,7 @@ public final class PartialPartitioner {
             }
           };
       boolean isPacked = PackedRows.isPacked(partial, types);
-      if (!splitsByValue(groups)) {
+      if (!byValue) {
         splitByKey(
             isPacked ? partial : RowPacker.packBatch(partial, groups.keys().size()),
             partitionCount,
@@ -70,8 +70,8 @@ public final class PartialPartitioner {
 
   /** Returns the query's final batches, given those of all partitions. */
   public static List<Batch> combineResults(
-      ScanOutput.Groups groups, List<Batch> results, MemoryBudget budget) {
-    if (!splitsByValue(groups)) {
+      ScanOutput.Groups groups, List<Batch> results, boolean byValue, MemoryBudget budget) {
+    if (!byValue) {
       return groups.keys().isEmpty() ? List.of(selectSoleRow(groups, results, budget)) : results;
     }
     List<ScanOutput.StoredState> counts =
@@ -103,8 +103,18 @@ public final class PartialPartitioner {
     }
   }
 
-  /** Whether the results of one partition are only summands of the query's results. */
-  static boolean splitsByValue(ScanOutput.Groups groups) {
+  /** Whether one row of {@code partials} is so large that a split by key would be uneven. */
+  public static boolean hasLargeGroup(List<Batch> partials) {
+    long maxBytes = Batch.sumBytes(partials) / 64;
+    return partials.stream()
+        .flatMap(partial -> partial.columns().stream())
+        .anyMatch(column ->
+            column instanceof TextVector states
+                && IntStream.range(0, states.size())
+                    .anyMatch(row -> states.getLength(row) > maxBytes));
+  }
+
+  public static boolean canSplitByValue(ScanOutput.Groups groups) {
     return groups.aggregates().stream().anyMatch(AggregateCall::distinct)
         && groups.aggregates().stream()
             .allMatch(

@@ -145,14 +145,15 @@ class ScanExecutorTest {
 
   private static List<List<Object>> mergeGroups(ScanOutput.Groups output, ScanResult result) {
     List<Batch> results = new ArrayList<>();
+    boolean byValue = PartialPartitioner.canSplitByValue(output) && output.keys().size() != 1;
     for (List<Batch> partition :
-        PartialPartitioner.partitionPartials(output, result.partials().getFirst(), 3)) {
+        PartialPartitioner.partitionPartials(output, result.partials().getFirst(), 3, byValue)) {
       PartialMerger merger = new PartialMerger(output, TestRows.createBudget());
       partition.forEach(merger::addPartial);
       results.addAll(merger.buildFinalBatches(() -> {}));
     }
     return TestRows.listRows(
-        PartialPartitioner.combineResults(output, results, TestRows.createBudget()));
+        PartialPartitioner.combineResults(output, results, byValue, TestRows.createBudget()));
   }
 
   /** Crosses the thresholds of partitioning, of skipping the table and of merging repeated keys. */
