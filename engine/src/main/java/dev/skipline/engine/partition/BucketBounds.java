@@ -5,7 +5,9 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
-import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.util.Arrays;
+import dev.skipline.storage.io.LittleEndian;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,14 @@ public final class BucketBounds {
 
   /** A <i>level</i> is the high half of a float's bits, rounded up. Levels ascend with bounds. */
   private static final int LEVEL_SHIFT = 16;
+
+  /** Weights are integers, so no used bucket has a lower level. */
+  private static final int MIN_LEVEL = toLevel(1);
+
+  /** A one-byte <i>code</i> rounds a bound below 2^31 up by at most an eighth. */
+  private static final int LEVELS_PER_CODE = 16;
+
+  private static final int ESCAPE_CODE = 255;
 
   private final float[] bounds;
 
@@ -70,33 +80,54 @@ public final class BucketBounds {
     }
   }
 
-  /** Returns one TEXT value: for every 64 buckets, a mask of the used ones, then their levels. */
+  /**
+   * Returns one TEXT value: for every 64 buckets, a mask of the used ones, then their codes. The
+   * level follows an escape code.
+   */
   public Batch serialize() {
-    byte[] bytes = new byte[bounds.length / Byte.SIZE + bounds.length * Short.BYTES];
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    byte[] bytes = new byte[bounds.length / 2];
+    int offset = 0;
     for (int first = 0; first < bounds.length; first += Long.SIZE) {
-      int maskOffset = buffer.position();
-      long mask = 0;
-      buffer.putLong(mask);
-      for (int bucket = first; bucket < first + Long.SIZE; bucket++) {
-        if (bounds[bucket] > 0) {
-          mask |= 1L << bucket;
-          buffer.putShort((short) toLevel(bounds[bucket]));
+      bytes = ByteArrays.grow(bytes, offset + Long.BYTES + 3 * Long.SIZE);
+      long usedMask = findUsedBuckets(first);
+      LittleEndian.putLong(bytes, offset, usedMask);
+      offset += Long.BYTES;
+      for (long mask = usedMask; mask != 0; mask &= mask - 1) {
+        int level = toLevel(bounds[first + Long.numberOfTrailingZeros(mask)]);
+        int code = Math.min(Math.ceilDiv(level - MIN_LEVEL, LEVELS_PER_CODE), ESCAPE_CODE);
+        bytes[offset++] = (byte) code;
+        if (code == ESCAPE_CODE) {
+          bytes[offset++] = (byte) level;
+          bytes[offset++] = (byte) (level >> Byte.SIZE);
         }
       }
-      buffer.putLong(maskOffset, mask);
     }
-    return Vectors.compactText(
-        new Batch(
-            1, List.of(new TextVector(1, bytes, new int[1], new int[] {buffer.position()}, null))));
+    return new Batch(1, List.of(new TextVector(1, Arrays.copyOf(bytes, offset), new int[1], new int[] {offset}, null)));
+  }
+
+  private long findUsedBuckets(int first) {
+    long mask = 0;
+    for (int bit = 0; bit < Long.SIZE; bit++) {
+      mask |= (long) (-Float.floatToRawIntBits(bounds[first + bit]) >>> 31) << bit;
+    }
+    return mask;
   }
 
   public void addSerialized(Batch serialized) {
     TextVector value = (TextVector) serialized.getColumn(0);
-    ByteBuffer buffer = ByteBuffer.wrap(value.bytes(), value.starts()[0], value.getLength(0));
+    byte[] bytes = value.bytes();
+    int offset = value.starts()[0];
     for (int first = 0; first < bounds.length; first += Long.SIZE) {
-      for (long mask = buffer.getLong(); mask != 0; mask &= mask - 1) {
-        addWeight(first + Long.numberOfTrailingZeros(mask), fromLevel(buffer.getShort()));
+      long usedMask = LittleEndian.getLong(bytes, offset);
+      offset += Long.BYTES;
+      for (long mask = usedMask; mask != 0; mask &= mask - 1) {
+        int code = Byte.toUnsignedInt(bytes[offset++]);
+        int level = MIN_LEVEL + code * LEVELS_PER_CODE;
+        if (code == ESCAPE_CODE) {
+          level = Byte.toUnsignedInt(bytes[offset]) | bytes[offset + 1] << Byte.SIZE;
+          offset += Short.BYTES;
+        }
+        addWeight(first + Long.numberOfTrailingZeros(mask), fromLevel(level));
       }
     }
   }

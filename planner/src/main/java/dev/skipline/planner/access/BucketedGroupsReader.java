@@ -28,29 +28,31 @@ record BucketedGroupsReader(PartPruner pruner, List<PartRead> reads, TopGroupsQu
 
   private static final int MAX_BUCKET_COUNT = 1 << 20;
 
-  /** Bounds what the broker receives when many nodes each send an array of buckets. */
-  private static final int MAX_RECEIVED_BUCKETS = 1 << 25;
-
-  /** The table IDs and keys for which the fewest buckets have failed. It only selects the plan. */
-  private static final Cache<List<Object>, Boolean> NEEDS_MORE_BUCKETS =
+  /** The fewest rows for which a bucket count was too low, by plan key and bucket count. It only selects the plan. */
+  private static final Cache<List<Object>, Long> FAILED_ROW_COUNTS =
       TopGroupsReader.createPlanCache();
 
   /** Returns final batches that include the query's groups, or null if no buckets stand out. */
   @Nullable List<Batch> readGroups() {
     List<ScanTask> tasks = pruner.pruneParts(reads, _ -> 0, new QueryStatistics());
-    if (ScanTask.sumRows(tasks) < MIN_ROWS) {
+    long rowCount = ScanTask.sumRows(tasks);
+    if (rowCount < MIN_ROWS) {
       return null;
     }
-    int bucketCount = selectBucketCount(tasks);
-    List<Object> planKey = top.createPlanKey(pruner.table());
-    if (bucketCount > MIN_BUCKET_COUNT && NEEDS_MORE_BUCKETS.getIfPresent(planKey) == null) {
-      List<Batch> groups = readGroups(tasks, MIN_BUCKET_COUNT, 0.03);
-      if (groups != null) {
-        return groups;
+    // The node count sets no limit: a node sends at most a byte per row, far less than its groups.
+    int maxBucketCount = Integer.highestOneBit(Math.clamp(rowCount / ROWS_PER_BUCKET, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT));
+    for (int bucketCount = MIN_BUCKET_COUNT; bucketCount < maxBucketCount; bucketCount *= 4) {
+      List<Object> key = List.of(top.createPlanKey(pruner.table()), bucketCount);
+      Long failedRowCount = FAILED_ROW_COUNTS.getIfPresent(key);
+      if (failedRowCount == null || 2 * rowCount < failedRowCount) {
+        List<Batch> groups = readGroups(tasks, bucketCount, 0.03);
+        if (groups != null) {
+          return groups;
+        }
+        FAILED_ROW_COUNTS.put(key, rowCount);
       }
-      NEEDS_MORE_BUCKETS.put(planKey, true);
     }
-    return readGroups(tasks, bucketCount, 0.25);
+    return readGroups(tasks, maxBucketCount, 0.25);
   }
 
   /** Returns null if more than {@code maxShare} of the buckets may hold the query's groups. */
@@ -80,19 +82,6 @@ record BucketedGroupsReader(PartPruner pruner, List<PartRead> reads, TopGroupsQu
       }
       return null;
     }
-  }
-
-  private int selectBucketCount(List<ScanTask> tasks) {
-    long nodeCount =
-        tasks.stream()
-            .flatMap(task -> task.part().segments().get(task.segmentIndex()).replicas().stream())
-            .distinct()
-            .count();
-    long preferredCount =
-        Math.min(
-            ScanTask.sumRows(tasks) / ROWS_PER_BUCKET,
-            MAX_RECEIVED_BUCKETS / Math.clamp(nodeCount, 1, tasks.size()));
-    return Integer.highestOneBit(Math.clamp(preferredCount, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT));
   }
 
   private List<Batch> readCandidates(long[] buckets) {

@@ -21,6 +21,7 @@ final class GroupCollector implements AutoCloseable {
   private final ResultCache cache;
   private final ScanOutput.Groups groups;
   private final PartialMerger merger;
+  private final boolean requiresOneTable;
 
   /**
    * The one stream that may leave partials on storage nodes; it stays open until they are merged.
@@ -32,7 +33,9 @@ final class GroupCollector implements AutoCloseable {
 
   private long largestPartialBytes;
 
-  GroupCollector(PartPruner pruner, ResultCache cache, ScanOutput.Groups groups) {
+  /** With {@code requiresOneTable}, it throws TOO_MANY_GROUPS once the groups outgrow a hash table. */
+  GroupCollector(PartPruner pruner, ResultCache cache, ScanOutput.Groups groups, boolean requiresOneTable) {
+this.requiresOneTable = requiresOneTable;
     cacheableBytes = 4 * cache.getMaxEntryBytes();
     this.pruner = pruner;
     this.context = pruner.context();
@@ -46,7 +49,7 @@ final class GroupCollector implements AutoCloseable {
    */
   void addReads(List<PartRead> reads, ScanOutput output) {
     List<PartRead> unanswered =
-        SynopsisAggregates.answerReads(pruner, reads, output, merger::addPartial);
+        SynopsisAggregates.answerReads(pruner, reads, output, this::mergePartial);
     List<PartRead> uncached =
         context.isCacheEnabled()
                 && (output instanceof ScanOutput.LeadingGroups
@@ -55,7 +58,18 @@ final class GroupCollector implements AutoCloseable {
             : unanswered;
     if (!uncached.isEmpty()) {
       drainStream(
-          pruner.startScan(uncached, output), partial -> merger.addPartial(partial.batch()));
+          pruner.startScan(uncached, output), partial -> mergePartial(partial.batch()));
+    }
+  }
+
+  private void mergePartial(Batch partial) {
+    merger.addPartial(partial);
+    checkGroupCount();
+  }
+
+  private void checkGroupCount() {
+    if (requiresOneTable && (remoteStream != null || merger.isPartitioned())) {
+      throw new SqlException(SqlState.TOO_MANY_GROUPS, "groups need a partitioned merge");
     }
   }
 
@@ -121,7 +135,7 @@ final class GroupCollector implements AutoCloseable {
       if (partials == null) {
         uncached.addAll(units.get(i).reads());
       } else {
-        partials.forEach(merger::addPartial);
+        partials.forEach(this::mergePartial);
       }
     }
     return uncached;
@@ -146,7 +160,7 @@ final class GroupCollector implements AutoCloseable {
         missing.add(builder);
       } else {
         builder.entry.publishResult(partials);
-        partials.forEach(merger::addPartial);
+        partials.forEach(this::mergePartial);
       }
     }
     if (!missing.isEmpty()) {
@@ -196,7 +210,7 @@ final class GroupCollector implements AutoCloseable {
               if (partial.resultGroup() < builders.size()) {
                 builders.get(partial.resultGroup()).addPartial(partial);
               } else {
-                merger.addPartial(partial.batch());
+                mergePartial(partial.batch());
               }
             });
     largestPartialBytes = receivedAll ? largestPartialBytes : Long.MAX_VALUE;
@@ -263,7 +277,7 @@ final class GroupCollector implements AutoCloseable {
           shared.offerPartials(unit, partials, receivedBytes);
         }
       }
-      partials.forEach(merger::addPartial);
+      partials.forEach(GroupCollector.this::mergePartial);
       cacheableBytes += byteCount;
       partials = new ArrayList<>();
       byteCount = 0;
@@ -271,13 +285,9 @@ final class GroupCollector implements AutoCloseable {
     }
   }
 
-  /**
-   * Returns partials with unique keys, or throws TOO_MANY_GROUPS if one table does not hold them.
-   */
+  /** Returns partials with unique keys, given {@code requiresOneTable}. */
   List<Batch> buildMergedPartials() {
-    if (remoteStream != null || merger.isPartitioned()) {
-      throw new SqlException(SqlState.TOO_MANY_GROUPS, "groups need a partitioned merge");
-    }
+    checkGroupCount();
     return merger.buildPartialBatches();
   }
 

@@ -85,7 +85,7 @@ public final class TableReader {
     if (topGroups != null) {
       return topGroups;
     }
-    try (GroupCollector collector = new GroupCollector(pruner, cache, groups)) {
+    try (GroupCollector collector = new GroupCollector(pruner, cache, groups, false)) {
       for (RollupPlan.Step step : plan.steps()) {
         collector.addReads(step.reads(), step.output());
       }

@@ -62,8 +62,12 @@ record TopGroupsReader(
     if (overflowRowCount == null || 4 * rowCount < overflowRowCount) {
       try {
         if (groups.aggregates().stream().allMatch(AggregateStates::isStorable)) {
-          return resolveCandidates(findCandidates(groups, top.createRanking()));
-        }
+          List<Batch> leading = resolveCandidates(findCandidates(groups, top.createRanking()));
+          // Many small sources can each stay below the group limit and have millions together.
+          if (leading != null || !pruner.storage().expectsRemoteMerge(groups, rowCount)) {
+            return leading;
+          }
+        } else {
         // Collected values are too large for the broker, so this scan only counts the groups.
         if (rollups.steps().isEmpty() && rowCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
           var _ =
@@ -72,6 +76,7 @@ record TopGroupsReader(
                   new GroupRanking(groups.keys().size(), false, false, 1));
         }
         return null;
+        }
       } catch (SqlException failure) {
         if (failure.getState() != SqlState.TOO_MANY_GROUPS) {
           throw failure;
@@ -87,7 +92,7 @@ record TopGroupsReader(
   private TruncatedPartials.@Nullable Candidates findCandidates(
       ScanOutput.Groups groups, GroupRanking ranking) {
     try (GroupCollector collector =
-        new GroupCollector(pruner, cache, TruncatedPartials.addBoundColumns(groups))) {
+        new GroupCollector(pruner, cache, TruncatedPartials.addBoundColumns(groups), true)) {
       for (RollupPlan.Step step : rollups.steps()) {
         collector.addReads(step.reads(), new ScanOutput.LeadingGroups(step.output(), ranking));
       }
