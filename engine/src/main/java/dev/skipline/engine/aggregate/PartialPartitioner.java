@@ -30,6 +30,8 @@ import java.util.stream.Stream;
  * disjoint values, and their counts are added.
  */
 public final class PartialPartitioner {
+  private static final int LARGE_GROUP_DIVISOR = 64;
+
   private PartialPartitioner() {}
 
   /** Returns {@code partitionCount} lists of batches. Every node assigns a row to the same one. */
@@ -103,15 +105,25 @@ public final class PartialPartitioner {
     }
   }
 
-  /** Whether one row of {@code partials} is so large that a split by key would be uneven. */
+  /**
+   * Whether a group is so large that a split by key would be uneven. It may have a row in each
+   * batch.
+   */
   public static boolean hasLargeGroup(List<Batch> partials) {
-    long maxBytes = Batch.sumBytes(partials) / 64;
-    return partials.stream()
-        .flatMap(partial -> partial.columns().stream())
-        .anyMatch(column ->
-            column instanceof TextVector states
-                && IntStream.range(0, states.size())
-                    .anyMatch(row -> states.getLength(row) > maxBytes));
+    long largeRowBytes = 0;
+    for (Batch partial : partials) {
+      long minBytes = partial.estimateBytes() / LARGE_GROUP_DIVISOR;
+      for (Vector column : partial.columns()) {
+        if (column instanceof TextVector states) {
+          largeRowBytes +=
+              IntStream.range(0, states.size())
+                  .mapToLong(states::getLength)
+                  .filter(length -> length > minBytes)
+                  .sum();
+        }
+      }
+    }
+    return largeRowBytes > Batch.sumBytes(partials) / LARGE_GROUP_DIVISOR;
   }
 
   public static boolean canSplitByValue(ScanOutput.Groups groups) {

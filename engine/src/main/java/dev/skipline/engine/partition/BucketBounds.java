@@ -4,10 +4,9 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
-import dev.skipline.storage.io.LittleEndian;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +101,10 @@ public final class BucketBounds {
         }
       }
     }
-    return new Batch(1, List.of(new TextVector(1, Arrays.copyOf(bytes, offset), new int[1], new int[] {offset}, null)));
+    return new Batch(
+        1,
+        List.of(
+            new TextVector(1, Arrays.copyOf(bytes, offset), new int[1], new int[] {offset}, null)));
   }
 
   private long findUsedBuckets(int first) {

@@ -28,7 +28,10 @@ record BucketedGroupsReader(PartPruner pruner, List<PartRead> reads, TopGroupsQu
 
   private static final int MAX_BUCKET_COUNT = 1 << 20;
 
-  /** The fewest rows for which a bucket count was too low, by plan key and bucket count. It only selects the plan. */
+  /**
+   * The fewest rows for which a bucket count was too low, by plan key and bucket count. It only
+   * selects the plan.
+   */
   private static final Cache<List<Object>, Long> FAILED_ROW_COUNTS =
       TopGroupsReader.createPlanCache();
 
@@ -40,7 +43,9 @@ record BucketedGroupsReader(PartPruner pruner, List<PartRead> reads, TopGroupsQu
       return null;
     }
     // The node count sets no limit: a node sends at most a byte per row, far less than its groups.
-    int maxBucketCount = Integer.highestOneBit(Math.clamp(rowCount / ROWS_PER_BUCKET, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT));
+    int maxBucketCount =
+        Integer.highestOneBit(
+            Math.clamp(rowCount / ROWS_PER_BUCKET, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT));
     for (int bucketCount = MIN_BUCKET_COUNT; bucketCount < maxBucketCount; bucketCount *= 4) {
       List<Object> key = List.of(top.createPlanKey(pruner.table()), bucketCount);
       Long failedRowCount = FAILED_ROW_COUNTS.getIfPresent(key);

@@ -33,9 +33,12 @@ final class GroupCollector implements AutoCloseable {
 
   private long largestPartialBytes;
 
-  /** With {@code requiresOneTable}, it throws TOO_MANY_GROUPS once the groups outgrow a hash table. */
-  GroupCollector(PartPruner pruner, ResultCache cache, ScanOutput.Groups groups, boolean requiresOneTable) {
-this.requiresOneTable = requiresOneTable;
+  /**
+   * With {@code requiresOneTable}, it throws TOO_MANY_GROUPS once the groups outgrow a hash table.
+   */
+  GroupCollector(
+      PartPruner pruner, ResultCache cache, ScanOutput.Groups groups, boolean requiresOneTable) {
+    this.requiresOneTable = requiresOneTable;
     cacheableBytes = 4 * cache.getMaxEntryBytes();
     this.pruner = pruner;
     this.context = pruner.context();
@@ -57,8 +60,7 @@ this.requiresOneTable = requiresOneTable;
             ? addThroughCache(unanswered, output)
             : unanswered;
     if (!uncached.isEmpty()) {
-      drainStream(
-          pruner.startScan(uncached, output), partial -> mergePartial(partial.batch()));
+      drainStream(pruner.startScan(uncached, output), partial -> mergePartial(partial.batch()));
     }
   }
 

@@ -68,14 +68,14 @@ record TopGroupsReader(
             return leading;
           }
         } else {
-        // Collected values are too large for the broker, so this scan only counts the groups.
-        if (rollups.steps().isEmpty() && rowCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
-          var _ =
-              findCandidates(
-                  new ScanOutput.Groups(groups.keys(), List.of(AggregateCall.COUNT_ROWS)),
-                  new GroupRanking(groups.keys().size(), false, false, 1));
-        }
-        return null;
+          // Collected values are too large for the broker, so this scan only counts the groups.
+          if (rollups.steps().isEmpty() && rowCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
+            var _ =
+                findCandidates(
+                    new ScanOutput.Groups(groups.keys(), List.of(AggregateCall.COUNT_ROWS)),
+                    new GroupRanking(groups.keys().size(), false, false, 1));
+          }
+          return null;
         }
       } catch (SqlException failure) {
         if (failure.getState() != SqlState.TOO_MANY_GROUPS) {
