@@ -34,8 +34,7 @@ record PartitionMerge(
   private static final Semaphore CORES =
       new Semaphore(Runtime.getRuntime().availableProcessors(), true);
 
-  /** A source that sends nothing for this long, not even the answer to a ping, counts as lost. */
-  private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
 
   private static final long POLL_MILLIS = 100;
 
@@ -83,7 +82,7 @@ record PartitionMerge(
             .partition()
             .thenApply(_ -> true)
             .completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS))) {
-      if (client.getBulkSilenceNanos(fetch.source().address()) > MAX_SILENCE_NANOS) {
+      if (client.getBulkSilenceNanos(fetch.source().address()) > ReadProtocol.MAX_SOURCE_SILENCE.toNanos()) {
         throw SqlException.of(
             SqlState.CLUSTER_UNAVAILABLE, "node %s is silent", fetch.source().address());
       }

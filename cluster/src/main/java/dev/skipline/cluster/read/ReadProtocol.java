@@ -42,6 +42,9 @@ public final class ReadProtocol {
   /** The time after which a node drops a held result that was neither fetched nor renewed. */
   public static final Duration HELD_RESULT_TIMEOUT = Duration.ofSeconds(30);
 
+  /** A merge source that sends nothing for this long, not even the answer to a ping, is lost. */
+  public static final Duration MAX_SOURCE_SILENCE = Duration.ofSeconds(2);
+
   private ReadProtocol() {}
 
   /** All of one query's chunks on one node. */

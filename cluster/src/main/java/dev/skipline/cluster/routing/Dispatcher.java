@@ -68,6 +68,9 @@ final class Dispatcher<T> implements AutoCloseable {
       return false;
     }
 
+    /** Runs while replies are awaited, and throws if the requests can no longer succeed. */
+    default void checkInputs() {}
+
     CompletableFuture<Reply> sendRequest(NodeAddress address, List<T> tasks);
   }
 
@@ -152,6 +155,7 @@ final class Dispatcher<T> implements AutoCloseable {
   @Nullable Accepted<T> awaitReply() {
     while (remainingTaskCount > 0) {
       context.checkCancellation();
+      protocol.checkInputs();
       while (running.size() < maxRequestCount && !unsent.isEmpty()) {
         sendAttempt(unsent.removeFirst());
       }

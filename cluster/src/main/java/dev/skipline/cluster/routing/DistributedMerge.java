@@ -2,6 +2,7 @@ package dev.skipline.cluster.routing;
 
 import dev.skipline.cluster.read.ReadProtocol;
 import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.core.error.SqlException;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialPartitioner;
 import dev.skipline.engine.memory.MemoryReservation;
@@ -44,16 +45,17 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
   private final Router router;
   private final GroupQuery query;
   private final boolean splitsByValue;
-  private final List<ReadProtocol.Source> sources;
+  private final List<RemoteResult> sources;
   private final List<List<Batch>> brokerPartitions;
   private final List<Integer> nodeIds;
   private final Set<Integer> assignedPartitions = new HashSet<>();
+  private @Nullable UUID silentResultId;
 
   private DistributedMerge(
       Router router,
       GroupQuery query,
       boolean splitsByValue,
-      List<ReadProtocol.Source> sources,
+      List<RemoteResult> sources,
       List<List<Batch>> brokerPartitions) {
     this.router = router;
     this.query =
@@ -97,7 +99,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
                     router,
                     query,
                     byValue,
-                    scan.listSources(),
+                    scan.listRemoteResults(),
                     PartialPartitioner.partitionPartials(
                         query.groups(), partials, partitionCount, byValue))
                 .collectResults(results, context);
@@ -128,6 +130,21 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
         }
       }
       return null;
+    } catch (SqlException failure) {
+      if (silentResultId == null) {
+        throw failure;
+      }
+      return silentResultId;
+    }
+  }
+
+  @Override
+  public void checkInputs() {
+    for (RemoteResult source : sources) {
+      if (source.isLost(router)) {
+        silentResultId = source.held().resultId();
+        throw source.createLossError();
+      }
     }
   }
 
@@ -180,7 +197,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
                 partition,
                 brokerPartitions.size(),
                 splitsByValue,
-                sources,
+                sources.stream().map(source -> source.toSource(ReadProtocol.Source.ALL_RESULTS)).toList(),
                 brokerPartitions.get(partition)),
             Dispatcher.REQUEST_TIMEOUT);
   }

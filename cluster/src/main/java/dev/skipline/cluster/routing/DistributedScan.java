@@ -273,10 +273,8 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     return remoteResults.values().stream().mapToLong(result -> result.held().sumBytes()).sum();
   }
 
-  List<ReadProtocol.Source> listSources() {
-    return remoteResults.values().stream()
-        .map(result -> result.toSource(ReadProtocol.Source.ALL_RESULTS))
-        .toList();
+  List<RemoteResult> listRemoteResults() {
+    return List.copyOf(remoteResults.values());
   }
 
   /**

@@ -60,12 +60,14 @@ final class PartialCombiner implements Dispatcher.Protocol<PartialCombiner.Bundl
 
   private final Router router;
   private final ScanOutput.Groups groups;
+  private final Collection<RemoteResult> results;
   private final List<Bundle> bundles;
   private final long maxOutputBytes;
 
   PartialCombiner(Router router, ScanOutput.Groups groups, Collection<RemoteResult> results) {
     this.router = router;
     this.groups = groups;
+    this.results = results;
     Map<Integer, List<Bundle>> bundlesByGroup = new TreeMap<>();
     // Bundling neighbours limits each node to few peers, whose connections it then reuses.
     results.stream()
@@ -152,6 +154,15 @@ final class PartialCombiner implements Dispatcher.Protocol<PartialCombiner.Bundl
       return true;
     }
     return sizes.getSum() > maxOutputBytes;
+  }
+
+  @Override
+  public void checkInputs() {
+    for (RemoteResult result : results) {
+      if (result.isLost(router)) {
+        throw result.createLossError();
+      }
+    }
   }
 
   /** Accepting a reference ends the attempt. */

@@ -78,7 +78,8 @@ final class ReadCluster implements AutoCloseable {
   private final List<StorageNodeInfo> nodes = new ArrayList<>();
   private final int valueCount;
   private final List<RpcServer> servers = new ArrayList<>();
-  private final List<Runnable> closers = new ArrayList<>();
+  private final List<PausableProxy> proxies = new ArrayList<>();
+private final List<Runnable> closers = new ArrayList<>();
 
   ReadCluster(Path directory, int partCount, int rowsPerPart, Duration heldResultTimeout)
       throws IOException {
@@ -109,9 +110,10 @@ final class ReadCluster implements AutoCloseable {
               _ -> scansByNodeId.add(scanningNodeId));
       stores.add(store);
       servers.add(server);
-      closers.addAll(List.of(server::close, reads::close, scrubber::close));
-      NodeAddress address = new NodeAddress("localhost", server.listen("localhost", 0));
-      nodes.add(new StorageNodeInfo(nodeId, address, "zone", NodeHealth.UP, false));
+      PausableProxy proxy = new PausableProxy(server.listen("localhost", 0));
+proxies.add(proxy);
+closers.addAll(List.of(proxy::close, server::close, reads::close, scrubber::close));
+nodes.add(new StorageNodeInfo(nodeId, proxy.getAddress(), "zone", NodeHealth.UP, false));
     }
     router.updateNodes(nodes);
     storage = new RemotePartStorage(router, 1 << 20);
@@ -261,8 +263,14 @@ final class ReadCluster implements AutoCloseable {
 
   /** Closes the node's sockets, as the kernel does for a killed process. */
   void disconnectNode(int nodeId) {
-    servers.get(nodeId).close();
-  }
+    proxies.get(nodeId).close();
+servers.get(nodeId).close();
+}
+
+/** Leaves the node's sockets open and silent, as those of a stopped process are. */
+void pauseNode(int nodeId) {
+proxies.get(nodeId).pauseTraffic();
+}
 
   @Override
   public void close() {

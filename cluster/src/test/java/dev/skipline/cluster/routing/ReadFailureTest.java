@@ -27,6 +27,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
+import static java.util.Objects.requireNonNull;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.engine.plan.ScanStatistics;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -41,6 +45,9 @@ import org.junit.jupiter.api.io.TempDir;
 class ReadFailureTest {
   /** Enough groups per part for a distributed merge. */
   private static final int LARGE_PART_ROWS = 1_000_000;
+
+  /** Less than the 15 s after which a silent connection is closed. */
+  private static final Duration MAX_STALL = Duration.ofSeconds(12);
 
   @TempDir Path directory;
 
@@ -75,15 +82,60 @@ class ReadFailureTest {
   }
 
   @Test
+  void repeatsScansOfPausedNodes() throws Exception {
+    try (ReadCluster cluster =
+            new ReadCluster(directory, 24, LARGE_PART_ROWS, ReadProtocol.HELD_RESULT_TIMEOUT);
+        ScanStream scan = holdPartialsOnNodes(cluster)) {
+      int initialScanCount = cluster.getScanCount();
+      cluster.listNodeIdsByScanCount().subList(0, 2).forEach(cluster::pauseNode);
+      cluster.assertCountsByValue(mergePartials(scan));
+      assertThat(cluster.getScanCount()).isGreaterThan(initialScanCount);
+    }
+  }
+
+  /** The broker cannot detect this loss if only the link between two storage nodes has failed. */
+  @Test
+  void mergingNodeReportsSilentSourceAsLost() throws Exception {
+    try (ReadCluster cluster = new ReadCluster(directory, 1, 1, ReadProtocol.HELD_RESULT_TIMEOUT)) {
+      cluster.pauseNode(0);
+      var source = new ReadProtocol.Source(requireNonNull(cluster.router.findNode(0)).address, UUID.randomUUID(), 0);
+      var query = new GroupQuery(ReadCluster.countByValue(), List.of(), ScanOutput.NO_LIMIT);
+      long startNanos = System.nanoTime();
+      ReadProtocol.Reply reply = cluster.client.callBlocking(
+          requireNonNull(cluster.router.findNode(1)).address,
+          ReadProtocol.MERGE,
+          new ReadProtocol.MergeRequest(query, true, 0, 1, false, List.of(source), List.of()),
+          MAX_STALL);
+      assertThat(reply.body()).isEqualTo(new ReadProtocol.SourceLost(source.resultId()));
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(ReadProtocol.MAX_SOURCE_SILENCE);
+    }
+  }
+
+  /** The only candidate for the merge is its source, so no node reports the loss. */
+  @Test
+  void combinerStopsWaitingForPausedNode() throws Exception {
+    try (ReadCluster cluster = new ReadCluster(directory, 1, 1, ReadProtocol.HELD_RESULT_TIMEOUT)) {
+      cluster.pauseNode(0);
+      RemoteResult result = new RemoteResult(
+          requireNonNull(cluster.router.findNode(0)),
+          new ReadProtocol.Held(UUID.randomUUID(), new long[] {1}, false, ScanStatistics.ZERO),
+          List.of(new ScanTask(cluster.parts.getFirst(), 0, new int[1], Filter.ALL, 1, 0)));
+      var combiner = new PartialCombiner(cluster.router, ReadCluster.countByValue(), List.of(result));
+      assertThat(CompletableFuture.supplyAsync(() -> combiner.combinePartials(ReadCluster.createContext()) == null))
+          .succeedsWithin(MAX_STALL).isEqualTo(true);
+    }
+  }
+
+  @Test
   void mergesAfterEveryNodeHasLostItsPartials() throws Exception {
     try (ReadCluster cluster =
             new ReadCluster(directory, 24, LARGE_PART_ROWS, ReadProtocol.HELD_RESULT_TIMEOUT);
         ScanStream scan = holdPartialsOnNodes(cluster)) {
-      for (ReadProtocol.Source source : ((DistributedScan) scan).listSources()) {
-        cluster.client.callBlocking(
-            source.address(),
-            ReadProtocol.DISCARD_RESULT,
-            source.resultId(),
+      for (RemoteResult result : ((DistributedScan) scan).listRemoteResults()) {
+cluster.client.callBlocking(
+result.node().address,
+ReadProtocol.DISCARD_RESULT,
+result.held().resultId(),
             Duration.ofSeconds(30));
       }
       cluster.assertCountsByValue(mergePartials(scan));

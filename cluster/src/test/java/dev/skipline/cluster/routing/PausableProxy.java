@@ -1,0 +1,58 @@
+package dev.skipline.cluster.routing;
+
+import dev.skipline.cluster.rpc.NodeAddress;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Forwards loopback connections to a port. Once paused, it keeps them open and drops all bytes. */
+final class PausableProxy implements AutoCloseable {
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private volatile boolean isPaused;
+
+  PausableProxy(int targetPort) throws IOException {
+    var _ = threads.submit(() -> {
+      while (true) {
+        Socket client = listener.accept();
+        Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+        forwardBytes(client, server);
+        forwardBytes(server, client);
+      }
+    });
+  }
+
+  private void forwardBytes(Socket source, Socket target) {
+    var _ = threads.submit(() -> {
+      try (source; target) {
+        byte[] buffer = new byte[1 << 16];
+        for (int count = 0; count >= 0; count = source.getInputStream().read(buffer)) {
+          target.getOutputStream().write(buffer, 0, isPaused ? 0 : count);
+        }
+      }
+      return null;
+    });
+  }
+
+  NodeAddress getAddress() {
+    return new NodeAddress("localhost", listener.getLocalPort());
+  }
+
+  void pauseTraffic() {
+    isPaused = true;
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    try {
+      listener.close();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}
