@@ -88,6 +88,8 @@ class TopGroupsTest {
       }
       String template = "SELECT %s, count(*), max(huge) FROM d GROUP BY 1 ORDER BY 2 DESC LIMIT 20";
       assertThat(countRowsRead(cluster, template.formatted("steady"))).isEqualTo(ROW_COUNT);
+      assertThat(cluster.queryRows("SELECT max(bounded_top_groups) FROM system.queries"))
+          .containsExactly("1");
       assertThat(countRowsRead(cluster, template.formatted("drifting")))
           .as("candidates that a day has omitted are read again")
           .isBetween(ROW_COUNT + 1L, 2L * ROW_COUNT);

@@ -34,8 +34,6 @@ record PartitionMerge(
   private static final Semaphore CORES =
       new Semaphore(Runtime.getRuntime().availableProcessors(), true);
 
-
-
   private static final long POLL_MILLIS = 100;
 
   private record Fetch(
@@ -82,7 +80,8 @@ record PartitionMerge(
             .partition()
             .thenApply(_ -> true)
             .completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS))) {
-      if (client.getBulkSilenceNanos(fetch.source().address()) > ReadProtocol.MAX_SOURCE_SILENCE.toNanos()) {
+      if (client.getBulkSilenceNanos(fetch.source().address())
+          > ReadProtocol.MAX_SOURCE_SILENCE.toNanos()) {
         throw SqlException.of(
             SqlState.CLUSTER_UNAVAILABLE, "node %s is silent", fetch.source().address());
       }

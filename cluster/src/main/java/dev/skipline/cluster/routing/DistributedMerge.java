@@ -197,7 +197,9 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
                 partition,
                 brokerPartitions.size(),
                 splitsByValue,
-                sources.stream().map(source -> source.toSource(ReadProtocol.Source.ALL_RESULTS)).toList(),
+                sources.stream()
+                    .map(source -> source.toSource(ReadProtocol.Source.ALL_RESULTS))
+                    .toList(),
                 brokerPartitions.get(partition)),
             Dispatcher.REQUEST_TIMEOUT);
   }

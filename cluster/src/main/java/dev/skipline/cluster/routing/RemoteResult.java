@@ -1,16 +1,17 @@
 package dev.skipline.cluster.routing;
 
 import dev.skipline.cluster.read.ReadProtocol;
-import dev.skipline.planner.access.ScanTask;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.planner.access.ScanTask;
 import java.util.List;
 
 /** The partial aggregates of {@code tasks}, held on the node that computed them. */
 record RemoteResult(RoutedNode node, ReadProtocol.Held held, List<ScanTask> tasks) {
   /** The broker checks this too, because the merging nodes may be as silent as the source. */
   boolean isLost(Router router) {
-    return router.getClient().getSilenceNanos(node.address) > ReadProtocol.MAX_SOURCE_SILENCE.toNanos();
+    return router.getClient().getSilenceNanos(node.address)
+        > ReadProtocol.MAX_SOURCE_SILENCE.toNanos();
   }
 
   SqlException createLossError() {

@@ -16,26 +16,29 @@ final class PausableProxy implements AutoCloseable {
   private volatile boolean isPaused;
 
   PausableProxy(int targetPort) throws IOException {
-    var _ = threads.submit(() -> {
-      while (true) {
-        Socket client = listener.accept();
-        Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
-        forwardBytes(client, server);
-        forwardBytes(server, client);
-      }
-    });
+    var _ =
+        threads.submit(() -> {
+          while (true) {
+            Socket client = listener.accept();
+            Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+            forwardBytes(client, server);
+            forwardBytes(server, client);
+          }
+        });
   }
 
   private void forwardBytes(Socket source, Socket target) {
-    var _ = threads.submit(() -> {
-      try (source; target) {
-        byte[] buffer = new byte[1 << 16];
-        for (int count = 0; count >= 0; count = source.getInputStream().read(buffer)) {
-          target.getOutputStream().write(buffer, 0, isPaused ? 0 : count);
-        }
-      }
-      return null;
-    });
+    var _ =
+        threads.submit(() -> {
+          try (source;
+              target) {
+            byte[] buffer = new byte[1 << 16];
+            for (int count = 0; count >= 0; count = source.getInputStream().read(buffer)) {
+              target.getOutputStream().write(buffer, 0, isPaused ? 0 : count);
+            }
+          }
+          return null;
+        });
   }
 
   NodeAddress getAddress() {

@@ -79,7 +79,7 @@ final class ReadCluster implements AutoCloseable {
   private final int valueCount;
   private final List<RpcServer> servers = new ArrayList<>();
   private final List<PausableProxy> proxies = new ArrayList<>();
-private final List<Runnable> closers = new ArrayList<>();
+  private final List<Runnable> closers = new ArrayList<>();
 
   ReadCluster(Path directory, int partCount, int rowsPerPart, Duration heldResultTimeout)
       throws IOException {
@@ -111,9 +111,9 @@ private final List<Runnable> closers = new ArrayList<>();
       stores.add(store);
       servers.add(server);
       PausableProxy proxy = new PausableProxy(server.listen("localhost", 0));
-proxies.add(proxy);
-closers.addAll(List.of(proxy::close, server::close, reads::close, scrubber::close));
-nodes.add(new StorageNodeInfo(nodeId, proxy.getAddress(), "zone", NodeHealth.UP, false));
+      proxies.add(proxy);
+      closers.addAll(List.of(proxy::close, server::close, reads::close, scrubber::close));
+      nodes.add(new StorageNodeInfo(nodeId, proxy.getAddress(), "zone", NodeHealth.UP, false));
     }
     router.updateNodes(nodes);
     storage = new RemotePartStorage(router, 1 << 20);
@@ -264,13 +264,13 @@ nodes.add(new StorageNodeInfo(nodeId, proxy.getAddress(), "zone", NodeHealth.UP,
   /** Closes the node's sockets, as the kernel does for a killed process. */
   void disconnectNode(int nodeId) {
     proxies.get(nodeId).close();
-servers.get(nodeId).close();
-}
+    servers.get(nodeId).close();
+  }
 
-/** Leaves the node's sockets open and silent, as those of a stopped process are. */
-void pauseNode(int nodeId) {
-proxies.get(nodeId).pauseTraffic();
-}
+  /** Leaves the node's sockets open and silent, as those of a stopped process are. */
+  void pauseNode(int nodeId) {
+    proxies.get(nodeId).pauseTraffic();
+  }
 
   @Override
   public void close() {

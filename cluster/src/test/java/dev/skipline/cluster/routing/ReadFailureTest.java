@@ -1,5 +1,6 @@
 package dev.skipline.cluster.routing;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,8 +9,10 @@ import dev.skipline.cluster.store.FileStore;
 import dev.skipline.cluster.store.LocalFile;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.filter.Filter;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.planner.access.PartStorage;
 import dev.skipline.planner.access.PartSynopses;
@@ -27,11 +30,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.UUID;
-import static java.util.Objects.requireNonNull;
-import dev.skipline.core.filter.Filter;
-import dev.skipline.engine.plan.ScanStatistics;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -98,16 +98,20 @@ class ReadFailureTest {
   void mergingNodeReportsSilentSourceAsLost() throws Exception {
     try (ReadCluster cluster = new ReadCluster(directory, 1, 1, ReadProtocol.HELD_RESULT_TIMEOUT)) {
       cluster.pauseNode(0);
-      var source = new ReadProtocol.Source(requireNonNull(cluster.router.findNode(0)).address, UUID.randomUUID(), 0);
+      var source =
+          new ReadProtocol.Source(
+              requireNonNull(cluster.router.findNode(0)).address, UUID.randomUUID(), 0);
       var query = new GroupQuery(ReadCluster.countByValue(), List.of(), ScanOutput.NO_LIMIT);
       long startNanos = System.nanoTime();
-      ReadProtocol.Reply reply = cluster.client.callBlocking(
-          requireNonNull(cluster.router.findNode(1)).address,
-          ReadProtocol.MERGE,
-          new ReadProtocol.MergeRequest(query, true, 0, 1, false, List.of(source), List.of()),
-          MAX_STALL);
+      ReadProtocol.Reply reply =
+          cluster.client.callBlocking(
+              requireNonNull(cluster.router.findNode(1)).address,
+              ReadProtocol.MERGE,
+              new ReadProtocol.MergeRequest(query, true, 0, 1, false, List.of(source), List.of()),
+              MAX_STALL);
       assertThat(reply.body()).isEqualTo(new ReadProtocol.SourceLost(source.resultId()));
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(ReadProtocol.MAX_SOURCE_SILENCE);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(ReadProtocol.MAX_SOURCE_SILENCE);
     }
   }
 
@@ -116,13 +120,18 @@ class ReadFailureTest {
   void combinerStopsWaitingForPausedNode() throws Exception {
     try (ReadCluster cluster = new ReadCluster(directory, 1, 1, ReadProtocol.HELD_RESULT_TIMEOUT)) {
       cluster.pauseNode(0);
-      RemoteResult result = new RemoteResult(
-          requireNonNull(cluster.router.findNode(0)),
-          new ReadProtocol.Held(UUID.randomUUID(), new long[] {1}, false, ScanStatistics.ZERO),
-          List.of(new ScanTask(cluster.parts.getFirst(), 0, new int[1], Filter.ALL, 1, 0)));
-      var combiner = new PartialCombiner(cluster.router, ReadCluster.countByValue(), List.of(result));
-      assertThat(CompletableFuture.supplyAsync(() -> combiner.combinePartials(ReadCluster.createContext()) == null))
-          .succeedsWithin(MAX_STALL).isEqualTo(true);
+      RemoteResult result =
+          new RemoteResult(
+              requireNonNull(cluster.router.findNode(0)),
+              new ReadProtocol.Held(UUID.randomUUID(), new long[] {1}, false, ScanStatistics.ZERO),
+              List.of(new ScanTask(cluster.parts.getFirst(), 0, new int[1], Filter.ALL, 1, 0)));
+      var combiner =
+          new PartialCombiner(cluster.router, ReadCluster.countByValue(), List.of(result));
+      assertThat(
+              CompletableFuture.supplyAsync(
+                  () -> combiner.combinePartials(ReadCluster.createContext()) == null))
+          .succeedsWithin(MAX_STALL)
+          .isEqualTo(true);
     }
   }
 
@@ -132,10 +141,10 @@ class ReadFailureTest {
             new ReadCluster(directory, 24, LARGE_PART_ROWS, ReadProtocol.HELD_RESULT_TIMEOUT);
         ScanStream scan = holdPartialsOnNodes(cluster)) {
       for (RemoteResult result : ((DistributedScan) scan).listRemoteResults()) {
-cluster.client.callBlocking(
-result.node().address,
-ReadProtocol.DISCARD_RESULT,
-result.held().resultId(),
+        cluster.client.callBlocking(
+            result.node().address,
+            ReadProtocol.DISCARD_RESULT,
+            result.held().resultId(),
             Duration.ofSeconds(30));
       }
       cluster.assertCountsByValue(mergePartials(scan));

@@ -46,8 +46,10 @@ public final class TruncatedPartials {
    * @param partials their partial batches, without the additional columns
    * @param isComplete whether no source has omitted any of them
    * @param maxExcludedWeight a bound on the weight of all other groups
+   * @param isTruncated whether a source has omitted any group
    */
-  public record Candidates(List<Batch> partials, boolean isComplete, long maxExcludedWeight) {}
+  public record Candidates(
+      List<Batch> partials, boolean isComplete, long maxExcludedWeight, boolean isTruncated) {}
 
   private TruncatedPartials() {}
 
@@ -139,7 +141,7 @@ public final class TruncatedPartials {
               maxWeights,
               minWeight));
     }
-    return new Candidates(candidates, isComplete, maxExcludedWeight);
+    return new Candidates(candidates, isComplete, maxExcludedWeight, totalBound > 0);
   }
 
   /** Returns the weights in a new array. NULL and sums beyond a long become its extremes. */

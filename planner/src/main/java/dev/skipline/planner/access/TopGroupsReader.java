@@ -15,6 +15,7 @@ import dev.skipline.engine.aggregate.TruncatedPartials;
 import dev.skipline.engine.plan.GroupRanking;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.planner.database.QueryStatistics;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -106,14 +107,26 @@ record TopGroupsReader(
     if (candidates == null) {
       return null;
     }
-    if (candidates.isComplete()) {
-      try (PartialMerger merger =
-          new PartialMerger(top.query().groups(), pruner.context().getMemory())) {
-        candidates.partials().forEach(merger::addPartial);
-        return top.query().buildFinalBatches(merger, pruner.context());
-      }
+    List<Batch> groups =
+        candidates.isComplete() ? mergeCandidates(candidates) : rereadCandidates(candidates);
+    if (groups != null && candidates.isTruncated()) {
+      pruner.context().getStatistics().addCount(QueryStatistics.Counter.BOUNDED_TOP_GROUPS, 1);
     }
-    // Typically the key is clustered, so that some sources lack it and a filter on it prunes well.
+    return groups;
+  }
+
+  private List<Batch> mergeCandidates(TruncatedPartials.Candidates candidates) {
+    try (PartialMerger merger =
+        new PartialMerger(top.query().groups(), pruner.context().getMemory())) {
+      candidates.partials().forEach(merger::addPartial);
+      return top.query().buildFinalBatches(merger, pruner.context());
+    }
+  }
+
+  /**
+   * Typically the key is clustered, so that some sources lack it and a filter on it prunes well.
+   */
+  private @Nullable List<Batch> rereadCandidates(TruncatedPartials.Candidates candidates) {
     List<Expression> conjuncts = createKeyConjuncts(candidates.partials());
     if (conjuncts.isEmpty()) {
       return null;

@@ -32,6 +32,7 @@ public final class QueryStatistics {
     HEDGES,
     COMBINED_PARTIALS,
     MERGE_PARTITIONS,
+    BOUNDED_TOP_GROUPS,
     PLANNING_NANOS
   }
 

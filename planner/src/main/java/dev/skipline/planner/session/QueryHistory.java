@@ -51,7 +51,8 @@ final class QueryHistory {
         state text, sqlstate text, query text, load_version bigint, row_count bigint,
         chunks_total bigint, chunks_read bigint, rows_total bigint, rows_read bigint,
         bytes_read bigint, cache_hits bigint, nodes_contacted int, projections text,
-        retries bigint, hedges bigint, merge_partitions bigint, shared_cache_hits bigint, combined_partials bigint
+        retries bigint, hedges bigint, merge_partitions bigint, shared_cache_hits bigint, combined_partials bigint,
+        bounded_top_groups bigint
         """,
         session ->
             Stream.concat(
@@ -96,6 +97,7 @@ final class QueryHistory {
         statistics.getCount(Counter.HEDGES),
         statistics.getCount(Counter.MERGE_PARTITIONS),
         statistics.getCount(Counter.SHARED_CACHE_HITS),
-        statistics.getCount(Counter.COMBINED_PARTIALS));
+        statistics.getCount(Counter.COMBINED_PARTIALS),
+        statistics.getCount(Counter.BOUNDED_TOP_GROUPS));
   }
 }
