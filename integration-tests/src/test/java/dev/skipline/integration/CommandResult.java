@@ -54,10 +54,13 @@ public record CommandResult(int exitStatus, String output, String errors) {
   public static ProcessBuilder buildSkiplineCommand(String... arguments) {
     boolean isBenchmark = Set.of("generate", "bench", "demo").contains(arguments[0]);
     List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    // Client commands run without the module, because the JVM prints a warning for it.
+    if (isBenchmark || arguments[0].equals("server")) {
+      command.add("--add-modules=jdk.incubator.vector");
+    }
     Collections.addAll(
         command,
-        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-        "--add-modules=jdk.incubator.vector",
         "--enable-native-access=ALL-UNNAMED",
         "-XX:+UseSerialGC",
         "-Xmx1g",

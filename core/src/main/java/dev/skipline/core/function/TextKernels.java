@@ -14,6 +14,8 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import java.util.Arrays;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,9 +73,20 @@ final class TextKernels {
   private static Kernel createCaseConversion(char firstLetter) {
     return (arguments, rowCount) -> {
       TextVector output = concatenateRows(arguments, rowCount, arguments[0].nulls());
-      Utf8Text.flipCase(output.bytes(), firstLetter);
+      flipCase(output.bytes(), firstLetter);
       return output;
     };
+  }
+
+  /** Flips the case of the 26 ASCII letters that start at {@code firstLetter}. */
+  private static void flipCase(byte[] bytes, char firstLetter) {
+    var species = ByteVector.SPECIES_PREFERRED;
+    for (int offset = 0; offset < bytes.length; offset += species.length()) {
+      var inRange = species.indexInRange(offset, bytes.length);
+      ByteVector text = ByteVector.fromArray(species, bytes, offset, inRange);
+      var isLetter = text.sub((byte) firstLetter).compare(VectorOperators.ULT, (byte) 26);
+      text.lanewise(VectorOperators.XOR, (byte) 0x20, isLetter).intoArray(bytes, offset, inRange);
+    }
   }
 
   private static Kernel createLength(boolean countsCharacters) {

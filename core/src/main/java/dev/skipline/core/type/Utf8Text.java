@@ -1,8 +1,5 @@
 package dev.skipline.core.type;
 
-import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.VectorOperators;
-
 /** Operations on the bytes of well-formed UTF-8. */
 public final class Utf8Text {
   private Utf8Text() {}
@@ -40,17 +37,6 @@ public final class Utf8Text {
       } while (position < end && isContinuationByte(bytes[position]));
     }
     return position;
-  }
-
-  /** Flips the case of the 26 ASCII letters that start at {@code firstLetter}. */
-  public static void flipCase(byte[] bytes, char firstLetter) {
-    var species = ByteVector.SPECIES_PREFERRED;
-    for (int offset = 0; offset < bytes.length; offset += species.length()) {
-      var inRange = species.indexInRange(offset, bytes.length);
-      ByteVector text = ByteVector.fromArray(species, bytes, offset, inRange);
-      var isLetter = text.sub((byte) firstLetter).compare(VectorOperators.ULT, (byte) 26);
-      text.lanewise(VectorOperators.XOR, (byte) 0x20, isLetter).intoArray(bytes, offset, inRange);
-    }
   }
 
   /** Whether every byte is from 1 to 127. The result may be false near the end of the array. */
