@@ -114,7 +114,11 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     return new Reply(reply.toByteArray(), fences.getTokens());
   }
 
-  Reply handleAppendEntries(Envelope envelope) throws IOException {
+  /**
+   * Runs one append at a time. Ratis takes an append for a duplicate if an unflushed one has the
+   * same first index, and acknowledges it unstored, even if it is longer or of a later term.
+   */
+  synchronized Reply handleAppendEntries(Envelope envelope) throws IOException {
     AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(envelope.message());
     checkFloor(acceptsLeader(request.getLeaderTerm()));
     AppendEntriesReplyProto reply = requireNonNull(server).appendEntries(request);
