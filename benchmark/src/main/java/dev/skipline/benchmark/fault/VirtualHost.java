@@ -68,6 +68,7 @@ final class VirtualHost {
                 "-Xmx640m",
                 "-XX:ActiveProcessorCount=2",
                 "-XX:TieredStopAtLevel=" + (role == Role.CATALOG ? 1 : 4),
+                role == Role.BROKER ? "-XX:+UseZGC" : "-XX:+UseG1GC",
                 "-XX:-UsePerfData",
                 "-ea:dev.skipline..."),
             Main.class));

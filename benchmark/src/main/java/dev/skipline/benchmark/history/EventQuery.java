@@ -24,6 +24,7 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
   private static final int TOP_ROW_COUNT = 10;
   private static final int SAMPLED_GROUP_COUNT = 2000;
   private static final int DEVICE_MODULUS = 130_000;
+  private static final long QUOTIENT_DIVIDEND = 1L << 44;
   private static final List<Shape> SMALL_SHAPES =
       List.copyOf(EnumSet.range(Shape.TOTALS, Shape.ALL_ROWS));
 
@@ -53,6 +54,10 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
     BY_LOAD,
     TOP_ROWS,
     ALL_ROWS,
+    /** Minimums and maximums, for which scans skip the values that cannot change them. */
+    EXTREMES_BY_CATEGORY,
+    /** The greatest sums by a skewed key, whose light groups the nodes omit. */
+    TOP_QUOTIENTS,
     /** The devices with the greatest sums, which the planner finds from bounds. */
     TOP_DEVICES,
     /** The devices with the greatest single amounts, which takes a merge of all groups. */
@@ -104,6 +109,9 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
           loadCount / 3 % EventTable.SITE_COUNT,
           Shape.BY_CATEGORY);
     }
+    if (random.nextInt(60) == 0) {
+      return sampleSlidingWindow(table, random);
+    }
     Selection selection =
         List.of(Selection.values()).get(random.nextInt(Selection.values().length));
     Shape shape = SMALL_SHAPES.get(random.nextInt(SMALL_SHAPES.size()));
@@ -139,6 +147,17 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
         shape);
   }
 
+  /** Both edges cut the same part, so a cache can supply only the whole hours between them. */
+  private static EventQuery sampleSlidingWindow(EventTable table, SplittableRandom random) {
+    long start = table.getDenseStartSecond();
+    return new EventQuery(
+        start + random.nextInt(60, 7200),
+        start + EventTable.DENSE_HOUR_COUNT * 3600 - random.nextInt(60, 7200),
+        random.nextBoolean() ? Selection.ALL : Selection.CATEGORY,
+        0,
+        random.nextBoolean() ? Shape.EXTREMES_BY_CATEGORY : Shape.TOP_QUOTIENTS);
+  }
+
   String renderSql(String table) {
     String source =
         " FROM %s WHERE event_time >= '%s' AND event_time < '%s'"
@@ -153,6 +172,7 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
             };
     String totals = "count(*), coalesce(sum(amount), 0)" + source;
     String groups = ", min(token), max(token), " + totals + " GROUP BY 2 ORDER BY ";
+    String topGroups = groups + "sum(amount) DESC, 2 LIMIT " + TOP_ROW_COUNT;
     String sampledGroups = groups + "max(amount) DESC, 2 LIMIT " + SAMPLED_GROUP_COUNT;
     return "SELECT load_version(), "
         + switch (shape) {
@@ -163,7 +183,9 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
           case TOP_ROWS ->
               "*" + source + " ORDER BY event_time DESC, token DESC LIMIT " + TOP_ROW_COUNT;
           case ALL_ROWS -> "*" + source;
-          case TOP_DEVICES -> "device" + groups + "sum(amount) DESC, 2 LIMIT " + TOP_ROW_COUNT;
+          case EXTREMES_BY_CATEGORY -> "substring(category, 2)::integer" + groups + "2";
+          case TOP_QUOTIENTS -> QUOTIENT_DIVIDEND + " / (amount + 1)" + topGroups;
+          case TOP_DEVICES -> "device" + topGroups;
           case SAMPLED_DEVICES -> "device" + sampledGroups;
           case SAMPLED_REMAINDERS -> "device % " + DEVICE_MODULUS + sampledGroups;
           case DISTINCT_DEVICES -> "count(DISTINCT device)" + source;
@@ -190,6 +212,14 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
               .map(Row::toCsv)
               .toList();
       case ALL_ROWS -> matches.map(Row::toCsv).toList();
+      case EXTREMES_BY_CATEGORY ->
+          selectGroups(matches.toList(), Row::category, Long::sum, EventTable.CATEGORY_COUNT);
+      case TOP_QUOTIENTS ->
+          selectGroups(
+              matches.toList(),
+              row -> QUOTIENT_DIVIDEND / (row.amount() + 1),
+              Long::sum,
+              TOP_ROW_COUNT);
       case TOP_DEVICES -> selectGroups(matches.toList(), Row::device, Long::sum, TOP_ROW_COUNT);
       case SAMPLED_DEVICES ->
           selectGroups(matches.toList(), Row::device, Math::max, SAMPLED_GROUP_COUNT);

@@ -22,7 +22,10 @@ import java.util.stream.IntStream;
 public record EventTable(String name, long seed, long startSecond, int bulkRowCount) {
 
   /** The days before {@link #startSecond} that hold one bulk load each. */
-  static final List<Integer> BULK_DAY_AGES = List.of(60, 25, 24, 10);
+  static final List<Integer> BULK_DAY_AGES = List.of(60, 25, 24, 10, 5);
+
+  /** The last bulk load fills only the first hours of its day, so that each has several chunks. */
+  static final int DENSE_HOUR_COUNT = 5;
 
   static final int DAY_COUNT = 3;
   static final int DAY_SECONDS = 86_400;
@@ -77,6 +80,10 @@ public record EventTable(String name, long seed, long startSecond, int bulkRowCo
     return startSecond - (long) BULK_DAY_AGES.getFirst() * DAY_SECONDS;
   }
 
+  long getDenseStartSecond() {
+    return startSecond - (long) BULK_DAY_AGES.getLast() * DAY_SECONDS;
+  }
+
   long getEndSecond() {
     return startSecond + DAY_COUNT * DAY_SECONDS;
   }
@@ -122,7 +129,8 @@ public record EventTable(String name, long seed, long startSecond, int bulkRowCo
             : loadNumber * 7L % (DAY_COUNT * 24) * 3600 + random.nextInt(3600);
     if (loadNumber < 0) {
       long age = BULK_DAY_AGES.get(Math.floorMod(loadNumber, BULK_DAY_AGES.size()));
-      offset = random.nextInt(DAY_SECONDS) - age * DAY_SECONDS;
+      int span = age == BULK_DAY_AGES.getLast() ? DENSE_HOUR_COUNT * 3600 : DAY_SECONDS;
+      offset = random.nextInt(span) - age * DAY_SECONDS;
     }
     if (loadNumber % 3 == 0 && rowIndex < 20) {
       offset = rowIndex - 4L * RETENTION_DAYS * DAY_SECONDS;

@@ -10,6 +10,7 @@ public enum Feature {
   ROLLUP_QUERIES("projections LIKE '%\\_hourly%' OR projections LIKE '%\\_daily%'"),
   CACHED_QUERIES("cache_hits > 0"),
   SHARED_CACHE_QUERIES("shared_cache_hits > 0"),
+  WHOLE_HOUR_CACHE_QUERIES("cache_hits > 0 AND query LIKE '%substring(category%'"),
   HEDGED_QUERIES("hedges > 0"),
   RETRIED_QUERIES("retries > 0"),
   DISTRIBUTED_MERGES("merge_partitions > 0"),

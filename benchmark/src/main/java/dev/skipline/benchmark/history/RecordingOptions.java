@@ -24,7 +24,7 @@ public final class RecordingOptions {
       paramLabel = "N",
       defaultValue = "500000",
       description =
-          "The rows in each of four large loads. With far fewer, no grouping needs a distributed merge.")
+          "The rows in each of five large loads. With far fewer, no grouping needs a distributed merge.")
   private int bulkRowCount;
 
   @Mixin private CheckOptions check;

@@ -26,7 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RaftTransportTest {
   private static final NodeAddress FOLLOWER = new NodeAddress("follower.invalid", 1);
   private static final NodeAddress LEADER = new NodeAddress("leader.invalid", 1);
-  private static final ClusterSecret SECRET = new ClusterSecret("s".repeat(ClusterSecret.MIN_LENGTH));
+  private static final ClusterSecret SECRET =
+      new ClusterSecret("s".repeat(ClusterSecret.MIN_LENGTH));
 
   /** The injection point at the start of the thread that writes Ratis's log. */
   private static final String LOG_WRITER_START = "SegmentedRaftLogWorker.runWorker";
@@ -62,7 +63,9 @@ class RaftTransportTest {
     }
   }
 
-  /** Sends {@code entryCount} entries from index 0, and gives them time to reach the log's queue. */
+  /**
+   * Sends {@code entryCount} entries from index 0, and gives them time to reach the log's queue.
+   */
   private static CompletableFuture<AppendEntriesReplyProto> startAppend(
       RaftMember member, long term, int entryCount) throws InterruptedException {
     var request = AppendEntriesRequestProto.newBuilder().setLeaderTerm(term).setLeaderCommit(-1);
@@ -72,7 +75,12 @@ class RaftTransportTest {
         .setReplyId(RaftSettings.toPeer(FOLLOWER).getId().toByteString())
         .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftSettings.GROUP_ID));
     for (int index = 0; index < entryCount; index++) {
-      request.addEntriesBuilder().setTerm(term).setIndex(index).getMetadataEntryBuilder().setCommitIndex(-1);
+      request
+          .addEntriesBuilder()
+          .setTerm(term)
+          .setIndex(index)
+          .getMetadataEntryBuilder()
+          .setCommitIndex(-1);
     }
     var envelope = new RaftTransport.Envelope(request.build().toByteArray(), false);
     var reply =
