@@ -279,7 +279,7 @@ class ScanExecutorTest {
     }
   }
 
-  /** In each chunk, each column improves in one group only, and its groups' ranges are disjoint. */
+  /** Group 1 has the least maximums, which stay the same in one chunk and rise in the next. */
   @Test
   void boundsOfSeveralExtremesCoverEveryGroup() throws IOException {
     List<Batch> batches = new ArrayList<>();
@@ -289,8 +289,8 @@ class ScanExecutorTest {
               3,
               List.of(
                   LongVector.of(0, 1, 2),
-                  LongVector.of(1000 + chunk, 0, 2000),
-                  new DoubleVector(3, new double[] {100, chunk, 200}, null)));
+                  LongVector.of(1000 + chunk, chunk >> 1, 2000),
+                  new DoubleVector(3, new double[] {100, chunk >> 1, 200}, null)));
       batches.add(groups.selectRows(IntStream.range(0, 3000).map(row -> row % 3).toArray(), 3000));
     }
     addSegment(batches);
@@ -301,7 +301,7 @@ class ScanExecutorTest {
                 createAggregate("max", COLUMNS.get(1)), createAggregate("max", COLUMNS.get(2))));
     assertThat(mergeGroups(output, scanRepeatedly(Expression.TRUE, output, true, 1)))
         .containsExactlyInAnyOrder(
-            List.of(0L, 1002L, 100.0), List.of(1L, 0L, 2.0), List.of(2L, 2000L, 200.0));
+            List.of(0L, 1002L, 100.0), List.of(1L, 1L, 1.0), List.of(2L, 2000L, 200.0));
   }
 
   @Test
