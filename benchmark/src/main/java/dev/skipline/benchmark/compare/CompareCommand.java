@@ -1,13 +1,16 @@
 package dev.skipline.benchmark.compare;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.DatasetOptions;
 import dev.skipline.benchmark.data.LoadFileFormat;
 import dev.skipline.benchmark.driver.Workers;
+import dev.skipline.benchmark.fault.Subprocesses;
 import dev.skipline.server.local.ClusterOptions;
+import dev.skipline.server.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,6 +58,12 @@ public final class CompareCommand implements Callable<Integer> {
   private List<String> engineNames;
 
   @Option(
+      names = "--baseline-launcher",
+      paramLabel = "FILE",
+      description = "The bin/skipline of another release, which runs as the engine \"baseline\".")
+  private @Nullable Path baselineLauncher;
+
+  @Option(
       names = "--storage-nodes",
       paramLabel = "N",
       defaultValue = "1",
@@ -75,9 +85,12 @@ public final class CompareCommand implements Callable<Integer> {
   public Integer call() throws IOException, SQLException, InterruptedException {
     checkArgument(loadCount > 0, "--loads must be positive");
     checkArgument(
-        List.of("skipline", "clickhouse", "duckdb").containsAll(engineNames),
-        "--engines accepts skipline, clickhouse and duckdb: %s",
+        List.of("skipline", "clickhouse", "duckdb", "baseline").containsAll(engineNames),
+        "--engines accepts skipline, clickhouse, duckdb and baseline: %s",
         engineNames);
+    checkArgument(
+        engineNames.contains("baseline") == (baselineLauncher != null),
+        "--baseline-launcher and baseline in --engines require each other");
     Dataset dataset = datasetOptions.getDataset();
     Path directory =
         rootDirectory
@@ -147,11 +160,26 @@ public final class CompareCommand implements Callable<Integer> {
       throws IOException, SQLException, InterruptedException {
     int clientCount = comparison.getClientCount();
     if (name.equals("skipline")) {
-      return new SkiplineEngine(
-          dataset,
-          directory,
-          clientCount,
-          new ClusterOptions(storageNodeCount, 1, 0, 0, jvmOptions, List.of()));
+      LocalCluster cluster =
+          LocalCluster.configure(
+              directory, new ClusterOptions(storageNodeCount, 1, 0, 0, jvmOptions, List.of()));
+      cluster.start();
+      return new SkiplineEngine(dataset, cluster, clientCount);
+    }
+    if (name.equals("baseline")) {
+      List<Object> command =
+          new ArrayList<>(
+              List.of(
+                  requireNonNull(baselineLauncher),
+                  "cluster",
+                  "start",
+                  "--data-directory",
+                  directory,
+                  "--storage-nodes",
+                  storageNodeCount));
+      jvmOptions.forEach(option -> command.add("--jvm-option=" + option));
+      Subprocesses.runProgram(command.toArray());
+      return new SkiplineEngine(dataset, LocalCluster.open(directory), clientCount);
     }
     PeerProcess process =
         new PeerProcess(name, directory, rootDirectory.resolve("packages"), clientCount);

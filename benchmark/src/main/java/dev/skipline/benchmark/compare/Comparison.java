@@ -3,6 +3,7 @@ package dev.skipline.benchmark.compare;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.driver.Workers;
 import dev.skipline.benchmark.query.Query;
@@ -14,11 +15,14 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +63,7 @@ final class Comparison {
       paramLabel = "N",
       defaultValue = "200",
       description =
-          "Queries in each run of a class; the three most frequent run ten times as many.")
+          "Queries in each run of a class; dashboards run 10 times as many, searches and subscriber lookups 30 times.")
   private int classQueryCount;
 
   @Option(
@@ -85,23 +89,26 @@ final class Comparison {
       description = "Determines the queries. Default: a new seed for each run.")
   private @Nullable Long querySeed;
 
+  private final Map<Engine, String> engineNames = new HashMap<>();
   private long nextQueryIndex;
   private int comparedAnswerCount;
   private int differenceCount;
+  private final AtomicInteger failureCount = new AtomicInteger();
 
   private record Measurement(
       double cpuMillisPerQuery,
       double[] latencyMillis,
-      List<List<List<@Nullable String>>> answers) {}
+      List<Optional<List<List<@Nullable String>>>> answers) {}
 
   int getClientCount() {
     return clientCount;
   }
 
-  /** Prints the comparison and returns whether all answers agreed. */
+  /** Prints the comparison and returns whether all queries succeeded and their answers agreed. */
   boolean compareEngines(Map<String, Engine> engines, Dataset dataset, int loadCount)
       throws IOException, SQLException, InterruptedException {
     checkArgument(runCount > 0, "--runs must be positive");
+    engines.forEach((name, engine) -> engineNames.put(engine, name));
     Workload workload =
         new Workload(
             dataset,
@@ -115,7 +122,7 @@ final class Comparison {
       Workers.runTasks(
           clientCount,
           queries.size(),
-          index -> engine.executeQuery(engine.renderQuery(queries.get(index)), true));
+          index -> executeQuery(engine, engine.renderQuery(queries.get(index)), true));
       warmUpEngine(engine, workload, loadCount);
     }
     System.out.printf(
@@ -126,11 +133,17 @@ final class Comparison {
     printFixedCosts(engines);
     for (String label : workload.listLabels(loadCount, reportsTemplates)) {
       Workload selected = workload.selectLabel(label);
-      boolean isFrequent = selected.createQuery(0, loadCount).queryClass().percent() > 10;
+      // A run of a cheap class must be long enough to average over garbage collection cycles.
+      int multiplier =
+          switch (selected.createQuery(0, loadCount).queryClass()) {
+            case DASHBOARD -> 10;
+            case SEARCH, SUBSCRIBER -> 30;
+            default -> 1;
+          };
       printRow(
           label,
           engines,
-          createQueries(selected, loadCount, runCount * classQueryCount * (isFrequent ? 10 : 1)),
+          createQueries(selected, loadCount, runCount * classQueryCount * multiplier),
           false);
     }
     printRow(
@@ -141,8 +154,22 @@ final class Comparison {
 
     printRow("mix, caches on", engines, cachedMixQueries, true);
     System.out.printf(
-        "Compared %d pairs of answers: %d differ%n", comparedAnswerCount, differenceCount);
-    return differenceCount == 0;
+        "Compared %d pairs of answers: %d differ; %d queries failed%n",
+        comparedAnswerCount, differenceCount, failureCount.get());
+    return differenceCount == 0 && failureCount.get() == 0;
+  }
+
+  /** Returns the answer, or prints the failure and returns nothing. */
+  @CanIgnoreReturnValue
+  private Optional<List<List<@Nullable String>>> executeQuery(
+      Engine engine, String sql, boolean useCache) throws IOException, InterruptedException {
+    try {
+      return Optional.of(engine.executeQuery(sql, useCache));
+    } catch (SQLException failure) {
+      failureCount.incrementAndGet();
+      System.out.printf("%s failed: %s%n", engineNames.get(engine), failure.getMessage());
+      return Optional.empty();
+    }
   }
 
   private void warmUpEngine(Engine engine, Workload workload, int loadCount)
@@ -155,7 +182,8 @@ final class Comparison {
         clientCount,
         _ -> {
           while (System.nanoTime() < endNanos) {
-            engine.executeQuery(
+            executeQuery(
+                engine,
                 engine.renderQuery(
                     workload.createQuery(queryIndex.decrementAndGet(), loadCount).query()),
                 false);
@@ -233,8 +261,8 @@ final class Comparison {
   private Measurement measureQueries(Engine engine, List<Query> queries, boolean useCache)
       throws IOException, SQLException, InterruptedException {
     List<String> statements = queries.stream().map(engine::renderQuery).toList();
-    List<List<List<@Nullable String>>> answers =
-        new ArrayList<>(Collections.nCopies(queries.size(), List.of()));
+    List<Optional<List<List<@Nullable String>>>> answers =
+        new ArrayList<>(Collections.nCopies(queries.size(), Optional.empty()));
     double[] latencyMillis = new double[queries.size()];
     double initialCpuSeconds = engine.getCpuSeconds();
     Workers.runTasks(
@@ -242,7 +270,7 @@ final class Comparison {
         queries.size(),
         index -> {
           long startNanos = System.nanoTime();
-          answers.set(index, engine.executeQuery(statements.get(index), useCache));
+          answers.set(index, executeQuery(engine, statements.get(index), useCache));
           latencyMillis[index] = (System.nanoTime() - startNanos) / 1e6;
         });
     return new Measurement(
@@ -255,11 +283,16 @@ final class Comparison {
       List<Query> queries, Measurement expected, Measurement actual, String engineName) {
     for (int index = 0; index < queries.size(); index++) {
       Query query = queries.get(index);
+      var expectedRows = expected.answers().get(index);
+      var actualRows = actual.answers().get(index);
+      if (expectedRows.isEmpty() || actualRows.isEmpty()) {
+        continue;
+      }
       comparedAnswerCount++;
       Answers.findDifference(
               query,
-              Answers.parseRows(query, expected.answers().get(index)),
-              Answers.parseRows(query, actual.answers().get(index)))
+              Answers.parseRows(query, expectedRows.get()),
+              Answers.parseRows(query, actualRows.get()))
           .ifPresent(difference -> {
             differenceCount++;
             System.out.printf(

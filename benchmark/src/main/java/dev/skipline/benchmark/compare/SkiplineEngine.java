@@ -8,7 +8,6 @@ import dev.skipline.benchmark.driver.Workers;
 import dev.skipline.benchmark.query.Query;
 import dev.skipline.benchmark.query.SqlRenderer;
 import dev.skipline.server.client.ConnectionUrl;
-import dev.skipline.server.local.ClusterOptions;
 import dev.skipline.server.local.LocalCluster;
 import dev.skipline.server.local.LocalNode;
 import java.io.IOException;
@@ -30,13 +29,14 @@ final class SkiplineEngine implements Engine {
   private final ConnectionPool cachedConnections;
   private final ConnectionPool uncachedConnections;
 
-  SkiplineEngine(Dataset dataset, Path directory, int clientCount, ClusterOptions options)
+  /** Uses a running {@code cluster}, and stops it when closed. */
+  SkiplineEngine(Dataset dataset, LocalCluster cluster, int clientCount)
       throws IOException, SQLException, InterruptedException {
+    this.cluster = cluster;
     this.clientCount = clientCount;
-    cluster = LocalCluster.configure(directory, options);
-    cluster.start();
     List<ConnectionUrl> urls = List.of(ConnectionUrl.parse(cluster.getUrl()));
-    loader = new DatasetLoader(dataset, urls, "calls", LoadFileFormat.PARQUET, directory);
+    loader =
+        new DatasetLoader(dataset, urls, "calls", LoadFileFormat.PARQUET, cluster.getDirectory());
     cachedConnections = new ConnectionPool(urls, clientCount, List.of(), TIMEOUT);
     uncachedConnections =
         new ConnectionPool(urls, clientCount, List.of("skipline.cache = off"), TIMEOUT);
