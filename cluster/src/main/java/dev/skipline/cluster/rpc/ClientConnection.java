@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,9 +54,11 @@ final class ClientConnection extends FrameHandler {
   }
 
   private final NodeAddress address;
+  private final boolean isBulk;
   private final EventLoop eventLoop;
   private final ChannelFuture connected;
   private final Map<Long, PendingCall<?>> pendingCalls = new HashMap<>();
+  private final AtomicInteger transferCount = new AtomicInteger();
 
   /** The frames that wait for the peer's HELLO; null once it has arrived. */
   private @Nullable List<Frame> heldFrames = new ArrayList<>();
@@ -68,7 +71,8 @@ final class ClientConnection extends FrameHandler {
   private volatile long silenceNanos;
   private volatile @Nullable String closeReason;
 
-  ClientConnection(NodeAddress address, EventLoop eventLoop, SslContext tls) {
+  ClientConnection(NodeAddress address, boolean isBulk, EventLoop eventLoop, SslContext tls) {
+    this.isBulk = isBulk;
     this.address = address;
     this.eventLoop = eventLoop;
     connected =
@@ -96,6 +100,11 @@ final class ClientConnection extends FrameHandler {
     return closeReason != null || connected.cause() != null;
   }
 
+  /** Returns the number of pending calls that could have used another connection. */
+  int getTransferCount() {
+    return transferCount.get();
+  }
+
   long getSilenceNanos() {
     return silenceNanos;
   }
@@ -103,6 +112,10 @@ final class ClientConnection extends FrameHandler {
   <R> CompletableFuture<R> startCall(RpcMethod<?, R> method, ByteBuffer request, Duration timeout) {
     PendingCall<R> call =
         new PendingCall<>(method, new CompletableFuture<>(), System.nanoTime() + timeout.toNanos());
+    if (method.bulkConnectionCount() > 1) {
+      transferCount.incrementAndGet();
+      var _ = call.result().whenComplete((_, _) -> transferCount.decrementAndGet());
+    }
     eventLoop.execute(() -> {
       if (versionMismatch != null) {
         call.result().completeExceptionally(createFailure(versionMismatch));
@@ -134,7 +147,7 @@ final class ClientConnection extends FrameHandler {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    Frame.createHello().sendTo(context.channel());
+    Frame.createHello(isBulk).sendTo(context.channel());
   }
 
   private void handleFirstFrame(Frame frame, List<Frame> waitingFrames) {

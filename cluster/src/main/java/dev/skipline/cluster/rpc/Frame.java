@@ -30,8 +30,9 @@ record Frame(int type, long callId, ByteBuffer payload) {
   /** The payload of a FAILURE frame. */
   record Failure(SqlState state, String message) {}
 
-  static Frame createHello() {
-    return new Frame(HELLO, ProtocolVersion.CURRENT, ByteBuffer.allocate(0));
+  /** A payload of one byte marks a connection for bulk methods. */
+  static Frame createHello(boolean isBulk) {
+    return new Frame(HELLO, ProtocolVersion.CURRENT, ByteBuffer.allocate(isBulk ? 1 : 0));
   }
 
   boolean isLarge() {

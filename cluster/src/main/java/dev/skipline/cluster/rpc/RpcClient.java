@@ -14,7 +14,13 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Calls other nodes over persistent connections, which it opens on demand. Thread-safe. */
 public final class RpcClient implements AutoCloseable {
-  private record Route(NodeAddress address, boolean bulk) {}
+  private static final int QUERY_INDEX = 0;
+  private static final int FIRST_BULK_INDEX = 1;
+
+  /** The pending calls at which a transfer prefers another connection. */
+  private static final int BUSY_CALL_COUNT = 2;
+
+  private record Route(NodeAddress address, int connectionIndex) {}
 
   private final Map<Route, ClientConnection> connections = new ConcurrentHashMap<>();
   private final EventLoopGroup eventLoops = EventLoops.createGroup("rpc-client");
@@ -36,21 +42,38 @@ public final class RpcClient implements AutoCloseable {
   public <Q, R> CompletableFuture<R> call(
       NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
     ByteBuffer payload = RecordCodec.encode(method.requestType(), request);
-    return getConnection(address, method.bulk()).startCall(method, payload, timeout);
+    return chooseConnection(address, method).startCall(method, payload, timeout);
+  }
+
+  /** Opens a further connection only while all earlier ones are busy. */
+  private ClientConnection chooseConnection(NodeAddress address, RpcMethod<?, ?> method) {
+    int lastIndex = method.bulkConnectionCount();
+    ClientConnection chosen = getConnection(address, Math.min(lastIndex, FIRST_BULK_INDEX));
+    for (int index = FIRST_BULK_INDEX + 1;
+        index <= lastIndex && chosen.getTransferCount() >= BUSY_CALL_COUNT;
+        index++) {
+      ClientConnection candidate = getConnection(address, index);
+      if (candidate.getTransferCount() < chosen.getTransferCount()) {
+        chosen = candidate;
+      }
+    }
+    return chosen;
   }
 
   /** Begins to connect unless connected, so that a later call needs no handshake. */
   public void openConnection(NodeAddress address) {
-    getConnection(address, false);
+    getConnection(address, QUERY_INDEX);
   }
 
-  private ClientConnection getConnection(NodeAddress address, boolean bulk) {
+  private ClientConnection getConnection(NodeAddress address, int index) {
+    boolean bulk = index != QUERY_INDEX;
     return connections.compute(
-        new Route(address, bulk),
+        new Route(address, index),
         (_, existing) ->
             existing != null && !existing.isClosed()
                 ? existing
-                : new ClientConnection(address, (bulk ? bulkEventLoops : eventLoops).next(), tls));
+                : new ClientConnection(
+                    address, bulk, (bulk ? bulkEventLoops : eventLoops).next(), tls));
   }
 
   /** Like {@link #call}, but waits for the response and throws the {@code SqlException}. */
@@ -68,12 +91,12 @@ public final class RpcClient implements AutoCloseable {
    * peer.
    */
   public long getSilenceNanos(NodeAddress address) {
-    return measureSilence(new Route(address, false));
+    return measureSilence(new Route(address, QUERY_INDEX));
   }
 
   /** Like {@link #getSilenceNanos(NodeAddress)}, for the connection that carries bulk methods. */
   public long getBulkSilenceNanos(NodeAddress address) {
-    return measureSilence(new Route(address, true));
+    return measureSilence(new Route(address, FIRST_BULK_INDEX));
   }
 
   private long measureSilence(Route route) {

@@ -45,6 +45,7 @@ public final class RpcServer implements AutoCloseable {
 
   private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
   private final EventLoopGroup eventLoops = EventLoops.createGroup("rpc-server");
+  private final EventLoopGroup bulkEventLoops = EventLoops.createGroup("rpc-bulk-server");
   private final SslContext tls;
 
   public RpcServer(ClusterSecret secret) {
@@ -112,6 +113,22 @@ public final class RpcServer implements AutoCloseable {
   @Override
   public void close() {
     EventLoops.closeGroup(eventLoops);
+    EventLoops.closeGroup(bulkEventLoops);
+  }
+
+  /**
+   * A bulk connection first moves to other event loops, so that queries do not wait for its
+   * encryption. It is idle meanwhile, since the client sends nothing before the answer.
+   */
+  private void answerHello(Channel channel, boolean isBulk) {
+    Frame hello = Frame.createHello(isBulk);
+    if (!isBulk) {
+      hello.sendTo(channel);
+      return;
+    }
+    channel
+        .deregister()
+        .addListener(_ -> bulkEventLoops.register(channel).addListener(_ -> hello.sendTo(channel)));
   }
 
   private final class Connection extends FrameHandler {
@@ -127,7 +144,7 @@ public final class RpcServer implements AutoCloseable {
         isVersionChecked = true;
         versionMismatch = ProtocolVersion.findMismatch(frame);
         if (frame.type() == Frame.HELLO) {
-          Frame.createHello().sendTo(channel);
+          answerHello(channel, frame.payload().hasRemaining());
           return;
         }
       }

@@ -26,7 +26,7 @@ public final class FileService {
   public record CopyRequest(FileId id, NodeAddress target, long bytesPerSecond) {}
 
   static final RpcMethod<WriteRequest, Empty> WRITE =
-      new RpcMethod<>("file.write", WriteRequest.class, Empty.class).asBulk();
+      new RpcMethod<>("file.write", WriteRequest.class, Empty.class).asTransfer();
 
   public static final RpcMethod<CopyRequest, Empty> COPY =
       new RpcMethod<>("file.copy", CopyRequest.class, Empty.class);

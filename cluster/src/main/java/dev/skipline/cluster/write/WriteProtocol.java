@@ -34,7 +34,7 @@ public final class WriteProtocol {
   static final RpcMethod<Session, Capacity> RENEW =
       new RpcMethod<>("write.renew", Session.class, Capacity.class).asBulk();
   static final RpcMethod<Upload, Empty> UPLOAD =
-      new RpcMethod<>("write.upload", Upload.class, Empty.class).asBulk();
+      new RpcMethod<>("write.upload", Upload.class, Empty.class).asTransfer();
   static final RpcMethod<SortRequest, SortResult> SORT =
       new RpcMethod<>("write.sort", SortRequest.class, SortResult.class).asBulk();
   public static final RpcMethod<GatherRequest, GatherResult> GATHER =
@@ -42,7 +42,7 @@ public final class WriteProtocol {
   static final RpcMethod<BuildRequest, BuildResult> BUILD =
       new RpcMethod<>("write.build", BuildRequest.class, BuildResult.class).asBulk();
   static final RpcMethod<FetchRequest, FetchResult> FETCH =
-      new RpcMethod<>("write.fetch", FetchRequest.class, FetchResult.class).asBulk();
+      new RpcMethod<>("write.fetch", FetchRequest.class, FetchResult.class).asTransfer();
   static final RpcMethod<VerifyRequest, Empty> VERIFY =
       new RpcMethod<>("write.verify", VerifyRequest.class, Empty.class).asBulk();
   static final RpcMethod<Session, Empty> CLOSE =

@@ -3,6 +3,8 @@ package dev.skipline.cluster.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.io.Closer;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -11,10 +13,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -43,8 +47,10 @@ class RpcTest {
     server.close();
   }
 
-  @Test
-  void multiplexesMessagesOfAnySize() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void multiplexesMessagesOfAnySize(boolean isTransfer) {
+    RpcMethod<byte[], byte[]> method = isTransfer ? ECHO.asTransfer() : ECHO;
     server.registerBlocking(ECHO, request -> request);
     Random random = new Random(1);
     List<byte[]> requests = new ArrayList<>();
@@ -53,9 +59,30 @@ class RpcTest {
       random.nextBytes(requests.getLast());
     }
     var responses =
-        requests.stream().map(request -> client.call(address, ECHO, request, TIMEOUT)).toList();
+        requests.stream().map(request -> client.call(address, method, request, TIMEOUT)).toList();
     for (int i = 0; i < requests.size(); i++) {
       assertThat(responses.get(i).join()).isEqualTo(requests.get(i));
+    }
+  }
+
+  @Test
+  void opensFurtherConnectionsOnlyForConcurrentTransfers() throws IOException {
+    try (ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        Closer closer = Closer.create()) {
+      NodeAddress peer = new NodeAddress("127.0.0.1", listener.getLocalPort());
+      Map<Integer, Integer> newConnectionsByCallCount = ImmutableMap.of(2, 1, 1, 1, 100, 6);
+      for (var step : newConnectionsByCallCount.entrySet()) {
+        for (int call = 0; call < step.getKey(); call++) {
+          var _ = client.call(peer, ECHO.asTransfer(), new byte[0], TIMEOUT);
+          var _ = client.call(peer, ECHO.asBulk(), new byte[0], TIMEOUT);
+        }
+        listener.setSoTimeout((int) TIMEOUT.toMillis());
+        for (int connection = 0; connection < step.getValue(); connection++) {
+          closer.register(listener.accept());
+        }
+        listener.setSoTimeout(200);
+        assertThatThrownBy(listener::accept).isInstanceOf(SocketTimeoutException.class);
+      }
     }
   }
 
@@ -114,7 +141,7 @@ class RpcTest {
         createTlsContext().getSocketFactory().createSocket(address.host(), address.port())) {
       if (version > 1) {
         writeEmptyFrame(socket, Frame.HELLO, version);
-        assertThat(readFrame(socket)).isEqualTo(Frame.createHello());
+        assertThat(readFrame(socket)).isEqualTo(Frame.createHello(false));
       }
       writeEmptyFrame(socket, RpcMethod.PING.getFrameType(), 1);
       Frame reply = readFrame(socket);
@@ -135,7 +162,7 @@ class RpcTest {
           client.call(
               new NodeAddress("127.0.0.1", listener.getLocalPort()), ECHO, new byte[0], TIMEOUT);
       try (Socket socket = listener.accept()) {
-        assertThat(readFrame(socket)).isEqualTo(Frame.createHello());
+        assertThat(readFrame(socket)).isEqualTo(Frame.createHello(false));
         // Version 1 takes a HELLO for a call of an unknown method.
         writeEmptyFrame(
             socket,
