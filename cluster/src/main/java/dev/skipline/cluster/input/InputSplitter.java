@@ -99,7 +99,7 @@ public final class InputSplitter {
   }
 
   /** The JDK's decompressor takes a damaged header of a later member for the end of the data. */
-  private static InputStream openGzip(InputStream input) throws IOException {
+  static InputStream openGzip(InputStream input) throws IOException {
     return GzipCompressorInputStream.builder()
         .setInputStream(new BufferedInputStream(input, GZIP_BUFFER_BYTES))
         .setDecompressConcatenated(true)

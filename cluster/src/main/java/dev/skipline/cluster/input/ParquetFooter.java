@@ -62,6 +62,15 @@ record ParquetFooter(
                 && group.columns().size() == leaves.size()
                 && group.columns().stream().allMatch(chunk -> chunk.metaData() != null),
             "a row group does not match the schema");
+        for (ColumnSchema leaf : leaves) {
+          long valueCount = group.columns().get(leaf.columnIndex()).metaData().numValues();
+          checkArgument(
+              valueCount == group.numRows() || isNested(leaf),
+              "column %s has %s values in a row group of %s rows",
+              leaf.fieldPath(),
+              valueCount,
+              group.numRows());
+        }
       }
     } catch (IOException | RuntimeException | StackOverflowError failure) {
       throw InputErrors.createFileError(

@@ -10,7 +10,9 @@ import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.Encoding;
 import dev.hardwood.metadata.PhysicalType;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32;
@@ -207,6 +209,16 @@ final class ParquetPageReader {
               .get()
               .decompressDirectByteBufferToByteArray(bytes, offset, size, body, 0, body.limit());
       checkArgument(length == size, "a page has %s bytes instead of %s", length, size);
+    } else if (codec == CompressionCodec.GZIP) {
+      // Hardwood's decompressor does not verify the CRC-32, which follows the last byte.
+      byte[] compressed = new byte[body.limit()];
+      body.get(0, compressed);
+      try (InputStream input = InputSplitter.openGzip(new ByteArrayInputStream(compressed))) {
+        checkArgument(
+            input.readNBytes(bytes, offset, size) == size && input.read() < 0,
+            "a page does not have %s bytes",
+            size);
+      }
     } else {
       System.arraycopy(
           DECOMPRESSORS.getDecompressor(codec).decompress(body, size), 0, bytes, offset, size);

@@ -2,6 +2,7 @@ package dev.skipline.cluster.input;
 
 import static dev.skipline.cluster.input.InputFixture.createColumns;
 import static dev.skipline.cluster.input.InputFixture.decodeRows;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -142,10 +143,28 @@ class ParquetInputTest {
   }
 
   @Test
-  void reportsDamagedFilesAsInputErrors() throws Exception {
+  void verifiesTheChecksumOfAGzipPage() throws Exception {
     byte[] file =
-        writeParquet(
-            ROWS.replace("ROW_COUNT", "60"), "COMPRESSION uncompressed, PARQUET_VERSION v2");
+        writeParquet("SELECT hash(i) AS a FROM range(1000) numbers(i)", "COMPRESSION gzip");
+    file[file.length / 2] ^= 1;
+    assertThatThrownBy(() -> decodeRows(file, createColumns(DataType.TEXT), "format=parquet"))
+        .hasMessageContaining("column \"a\" is corrupt");
+  }
+
+  @Test
+  void refusesARowGroupWhoseChunksHaveMoreValues() throws Exception {
+    byte[] file = writeParquet("SELECT 1 AS a FROM range(37)", "COMPRESSION uncompressed");
+    // The last Thrift i64 field with the value 37 is the row group's num_rows.
+    file[new String(file, ISO_8859_1).lastIndexOf("\u0016J") + 1] = 0;
+    assertThatThrownBy(() -> decodeRows(file, createColumns(DataType.INTEGER), "format=parquet"))
+        .hasMessageContaining("37 values in a row group of 0 rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"uncompressed", "snappy", "gzip", "zstd", "lz4_raw"})
+  void reportsDamagedFilesAsInputErrors(String codec) throws Exception {
+    byte[] file =
+        writeParquet(ROWS.replace("ROW_COUNT", "60"), "PARQUET_VERSION v2, COMPRESSION " + codec);
     SplittableRandom random = new SplittableRandom(2);
     int errorCount = 0;
     for (int trial = 0; trial < 1500; trial++) {
