@@ -153,11 +153,11 @@ class ParquetInputTest {
 
   @Test
   void refusesARowGroupWhoseChunksHaveMoreValues() throws Exception {
-    byte[] file = writeParquet("SELECT 1 AS a FROM range(37)", "COMPRESSION uncompressed");
-    // The last Thrift i64 field with the value 37 is the row group's num_rows.
-    file[new String(file, ISO_8859_1).lastIndexOf("\u0016J") + 1] = 0;
+    byte[] file = writeParquet("SELECT 1 AS a FROM range(61)", "COMPRESSION uncompressed");
+    // The last Thrift i64 field with the value 61 is the row group's num_rows.
+    file[new String(file, ISO_8859_1).lastIndexOf("\u0016z") + 1] = 0;
     assertThatThrownBy(() -> decodeRows(file, createColumns(DataType.INTEGER), "format=parquet"))
-        .hasMessageContaining("37 values in a row group of 0 rows");
+        .hasMessageContaining("61 values in a row group of 0 rows");
   }
 
   @ParameterizedTest
