@@ -156,20 +156,27 @@ public final class BucketBounds {
 
   /**
    * Returns a bitmap of the buckets whose bound is {@code threshold} or more, or null if they are
-   * none or more than {@code maxShare} of those with any weight.
+   * none or more than {@code maxShare} of all.
    */
   public long @Nullable [] selectAtLeast(double threshold, double maxShare) {
     long[] bitmap = new long[bounds.length / Long.SIZE];
     int selectedCount = 0;
-    int usedCount = 0;
     for (int bucket = 0; bucket < bounds.length; bucket++) {
-      usedCount += -Float.floatToRawIntBits(bounds[bucket]) >>> 31;
       if (bounds[bucket] >= threshold) {
         bitmap[bucket >>> 6] |= 1L << bucket;
         selectedCount++;
       }
     }
-    return selectedCount > 0 && selectedCount <= maxShare * usedCount ? bitmap : null;
+    return selectedCount > 0 && selectedCount <= maxShare * bounds.length ? bitmap : null;
+  }
+
+  /** Whether so few buckets have a weight that more buckets would hardly lower their bounds. */
+  public boolean isSparse() {
+    int usedCount = 0;
+    for (int first = 0; first < bounds.length; first += Long.SIZE) {
+      usedCount += Long.bitCount(findUsedBuckets(first));
+    }
+    return usedCount < bounds.length / 4;
   }
 
   private static int toLevel(float bound) {

@@ -5,10 +5,11 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.partition.BucketBounds;
-import dev.skipline.engine.plan.GroupRanking;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.QueryStatistics;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,47 +47,63 @@ record BucketedGroupsReader(PartPruner pruner, List<PartRead> reads, TopGroupsQu
     int maxBucketCount =
         Integer.highestOneBit(
             Math.clamp(rowCount / ROWS_PER_BUCKET, MIN_BUCKET_COUNT, MAX_BUCKET_COUNT));
-    for (int bucketCount = MIN_BUCKET_COUNT; bucketCount < maxBucketCount; bucketCount *= 4) {
+    Map<List<Object>, Long> failures = new HashMap<>();
+    for (int bucketCount = MIN_BUCKET_COUNT;
+        ;
+        bucketCount = Math.min(4 * bucketCount, maxBucketCount)) {
+      boolean isLast = bucketCount == maxBucketCount;
       List<Object> key = List.of(top.createPlanKey(pruner.table()), bucketCount);
       Long failedRowCount = FAILED_ROW_COUNTS.getIfPresent(key);
-      if (failedRowCount == null || 2 * rowCount < failedRowCount) {
-        List<Batch> groups = readGroups(tasks, bucketCount, 0.03);
+      if (!isLast && failedRowCount != null && 2 * rowCount >= failedRowCount) {
+        continue;
+      }
+      try (MemoryReservation memory = new MemoryReservation(pruner.context().getMemory())) {
+        memory.addBytes((long) Float.BYTES * bucketCount);
+        BucketBounds bounds = readBounds(tasks, bucketCount);
+        List<Batch> groups = readBoundedGroups(bounds, isLast ? 0.25 : 0.03);
         if (groups != null) {
+          // Only now is it known that more buckets were the remedy.
+          FAILED_ROW_COUNTS.putAll(failures);
           return groups;
         }
-        FAILED_ROW_COUNTS.put(key, rowCount);
+        if (isLast || bounds.isSparse()) {
+          return null;
+        }
       }
+      failures.put(key, rowCount);
     }
-    return readGroups(tasks, maxBucketCount, 0.25);
+  }
+
+  private BucketBounds readBounds(List<ScanTask> tasks, int bucketCount) {
+    BucketBounds bounds = new BucketBounds(bucketCount);
+    scanTasks(
+        tasks,
+        new ScanOutput.GroupBounds(
+            top.query().groups().keys(),
+            top.createWeight(),
+            top.createRanking().nullsFirst(),
+            bucketCount),
+        bounds::addSerialized);
+    return bounds;
   }
 
   /** Returns null if more than {@code maxShare} of the buckets may hold the query's groups. */
-  private @Nullable List<Batch> readGroups(List<ScanTask> tasks, int bucketCount, double maxShare) {
-    GroupRanking ranking = top.createRanking();
-    try (MemoryReservation memory = new MemoryReservation(pruner.context().getMemory())) {
-      memory.addBytes((long) Float.BYTES * bucketCount);
-      BucketBounds bounds = new BucketBounds(bucketCount);
-      scanTasks(
-          tasks,
-          new ScanOutput.GroupBounds(
-              top.query().groups().keys(), top.createWeight(), ranking.nullsFirst(), bucketCount),
-          bounds::addSerialized);
-      // If the estimate is too high, the groups that it finds give a threshold that is not.
-      double threshold = bounds.estimateThreshold(ranking.limit());
-      for (int attempt = 0; attempt < 2; attempt++) {
-        long[] buckets = bounds.selectAtLeast(threshold, maxShare);
-        if (buckets == null) {
-          break;
-        }
-        List<Batch> candidates = readCandidates(buckets);
-        double lastWeight = top.findLastWeight(candidates);
-        if (lastWeight >= threshold) {
-          return candidates;
-        }
-        threshold = lastWeight;
+  private @Nullable List<Batch> readBoundedGroups(BucketBounds bounds, double maxShare) {
+    // If the estimate is too high, the groups that it finds give a threshold that is not.
+    double threshold = bounds.estimateThreshold(top.createRanking().limit());
+    for (int attempt = 0; attempt < 2; attempt++) {
+      long[] buckets = bounds.selectAtLeast(threshold, maxShare);
+      if (buckets == null) {
+        break;
       }
-      return null;
+      List<Batch> candidates = readCandidates(buckets);
+      double lastWeight = top.findLastWeight(candidates);
+      if (lastWeight >= threshold) {
+        return candidates;
+      }
+      threshold = lastWeight;
     }
+    return null;
   }
 
   private List<Batch> readCandidates(long[] buckets) {
