@@ -3,6 +3,7 @@ package dev.skipline.cluster.routing;
 import dev.skipline.cluster.read.ReadProtocol;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialPartitioner;
 import dev.skipline.engine.memory.MemoryReservation;
@@ -16,6 +17,7 @@ import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -35,106 +37,109 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
   private static final int MAX_PARTITION_COUNT = 256;
 
   /**
-   * After this many losses all partials go through the broker, which needs no link between nodes.
+   * After this many losses all partials go through the broker if they fit its memory, which needs
+   * no link between nodes.
    */
   private static final int MAX_DIRECT_ATTEMPT_COUNT = 3;
+
+  private static final int MAX_ATTEMPT_COUNT = 12;
+
+  /** A broker receives, partitions and sends a partial, and needs room for the results too. */
+  private static final int BROKER_BYTES_PER_PARTIAL_BYTE = 4;
 
   /** The nodes among which each partition goes to the least loaded. */
   private static final int CANDIDATE_COUNT = 4;
 
   private final Router router;
+  private final DistributedScan scan;
   private final GroupQuery query;
+  private final QueryContext context;
   private final boolean splitsByValue;
-  private final List<RemoteResult> sources;
-  private final List<List<Batch>> brokerPartitions;
-  private final List<Integer> nodeIds;
-  private final Set<Integer> assignedPartitions = new HashSet<>();
-  private @Nullable UUID silentResultId;
+  private final int partitionCount;
 
-  private DistributedMerge(
-      Router router,
-      GroupQuery query,
-      boolean splitsByValue,
-      List<RemoteResult> sources,
-      List<List<Batch>> brokerPartitions) {
+  /** A merged partition has had every source, so its result outlasts the loss of one. */
+  private final BitSet unmergedPartitions = new BitSet();
+
+  private final List<Batch> results = new ArrayList<>();
+
+  // The state of the current attempt.
+  private List<RemoteResult> sources = List.of();
+  private List<List<Batch>> brokerPartitions = List.of();
+  private List<Integer> nodeIds = List.of();
+  private final Set<Integer> assignedPartitions = new HashSet<>();
+  private @Nullable UUID lostResultId;
+
+  DistributedMerge(Router router, DistributedScan scan, GroupQuery query, QueryContext context) {
     this.router = router;
+    this.scan = scan;
+    this.context = context;
+    splitsByValue = scan.holdsLargeGroup() && PartialPartitioner.canSplitByValue(query.groups());
     this.query =
         splitsByValue ? new GroupQuery(query.groups(), List.of(), ScanOutput.NO_LIMIT) : query;
-    this.splitsByValue = splitsByValue;
-    this.sources = sources;
-    this.brokerPartitions = brokerPartitions;
-    nodeIds = router.listHealthyNodeIds();
-    Collections.shuffle(nodeIds);
+    partitionCount =
+        Math.clamp(Math.ceilDiv(scan.getHeldBytes(), BYTES_PER_PARTITION), 1, MAX_PARTITION_COUNT);
+    unmergedPartitions.set(0, partitionCount);
   }
 
   /**
-   * Returns the final groups of the results that {@code scan} holds remotely and {@code
-   * localPartials}. If a held result is lost, its chunks are scanned again and every partition is
-   * merged again.
+   * Returns the final groups of the results that the scan holds remotely and {@code localPartials}.
+   * If a held result is lost, its chunks are scanned again.
    */
-  static List<Batch> mergeResults(
-      Router router,
-      DistributedScan scan,
-      GroupQuery query,
-      List<Batch> localPartials,
-      QueryContext context) {
+  List<Batch> mergeResults(List<Batch> localPartials) {
     List<Batch> partials = new ArrayList<>(localPartials);
-    boolean byValue = scan.holdsLargeGroup() && PartialPartitioner.canSplitByValue(query.groups());
-    int partitionCount =
-        Math.clamp(Math.ceilDiv(scan.getHeldBytes(), BYTES_PER_PARTITION), 1, MAX_PARTITION_COUNT);
+    boolean fitsBroker =
+        BROKER_BYTES_PER_PARTIAL_BYTE * scan.getHeldBytes()
+            < context.getMemory().getUnreservedBytes();
     context.getStatistics().addCount(QueryStatistics.Counter.MERGE_PARTITIONS, partitionCount);
     try (MemoryReservation memory = new MemoryReservation(context.getMemory())) {
-      UUID lostResultId = null;
-      for (int lossCount = 0; ; lossCount++) {
-        scan.repeatLostScans(lostResultId, lossCount >= MAX_DIRECT_ATTEMPT_COUNT);
+      for (int lossCount = 0; !unmergedPartitions.isEmpty(); lossCount++) {
+        if (lossCount == MAX_ATTEMPT_COUNT) {
+          throw SqlException.of(
+              SqlState.CLUSTER_UNAVAILABLE,
+              "storage nodes lost partial aggregates in %d attempts to merge them",
+              lossCount);
+        }
+        scan.repeatLostScans(lostResultId, fitsBroker && lossCount >= MAX_DIRECT_ATTEMPT_COUNT);
         for (ScanStream.Partial partial = scan.readPartial();
             partial != null;
             partial = scan.readPartial()) {
           memory.addBytes(2 * partial.batch().estimateBytes());
           partials.add(partial.batch());
         }
-        List<Batch> results = new ArrayList<>();
-        lostResultId =
-            new DistributedMerge(
-                    router,
-                    query,
-                    byValue,
-                    scan.listRemoteResults(),
-                    PartialPartitioner.partitionPartials(
-                        query.groups(), partials, partitionCount, byValue))
-                .collectResults(results, context);
-        if (lostResultId == null) {
-          return PartialPartitioner.combineResults(
-              query.groups(), results, byValue, context.getMemory());
-        }
+        mergePartitions(partials, memory);
       }
     }
+    return PartialPartitioner.combineResults(
+        query.groups(), results, splitsByValue, context.getMemory());
   }
 
-  /**
-   * Adds the final batches of all partitions to {@code results}, or returns the ID of a lost
-   * result.
-   */
-  private @Nullable UUID collectResults(List<Batch> results, QueryContext context) {
+  /** Merges partitions until none is left or {@link #lostResultId} is set. */
+  private void mergePartitions(List<Batch> brokerPartials, MemoryReservation memory) {
+    sources = scan.listRemoteResults();
+    brokerPartitions =
+        PartialPartitioner.partitionPartials(
+            query.groups(), brokerPartials, partitionCount, splitsByValue);
+    nodeIds = router.listHealthyNodeIds();
+    Collections.shuffle(nodeIds);
+    assignedPartitions.clear();
+    lostResultId = null;
     try (Dispatcher<Integer> dispatcher =
-            new Dispatcher<>(router, this, 2 * nodeIds.size(), context);
-        MemoryReservation memory = new MemoryReservation(context.getMemory())) {
-      dispatcher.addTasks(IntStream.range(0, brokerPartitions.size()).boxed().toList());
+        new Dispatcher<>(router, this, 2 * nodeIds.size(), context)) {
+      dispatcher.addTasks(unmergedPartitions.stream().boxed().toList());
       for (var reply = dispatcher.awaitReply(); reply != null; reply = dispatcher.awaitReply()) {
         if (reply.body() instanceof ReadProtocol.SourceLost lost) {
-          return lost.resultId();
+          lostResultId = lost.resultId();
+          return;
         }
-        for (Batch batch : ((ReadProtocol.Scanned) reply.body()).result().partials().getFirst()) {
-          memory.addBytes(batch.estimateBytes());
-          results.add(batch);
-        }
+        List<Batch> batches = ((ReadProtocol.Scanned) reply.body()).result().partials().getFirst();
+        memory.addBytes(Batch.sumBytes(batches));
+        results.addAll(batches);
+        unmergedPartitions.clear(reply.tasks().getFirst());
       }
-      return null;
     } catch (SqlException failure) {
-      if (silentResultId == null) {
+      if (lostResultId == null) {
         throw failure;
       }
-      return silentResultId;
     }
   }
 
@@ -142,7 +147,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
   public void checkInputs() {
     for (RemoteResult source : sources) {
       if (source.isLost(router)) {
-        silentResultId = source.held().resultId();
+        lostResultId = source.held().resultId();
         throw source.createLossError();
       }
     }

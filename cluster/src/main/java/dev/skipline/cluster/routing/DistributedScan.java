@@ -116,7 +116,8 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
 
   @Override
   public boolean acceptsReference(List<ScanTask> tasks, ReadProtocol.Held held) {
-    return remoteMergeAllowed && (hasRemotePartials() || isWide(tasks, held));
+    // The renewal starts with the first held result, and outlasts the loss of all.
+    return remoteMergeAllowed && (renewal != null || isWide(tasks, held));
   }
 
   /** Whether a node's result for {@code tasks} predicts too many groups for a broker. */
@@ -249,7 +250,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   @Override
   public List<Batch> mergeRemotely(GroupQuery query, List<Batch> localPartials) {
     permitRelease = router.getMergeQueue().acquirePermit(context);
-    return DistributedMerge.mergeResults(router, this, query, localPartials, context);
+    return new DistributedMerge(router, this, query, context).mergeResults(localPartials);
   }
 
   private void renewRemoteResults() {

@@ -11,8 +11,10 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanStatistics;
+import dev.skipline.engine.plan.SortKey;
 import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.planner.access.PartStorage;
 import dev.skipline.planner.access.PartSynopses;
@@ -52,7 +54,11 @@ class ReadFailureTest {
   @TempDir Path directory;
 
   private static ScanStream holdPartialsOnNodes(ReadCluster cluster) {
-    ScanStream scan = cluster.scanAllParts(ReadCluster.countByValue(), ReadCluster.createContext());
+    return holdPartialsOnNodes(cluster, ReadCluster.createContext());
+  }
+
+  private static ScanStream holdPartialsOnNodes(ReadCluster cluster, QueryContext context) {
+    ScanStream scan = cluster.scanAllParts(ReadCluster.countByValue(), context);
     scan.allowRemoteMerge(ReadCluster.countByValue());
     assertThat(scan.readPartial()).isNull();
     assertThat(scan.hasRemotePartials()).isTrue();
@@ -140,14 +146,34 @@ class ReadFailureTest {
     try (ReadCluster cluster =
             new ReadCluster(directory, 24, LARGE_PART_ROWS, ReadProtocol.HELD_RESULT_TIMEOUT);
         ScanStream scan = holdPartialsOnNodes(cluster)) {
-      for (RemoteResult result : ((DistributedScan) scan).listRemoteResults()) {
-        cluster.client.callBlocking(
-            result.node().address,
-            ReadProtocol.DISCARD_RESULT,
-            result.held().resultId(),
-            Duration.ofSeconds(30));
-      }
+      discardPartials(cluster, scan);
       cluster.assertCountsByValue(mergePartials(scan));
+    }
+  }
+
+  private static void discardPartials(ReadCluster cluster, ScanStream scan) {
+    for (RemoteResult result : ((DistributedScan) scan).listRemoteResults()) {
+      cluster.client.callBlocking(
+          result.node().address,
+          ReadProtocol.DISCARD_RESULT,
+          result.held().resultId(),
+          Duration.ofSeconds(30));
+    }
+  }
+
+  @Test
+  void keepsPartialsOnNodesAfterManyLossesIfTheyExceedBrokerMemory() throws Exception {
+    QueryContext context = new QueryContext(true, true, new MemoryBudget("query", 16 << 20, null));
+    try (ReadCluster cluster =
+            new ReadCluster(directory, 24, LARGE_PART_ROWS, ReadProtocol.HELD_RESULT_TIMEOUT);
+        ScanStream scan = holdPartialsOnNodes(cluster, context)) {
+      discardPartials(cluster, scan);
+      List<Batch> groups =
+          scan.mergeRemotely(
+              new GroupQuery(ReadCluster.countByValue(), List.of(new SortKey(0, false, false)), 3),
+              List.of());
+      assertThat(ReadCluster.streamColumn(groups, 0).sorted()).startsWith(0L, 1L, 2L);
+      assertThat(ReadCluster.streamColumn(groups, 1)).containsOnly(24L);
     }
   }
 

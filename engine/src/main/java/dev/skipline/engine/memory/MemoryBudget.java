@@ -43,6 +43,11 @@ public final class MemoryBudget implements AutoCloseable {
     reservedBytes += bytes;
   }
 
+  /** Returns what this budget's own limit leaves, whatever its parent has left. */
+  public synchronized long getUnreservedBytes() {
+    return limitBytes - reservedBytes;
+  }
+
   public synchronized void releaseBytes(long bytes) {
     long released = Math.min(bytes, reservedBytes);
     reservedBytes -= released;
