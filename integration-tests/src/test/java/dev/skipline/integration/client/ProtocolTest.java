@@ -50,6 +50,7 @@ class ProtocolTest {
     assertThat(client.runQuery("SELEC")).isEqualTo("E:42601 Z:E");
     assertThat(client.runQuery("SELECT 1")).isEqualTo("E:25P02 Z:E");
     assertThat(client.runQuery("COMMIT")).isEqualTo("C:ROLLBACK Z:I");
+    assertThat(client.runQuery("ROLLBACK TO missing")).isEqualTo("E:25P01 Z:I");
     assertThat(client.runQuery("SET TIME ZONE 'Asia/Tokyo'")).isEqualTo("C:SET S Z:I");
   }
 

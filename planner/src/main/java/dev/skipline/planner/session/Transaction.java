@@ -208,11 +208,15 @@ final class Transaction {
     return savepoints.size();
   }
 
-  void createSavepoint(String name) {
+  private void checkAllowsSavepoints() {
     if (status == TransactionStatus.IDLE) {
       throw new SqlException(
-          SqlState.NO_ACTIVE_SQL_TRANSACTION, "SAVEPOINT can only be used in transaction blocks");
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, "savepoints can only be used in transaction blocks");
     }
+  }
+
+  void createSavepoint(String name) {
+    checkAllowsSavepoints();
     SqlLimits.checkCount(savepoints.size() + 1L, MAX_SAVEPOINTS, "savepoints");
     savepoints.add(new Savepoint(name, settings, inputCount));
   }
@@ -235,6 +239,7 @@ final class Transaction {
   }
 
   private int findSavepoint(String name) {
+    checkAllowsSavepoints();
     int index = Lists.transform(savepoints, Savepoint::name).lastIndexOf(name);
     if (index < 0) {
       throw SqlException.of(
