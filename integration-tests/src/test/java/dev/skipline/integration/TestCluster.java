@@ -215,15 +215,6 @@ public final class TestCluster implements AutoCloseable {
     cluster.start();
   }
 
-  public void addStorageNodes(int count) throws IOException, InterruptedException {
-    int total = cluster.listNodes(Role.STORAGE).size() + count;
-    cluster =
-        LocalCluster.configure(
-            cluster.getDirectory(),
-            new ClusterOptions(total, 0, 0, ports.getFirstPort(), List.of(), List.of()));
-    cluster.startNodes(cluster.listNodes(Role.STORAGE).subList(total - count, total));
-  }
-
   public void pauseNode(String nodeId) throws IOException, InterruptedException {
     sendSignal(nodeId, "STOP");
   }

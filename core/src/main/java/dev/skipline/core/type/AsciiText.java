@@ -31,10 +31,6 @@ final class AsciiText {
         .toLowerCase(Locale.ROOT);
   }
 
-  static void appendCharacter(ByteArrayList output, char character) {
-    output.add((byte) character);
-  }
-
   static void appendString(ByteArrayList output, String text) {
     output.addElements(output.size(), text.getBytes(UTF_8));
   }

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Hands out the chunks of one request to its lanes. Thread-safe. */
 final class ChunkQueue {
   private final List<ResultGroup> groups = new ArrayList<>();
-  private final AtomicInteger nodeLoad;
   private final AtomicLong resultBytes = new AtomicLong();
   private final long maxResultBytes;
 
@@ -28,13 +27,10 @@ final class ChunkQueue {
   private int takenChunks;
   private int remainingChunks;
 
-  /** Keeps its remaining chunks counted in {@code nodeLoad}. */
   ChunkQueue(
       List<List<SegmentScan>> resultGroups,
       ScanOutput output,
-      ScanOptions options,
-      AtomicInteger nodeLoad) {
-    this.nodeLoad = nodeLoad;
+      ScanOptions options) {
     maxResultBytes = options.maxResultBytes();
     isPaged = output instanceof ScanOutput.Rows rows && rows.order().isEmpty();
     // Chunks ascend by time and cluster key, so a descending top-N finds its bound at the end.
@@ -44,7 +40,6 @@ final class ChunkQueue {
       groups.add(new ResultGroup(scans, createBuilder(output, options.memory()), reversesChunks));
       remainingChunks += groups.getLast().getRemainingChunks();
     }
-    nodeLoad.addAndGet(remainingChunks);
   }
 
   private ResultBuilder createBuilder(ScanOutput output, MemoryBudget memory) {
@@ -106,7 +101,6 @@ final class ChunkQueue {
   private void countTaken(int count) {
     takenChunks += count;
     remainingChunks -= count;
-    nodeLoad.addAndGet(-count);
   }
 
   /** Removes a lane from an exhausted group, and returns whether it was the last one. */
@@ -115,7 +109,6 @@ final class ChunkQueue {
   }
 
   synchronized void discardRemaining() {
-    nodeLoad.addAndGet(-remainingChunks);
     remainingChunks = 0;
   }
 

@@ -23,7 +23,6 @@ public final class ScanExecutor implements AutoCloseable {
   private final PrefetchPool prefetchPool = new PrefetchPool();
   private final int maxRequestCount;
   private final Set<ScanJob> activeJobs = ConcurrentHashMap.newKeySet();
-  private final AtomicInteger pendingChunks = new AtomicInteger();
 
   public ScanExecutor(int coreCount) {
     scheduler = new FairScheduler(coreCount);
@@ -55,7 +54,7 @@ public final class ScanExecutor implements AutoCloseable {
               limit));
     }
     CompletableFuture<ScanResult> result = new CompletableFuture<>();
-    ChunkQueue chunks = new ChunkQueue(resultGroups, output, options, pendingChunks);
+    ChunkQueue chunks = new ChunkQueue(resultGroups, output, options);
     SegmentSource source = new SegmentSource(segments, prefetchPool);
     Prefetcher prefetcher = new Prefetcher(resultGroups, output, options.pruning(), source);
     ScanJob job = new ScanJob(chunks, options.pruning(), source, prefetcher, scheduler, result);
@@ -67,11 +66,6 @@ public final class ScanExecutor implements AutoCloseable {
         });
     job.startLane();
     return result;
-  }
-
-  /** Returns the number of chunks that active requests have yet to start. */
-  public int getLoad() {
-    return pendingChunks.get();
   }
 
   /** Fails the active requests. */
