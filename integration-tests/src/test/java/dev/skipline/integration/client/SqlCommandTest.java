@@ -30,6 +30,12 @@ class SqlCommandTest {
   }
 
   @Test
+  void alignsMultibyteTextAndNulls() throws Exception {
+    assertThat(runSql("SELECT * FROM (VALUES ('é😀', 1), (NULL, 22), ('four', 3)) v(a, b)").assertSuccess())
+        .isEqualTo(" a    |  b\n------+----\n é😀   |  1\n      | 22\n four |  3\n(3 rows)\n");
+  }
+
+  @Test
   void printsCsvThatASpreadsheetDoesNotEvaluate() throws Exception {
     String query = "SELECT '=1+1' a, '+353871234567' b, -1 c, '' d, NULL e, 'x,\"y' \"@f\"";
     assertThat(runSql(query, "--format=csv").assertSuccess())

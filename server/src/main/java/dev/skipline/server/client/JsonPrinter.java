@@ -1,5 +1,8 @@
 package dev.skipline.server.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.OutputStream;
+import tools.jackson.core.io.SerializedString;
 import java.io.Writer;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,10 +15,10 @@ import tools.jackson.core.json.JsonFactory;
 /** Prints an array with one object per row. Numbers keep all their digits. */
 final class JsonPrinter implements ResultPrinter {
   private final List<ResultColumn> columns;
-  private final List<String> keys;
+  private final List<SerializedString> keys;
   private final JsonGenerator json;
 
-  JsonPrinter(Writer output, List<ResultColumn> columns) {
+  JsonPrinter(OutputStream output, List<ResultColumn> columns) {
     this.columns = columns;
     keys = chooseUniqueKeys(columns);
     json = new JsonFactory().createGenerator(ObjectWriteContext.empty(), output);
@@ -23,22 +26,21 @@ final class JsonPrinter implements ResultPrinter {
   }
 
   @Override
-  public void printRow(byte[] @Nullable [] encodedValues) {
-    List<@Nullable String> values = ResultPrinter.decodeValues(encodedValues);
+  public void printRow(byte[] @Nullable [] values) {
     json.writeStartObject();
-    for (int index = 0; index < values.size(); index++) {
-      String value = values.get(index);
+    for (int index = 0; index < values.length; index++) {
+      byte[] value = values[index];
       ValueKind kind = columns.get(index).kind();
       json.writeName(keys.get(index));
       if (value == null) {
         json.writeNull();
       } else if (kind == ValueKind.BOOLEAN) {
-        json.writeBoolean(value.equals("t"));
-      } else if (kind == ValueKind.NUMBER && Character.isDigit(value.charAt(value.length() - 1))) {
-        json.writeNumber(value);
+        json.writeBoolean(value[0] == 't');
+      } else if (kind == ValueKind.NUMBER && Character.isDigit(value[value.length - 1])) {
+        json.writeNumber(new String(value, UTF_8));
       } else {
         // Also NaN and the infinities, for which JSON has no number.
-        json.writeString(value);
+        json.writeUTF8String(value, 0, value.length);
       }
     }
     json.writeEndObject();
@@ -55,7 +57,7 @@ final class JsonPrinter implements ResultPrinter {
     json.writeRaw('\n').flush();
   }
 
-  private static List<String> chooseUniqueKeys(List<ResultColumn> columns) {
+  private static List<SerializedString> chooseUniqueKeys(List<ResultColumn> columns) {
     Set<String> keys = new LinkedHashSet<>();
     for (ResultColumn column : columns) {
       String key = column.name();
@@ -63,6 +65,6 @@ final class JsonPrinter implements ResultPrinter {
         key = column.name() + "_" + suffix;
       }
     }
-    return List.copyOf(keys);
+    return keys.stream().map(SerializedString::new).toList();
   }
 }

@@ -21,13 +21,6 @@ interface ResultPrinter {
   /** Prints a row of UTF-8 values, in which null stands for NULL. */
   void printRow(byte[] @Nullable [] values) throws IOException;
 
-  static List<@Nullable String> decodeValues(byte[] @Nullable [] values) {
-    List<@Nullable String> texts = new ArrayList<>(values.length);
-    for (byte[] value : values) {
-      texts.add(value == null ? null : new String(value, UTF_8));
-    }
-    return texts;
-  }
 
   /** Ends a complete result. */
   void finishResult() throws IOException;

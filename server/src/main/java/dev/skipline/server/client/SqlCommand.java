@@ -82,10 +82,9 @@ public final class SqlCommand implements Callable<Integer> {
   private boolean keepsFormulas;
 
   /** Unlike System.out, reports a full disk or a closed pipe. */
-  private final OutputStream outputBytes =
+  private final OutputStream output =
       new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
 
-  private final Writer output = new BufferedWriter(new OutputStreamWriter(outputBytes, UTF_8));
   private final StatementSplitter splitter = new StatementSplitter();
 
   @Override
@@ -188,9 +187,9 @@ public final class SqlCommand implements Callable<Integer> {
   private void copyToOutput(BaseConnection connection, String sql)
       throws SQLException, IOException {
     try {
-      connection.getCopyAPI().copyOut(sql, outputBytes);
+      connection.getCopyAPI().copyOut(sql, output);
     } catch (SQLException failure) {
-      output.write(CsvPrinter.FAILURE_MARKER);
+      output.write(CsvPrinter.FAILURE_MARKER.getBytes(UTF_8));
       throw failure;
     }
   }
@@ -200,7 +199,7 @@ public final class SqlCommand implements Callable<Integer> {
     ResultPrinter printer =
         switch (format) {
           case TABLE -> new TablePrinter(output, columns);
-          case CSV -> new CsvPrinter(outputBytes, columns, !keepsFormulas);
+          case CSV -> new CsvPrinter(output, columns, !keepsFormulas);
           case JSON -> new JsonPrinter(output, columns);
         };
     byte[] @Nullable [] values = new byte[columns.size()][];
