@@ -24,12 +24,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Operations that go straight to the catalog, so that they work while no broker can serve. */
-@Command(name = "admin", description = "Inspect, resize, back up and restore a cluster.")
+@Command(name = "admin", description = "Inspects, resizes, backs up and restores a cluster.")
 public final class AdminCommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(2);
 
-  @Command(name = "status", description = "List all nodes and the state of replication.")
+  @Command(name = "status", description = "Lists all nodes and the state of replication.")
   void printStatus(@Mixin AdminTarget target) throws IOException {
     ClusterHealth health =
         target.callCatalog(
@@ -56,7 +56,7 @@ public final class AdminCommand {
 
   @Command(
       name = "drain",
-      description = "Move a storage node's files to other nodes, then remove it.")
+      description = "Moves a storage node's files to other nodes, then removes it.")
   void drainNode(
       @Mixin AdminTarget target,
       @Option(names = "--cancel", description = "Stop draining the node.") boolean cancel,
@@ -75,7 +75,7 @@ public final class AdminCommand {
 
   @Command(
       name = "set-replicas",
-      description = "Change the replica count of all files, existing ones included.")
+      description = "Changes the replica count of all files, existing ones included.")
   void setReplicaCount(
       @Mixin AdminTarget target, @Parameters(paramLabel = "COUNT") int replicaCount)
       throws IOException {
@@ -86,7 +86,7 @@ public final class AdminCommand {
 
   @Command(
       name = "set-members",
-      description = "Add, remove or replace catalog members. Start new members first.")
+      description = "Adds, removes or replaces catalog members. Start new members first.")
   void setMembers(
       @Mixin AdminTarget target,
       @Parameters(
@@ -107,7 +107,7 @@ public final class AdminCommand {
 
   @Command(
       name = "backup",
-      description = "Write the catalog, password verifiers included, to a file.")
+      description = "Writes the catalog, password verifiers included, to a file.")
   void backUpCatalog(@Mixin AdminTarget target, @Parameters(paramLabel = "FILE") Path file)
       throws IOException {
     CatalogSnapshot snapshot =
@@ -119,7 +119,7 @@ public final class AdminCommand {
 
   @Command(
       name = "restore",
-      description = "Rebuild a lost catalog from a backup and the storage nodes' commit markers.")
+      description = "Rebuilds a lost catalog from a backup and the storage nodes' commit markers.")
   void restoreCatalog(
       @Mixin AdminTarget target,
       @Option(

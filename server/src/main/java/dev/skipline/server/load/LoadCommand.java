@@ -32,7 +32,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "load",
     sortOptions = false,
-    description = "Load Parquet or CSV files into a table, as one atomic load.")
+    description = "Loads Parquet or CSV files into a table, as one atomic load.")
 public final class LoadCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
 
