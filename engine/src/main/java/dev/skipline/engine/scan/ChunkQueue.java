@@ -9,7 +9,6 @@ import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -27,10 +26,7 @@ final class ChunkQueue {
   private int takenChunks;
   private int remainingChunks;
 
-  ChunkQueue(
-      List<List<SegmentScan>> resultGroups,
-      ScanOutput output,
-      ScanOptions options) {
+  ChunkQueue(List<List<SegmentScan>> resultGroups, ScanOutput output, ScanOptions options) {
     maxResultBytes = options.maxResultBytes();
     isPaged = output instanceof ScanOutput.Rows rows && rows.order().isEmpty();
     // Chunks ascend by time and cluster key, so a descending top-N finds its bound at the end.

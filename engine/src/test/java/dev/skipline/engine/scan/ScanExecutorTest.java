@@ -49,12 +49,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -575,7 +575,7 @@ class ScanExecutorTest {
     AtomicInteger openCount = new AtomicInteger();
     Function<FileId, Segment> blockedSegments =
         id -> {
-openCount.incrementAndGet();
+          openCount.incrementAndGet();
           Uninterruptibles.awaitUninterruptibly(unblocked);
           return segments.get(id);
         };
@@ -593,6 +593,6 @@ openCount.incrementAndGet();
     unblocked.countDown();
     assertThat(listRows(scanAll(Expression.TRUE, COUNT_ROWS, true)))
         .containsExactly(List.of(40_000L));
-assertThat(openCount).as("cancelled requests read no segment").hasValueLessThan(100);
+    assertThat(openCount).as("cancelled requests read no segment").hasValueLessThan(100);
   }
 }

@@ -31,7 +31,9 @@ class SqlCommandTest {
 
   @Test
   void alignsMultibyteTextAndNulls() throws Exception {
-    assertThat(runSql("SELECT * FROM (VALUES ('é😀', 1), (NULL, 22), ('four', 3)) v(a, b)").assertSuccess())
+    assertThat(
+            runSql("SELECT * FROM (VALUES ('é😀', 1), (NULL, 22), ('four', 3)) v(a, b)")
+                .assertSuccess())
         .isEqualTo(" a    |  b\n------+----\n é😀   |  1\n      | 22\n four |  3\n(3 rows)\n");
   }
 

@@ -1,15 +1,15 @@
 package dev.skipline.server.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.OutputStream;
-import tools.jackson.core.io.SerializedString;
-import java.io.Writer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
 
 /** Prints an array with one object per row. Numbers keep all their digits. */

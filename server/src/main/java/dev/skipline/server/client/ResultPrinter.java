@@ -1,10 +1,6 @@
 package dev.skipline.server.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Prints one result as its rows arrive. */
@@ -20,7 +16,6 @@ interface ResultPrinter {
 
   /** Prints a row of UTF-8 values, in which null stands for NULL. */
   void printRow(byte[] @Nullable [] values) throws IOException;
-
 
   /** Ends a complete result. */
   void finishResult() throws IOException;

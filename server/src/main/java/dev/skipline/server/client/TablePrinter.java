@@ -1,15 +1,14 @@
 package dev.skipline.server.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.OutputStream;
+
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.io.IOException;
-import java.io.Writer;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -34,7 +33,8 @@ final class TablePrinter implements ResultPrinter {
     this.output = output;
     this.columns = columns;
     widths = new int[columns.size()];
-    sampledLines.add(columns.stream().map(column -> formatCell(column.name().getBytes(UTF_8))).toList());
+    sampledLines.add(
+        columns.stream().map(column -> formatCell(column.name().getBytes(UTF_8))).toList());
   }
 
   @Override
@@ -117,7 +117,9 @@ final class TablePrinter implements ResultPrinter {
 
   /** A terminal would execute them. */
   private static Cell escapeControlCharacters(byte[] text) {
-    String escaped = CONTROL_CHARACTER.matcher(new String(text, UTF_8))
+    String escaped =
+        CONTROL_CHARACTER
+            .matcher(new String(text, UTF_8))
             .replaceAll(match -> "\\\\x%02X".formatted(match.group().codePointAt(0)));
     return new Cell(escaped.getBytes(UTF_8), escaped.codePointCount(0, escaped.length()));
   }

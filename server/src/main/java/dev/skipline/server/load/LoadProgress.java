@@ -25,7 +25,8 @@ final class LoadProgress implements LoadClient.Listener, AutoCloseable {
     this.totalBytes = totalBytes;
     long intervalMillis = isTerminal ? 250 : 2000;
     var _ =
-        timer.scheduleWithFixedDelay(this::printProgress, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+        timer.scheduleWithFixedDelay(
+            this::printProgress, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   double getElapsedSeconds() {
