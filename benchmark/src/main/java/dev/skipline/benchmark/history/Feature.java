@@ -13,6 +13,7 @@ public enum Feature {
   WHOLE_HOUR_CACHE_QUERIES("cache_hits > 0 AND query LIKE '%substring(category%'"),
   HEDGED_QUERIES("hedges > 0"),
   RETRIED_QUERIES("retries > 0"),
+  BOUNDED_TOP_QUERIES("bounded_top_groups > 0"),
   DISTRIBUTED_MERGES("merge_partitions > 0"),
   COMBINED_GROUPINGS("combined_partials > 0"),
 
