@@ -19,9 +19,16 @@ final class LongDeduplicator {
   private long[] collidingValues = {};
   private int distinctCount;
   private long[] partitionValues = {};
+  private long[] block = {};
 
   LongDeduplicator(MemoryReservation memory) {
     this.memory = memory;
+  }
+
+  /** Returns a temporary array that the sets of one aggregate share. */
+  long[] getBlock() {
+    block = memory.growArray(block, LongSection.BLOCK_VALUES);
+    return block;
   }
 
   /** Reads one partition of all {@code runs}, and returns the number of its distinct values. */

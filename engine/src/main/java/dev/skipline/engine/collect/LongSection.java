@@ -4,7 +4,7 @@ import dev.skipline.core.vector.TextVector;
 import dev.skipline.storage.io.LittleEndian;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * The kinds of sections, any sequence of which is a serialized set of longs. A value may occur in
@@ -16,16 +16,24 @@ enum LongSection {
   /** The least value that the bitmap can hold divided by 64, then its words. */
   BITMAP,
   /** A {@link LongRun}. */
-  RUN;
+  RUN,
+  /** {@link LongGaps}. */
+  GAPS;
 
+  static final int BLOCK_VALUES = 512;
   static final int HEADER_BYTES = Long.BYTES;
   private static final LongSection[] KINDS = values();
 
   /** Returns a section whose {@code payloadBytes} are still to be written. */
   ByteRange allocate(long payloadBytes) {
-    byte[] bytes = new byte[ByteRange.checkSize(HEADER_BYTES + payloadBytes)];
-    LittleEndian.putLong(bytes, 0, ((long) bytes.length << 8) + Arrays.binarySearch(KINDS, this));
-    return new ByteRange(bytes, 0, bytes.length);
+    int length = ByteRange.checkSize(HEADER_BYTES + payloadBytes);
+    return wrapBytes(new byte[length], length);
+  }
+
+  /** Writes the header of a section in {@code bytes[0..length)}. */
+  ByteRange wrapBytes(byte[] bytes, int length) {
+    LittleEndian.putLong(bytes, 0, ((long) length << 8) + Arrays.binarySearch(KINDS, this));
+    return new ByteRange(bytes, 0, length);
   }
 
   static LongSection readKind(ByteRange section) {
@@ -63,21 +71,27 @@ enum LongSection {
     return section;
   }
 
-  /** Visits the values of a VALUES or BITMAP section. */
-  static void forEachValue(ByteRange section, LongConsumer consumer) {
-    boolean isBitmap = readKind(section) == BITMAP;
-    for (int i = isBitmap ? 1 : 0, count = countLongs(section); i < count; i++) {
-      if (isBitmap) {
-        forEachBit(getLong(section, 0) + i - 1, getLong(section, i), consumer);
-      } else {
-        consumer.accept(getLong(section, i));
+  /**
+   * Passes the values of any section but a RUN and their count, in parts that fit {@code block}.
+   */
+  static void readValues(ByteRange section, long[] block, ObjIntConsumer<long[]> consumer) {
+    int count = countLongs(section);
+    if (readKind(section) == GAPS) {
+      LongGaps.readValues(section, block, consumer);
+    } else if (readKind(section) == BITMAP) {
+      BitLister lister = new BitLister(block, consumer);
+      for (int i = 1; i < count; i++) {
+        lister.addWord((getLong(section, 0) + i - 1) << 6, getLong(section, i));
       }
-    }
-  }
-
-  static void forEachBit(long wordIndex, long word, LongConsumer consumer) {
-    for (long bits = word; bits != 0; bits &= bits - 1) {
-      consumer.accept((wordIndex << 6) + Long.numberOfTrailingZeros(bits));
+      lister.flushValues();
+    } else {
+      for (int from = 0; from < count; from += block.length) {
+        int blockCount = Math.min(block.length, count - from);
+        for (int i = 0; i < blockCount; i++) {
+          block[i] = getLong(section, from + i);
+        }
+        consumer.accept(block, blockCount);
+      }
     }
   }
 }

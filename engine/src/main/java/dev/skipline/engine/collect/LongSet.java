@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +56,7 @@ final class LongSet {
     this.deduplicator = deduplicator;
   }
 
-  /** Suits a sole set, whose bitmap stays in the CPU cache. */
+  /** Suits ascending values, or a sole set, whose bitmap stays in the CPU cache. */
   void addValues(long[] values, int count) {
     int index = 0;
     while (index < count) {
@@ -93,8 +92,14 @@ final class LongSet {
       if (!moveToBitmap(0)) {
         compactIfGrown();
       }
-    } else if (kind == LongSection.VALUES || !addBitmap(section)) {
-      LongSection.forEachValue(section, this::addValue);
+      return;
+    }
+    if (kind == LongSection.GAPS) {
+      extendBounds(LongSection.getLong(section, 0), LongSection.getLong(section, 1));
+      moveToBitmap(LongGaps.countCodes(section));
+    }
+    if (kind != LongSection.BITMAP || !addBitmap(section)) {
+      LongSection.readValues(section, deduplicator.getBlock(), this::addValues);
     }
   }
 
@@ -127,6 +132,12 @@ final class LongSet {
     Overflow state = getOverflow();
     state.min = Math.min(state.min, min);
     state.max = Math.max(state.max, max);
+  }
+
+  private void extendBoundsToBuffer() {
+    extendBounds(
+        DenseKernels.findGreatest(buffer, bufferSize, -1),
+        DenseKernels.findGreatest(buffer, bufferSize, 0));
   }
 
   /** Leaves room for at least one value in the full buffer. */
@@ -178,9 +189,7 @@ final class LongSet {
     if (setBits(buffer, 0, bufferSize) == bufferSize) {
       bufferSize = 0;
     } else {
-      extendBounds(
-          DenseKernels.findGreatest(buffer, bufferSize, -1),
-          DenseKernels.findGreatest(buffer, bufferSize, 0));
+      extendBoundsToBuffer();
     }
     Overflow state = getOverflow();
     long first = state.min >> 6;
@@ -198,14 +207,7 @@ final class LongSet {
     setBits(buffer, 0, bufferSize);
     bufferSize = 0;
     if (hasRuns()) {
-      long[] values = {};
-      for (LongRun run : removeRuns()) {
-        for (int count = run.countNextValues(); count > 0; count = run.countNextValues()) {
-          values = LongArrays.grow(values, count, 0);
-          run.readPartition(values, 0);
-          setBits(values, 0, count);
-        }
-      }
+      readRuns(removeRuns(), (values, count) -> setBits(values, 0, count));
     }
     return true;
   }
@@ -258,11 +260,28 @@ final class LongSet {
 
   private long[] listBits() {
     LongArrayList values = allocateList(countBits());
-    LongConsumer appender = values::add;
-    for (int word = 0; word < words.length; word++) {
-      LongSection.forEachBit(firstWord + word, words[word], appender);
-    }
+    readBits((block, count) -> values.addElements(values.size(), block, 0, count));
     return values.elements();
+  }
+
+  private void readBits(ObjIntConsumer<long[]> consumer) {
+    // The shared block may hold the values that are being added.
+    BitLister lister = new BitLister(new long[LongSection.BLOCK_VALUES], consumer);
+    for (int word = 0; word < words.length; word++) {
+      lister.addWord((firstWord + word) << 6, words[word]);
+    }
+    lister.flushValues();
+  }
+
+  private static void readRuns(List<LongRun> runs, ObjIntConsumer<long[]> consumer) {
+    long[] values = {};
+    for (LongRun run : runs) {
+      for (int count = run.countNextValues(); count > 0; count = run.countNextValues()) {
+        values = LongArrays.grow(values, count, 0);
+        run.readPartition(values, 0);
+        consumer.accept(values, count);
+      }
+    }
   }
 
   private LongArrayList allocateList(long count) {
@@ -340,7 +359,11 @@ final class LongSet {
   }
 
   /** Returns the {@link LongSection}s of this set. */
-  List<ByteRange> serialize() {
+  List<ByteRange> serialize(BitmapSorter sorter) {
+    ByteRange gaps = words.length > 0 && moveToBitmap(0) ? null : sortValues(sorter);
+    if (gaps != null) {
+      return List.of(gaps);
+    }
     consolidateValues();
     if (hasRuns()) {
       compactIfRepeated(3);
@@ -349,9 +372,11 @@ final class LongSet {
     if (words.length == 0) {
       return serializeValues(buffer, bufferSize);
     }
-    if (countBits() < 2L * words.length) {
-      long[] values = listBits();
-      return serializeValues(values, values.length);
+    long bitCount = countBits();
+    if (bitCount < (long) Long.BYTES * words.length) {
+      LongGaps writer = new LongGaps(bitCount, (long) Long.SIZE * words.length);
+      readBits(writer::appendValues);
+      return List.of(writer.buildSection());
     }
     // An unused margin may lie beyond the range of long.
     int start = 0;
@@ -368,6 +393,22 @@ final class LongSet {
       LongSection.putLong(section, word - start + 1, words[word]);
     }
     return List.of(section);
+  }
+
+  /** Returns the buffer and the runs as {@link LongGaps}, or null if they are too sparse. */
+  private @Nullable ByteRange sortValues(BitmapSorter sorter) {
+    if (!hasRuns() && bufferSize < MIN_COMPACTED_VALUES) {
+      return null;
+    }
+    extendBoundsToBuffer();
+    Overflow state = getOverflow();
+    long count = state.runValueCount + bufferSize;
+    if (!sorter.beginValues(count, state.min, state.max)) {
+      return null;
+    }
+    sorter.addValues(buffer, bufferSize);
+    readRuns(openRuns(), sorter::addValues);
+    return sorter.drainValues(count, deduplicator.getBlock());
   }
 
   static List<ByteRange> serializeValues(long[] values, int count) {

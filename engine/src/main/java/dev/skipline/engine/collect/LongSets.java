@@ -13,11 +13,13 @@ final class LongSets implements GroupValues {
 
   private final MemoryReservation memory;
   private final LongDeduplicator deduplicator;
+  private final BitmapSorter sorter;
   private LongSet[] sets = {};
   private int groupCount;
 
   LongSets(MemoryReservation memory) {
     this.memory = memory;
+    sorter = new BitmapSorter(memory);
     deduplicator = new LongDeduplicator(memory);
   }
 
@@ -57,7 +59,8 @@ final class LongSets implements GroupValues {
   @Override
   public List<Vector> serializeGroups(int from, int count) {
     return List.of(
-        ByteRange.concatenateRows(count, row -> sets[from + row].serialize(), memory::addBytes));
+        ByteRange.concatenateRows(
+            count, row -> sets[from + row].serialize(sorter), memory::addBytes));
   }
 
   @Override

@@ -6,12 +6,17 @@ import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** Splits serialized sets by value hash, alike on every node. */
 public final class SetSplitter {
+  /** A smaller share does not repay the header of {@link LongGaps}. */
+  private static final int MIN_GAP_BYTES = 16;
+
   private final int partitionCount;
+  private final long[] block = new long[LongSection.BLOCK_VALUES];
 
   /** The bytes of each partition's rows so far. */
   private final List<ByteArrayList> targets = new ArrayList<>();
@@ -72,12 +77,19 @@ public final class SetSplitter {
       }
       return;
     }
-    LongSection.forEachValue(
-        section,
-        value ->
-            pendingValues
-                .get(LongRun.selectPartition(value) * partitionCount / LongRun.PARTITION_COUNT)
-                .add(value));
+    // Both BITMAP and GAPS hold ascending values, and their length estimates the count.
+    long span =
+        switch (LongSection.readKind(section)) {
+          case BITMAP -> (long) Byte.SIZE * section.getLength();
+          case GAPS -> LongSection.getLong(section, 1) - LongSection.getLong(section, 0);
+          default -> Long.MAX_VALUE;
+        };
+    long shareCount = section.getLength() / partitionCount;
+    if (shareCount >= MIN_GAP_BYTES && span <= shareCount * LongGaps.MAX_MEAN_GAP) {
+      splitAscending(section, shareCount, span);
+      return;
+    }
+    LongSection.readValues(section, block, this::scatterValues);
     for (int partition = 0; partition < partitionCount; partition++) {
       LongArrayList values = pendingValues.get(partition);
       for (ByteRange share : LongSet.serializeValues(values.elements(), values.size())) {
@@ -85,6 +97,44 @@ public final class SetSplitter {
       }
       values.clear();
     }
+  }
+
+  private void splitAscending(ByteRange section, long shareCount, long span) {
+    LongGaps[] shares = new LongGaps[partitionCount];
+    Arrays.setAll(shares, _ -> new LongGaps(shareCount, span));
+    long[][] buffers = new long[partitionCount][Long.SIZE];
+    int[] sizes = new int[partitionCount];
+    LongSection.readValues(
+        section,
+        block,
+        (values, count) -> {
+          for (int i = 0; i < count; i++) {
+            int partition = selectPartition(values[i]);
+            buffers[partition][sizes[partition]++] = values[i];
+            if (sizes[partition] == Long.SIZE) {
+              shares[partition].appendValues(buffers[partition], Long.SIZE);
+              sizes[partition] = 0;
+            }
+          }
+        });
+    for (int partition = 0; partition < partitionCount; partition++) {
+      if (sizes[partition] > 0) {
+        shares[partition].appendValues(buffers[partition], sizes[partition]);
+      }
+      if (!shares[partition].isEmpty()) {
+        appendRange(partition, shares[partition].buildSection());
+      }
+    }
+  }
+
+  private void scatterValues(long[] values, int count) {
+    for (int i = 0; i < count; i++) {
+      pendingValues.get(selectPartition(values[i])).add(values[i]);
+    }
+  }
+
+  private int selectPartition(long value) {
+    return LongRun.selectPartition(value) * partitionCount / LongRun.PARTITION_COUNT;
   }
 
   private void splitText(byte[] entries, int start, int end) {

@@ -12,10 +12,12 @@ import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +37,8 @@ class GroupValuesTest {
     long base =
         TestRows.pickElement(
             random, List.of(0L, 0L, 0L, 0L, -5000L, 100_000L, Long.MAX_VALUE - 50, Long.MIN_VALUE));
-    long stride = TestRows.pickElement(random, List.of(1L, 1L, 1L, 1L, 7L, 1_000_003L, 1L << 50));
+    long stride =
+        TestRows.pickElement(random, List.of(1L, 1L, 1L, 1L, 7L, 85L, 1_000_003L, 1L << 50));
     return random
         .longs(random.nextInt(1 << random.nextInt(maxCountBits)), 0, 1L << random.nextInt(1, 22))
         .<Object>mapToObj(
@@ -98,6 +101,40 @@ class GroupValuesTest {
       }
       partitions.get(partition).addSerialized(ALL_GROUPS, shares);
     }
+  }
+
+  @Test
+  void sparseValuesReplaceBitmapDuringMerge() {
+    GroupValues merged = createSets(DataType.BIGINT, TestRows.createBudget());
+    merged.addSerialized(ALL_GROUPS, serializeSet(LongStream.range(0, 5000).toArray()));
+    merged.addSerialized(ALL_GROUPS, serializeSet(new Random(1).longs(2000).toArray()));
+    assertThat(merged.countValues(0)).isEqualTo(7000);
+  }
+
+  @Test
+  void valuesOfNarrowRangeTakeAtMostTwoBytes() {
+    for (int gap : new int[] {1, 9, 100, 254, 255, 256, 510, 9000}) {
+      // The two large gaps are the greatest codes of each width.
+      long[] values =
+          LongStream.range(0, 5000)
+              .map(i -> i * gap - (i < 7 ? 65_535 - gap : 0) + (i > 9 ? 255 - gap : 0))
+              .toArray();
+      List<Vector> states = serializeSet(values);
+      assertThat(((TextVector) states.getFirst()).getLength(0)).isLessThan(2 * values.length + 50);
+      GroupValues merged = createSets(DataType.BIGINT, TestRows.createBudget());
+      merged.addSerialized(ALL_GROUPS, states);
+      assertThat(
+              Arrays.stream(Vectors.toSortKeys(merged.readValues(0, DataType.BIGINT)))
+                  .sorted()
+                  .toArray())
+          .isEqualTo(values);
+    }
+  }
+
+  private static List<Vector> serializeSet(long[] values) {
+    GroupValues sets = createSets(DataType.BIGINT, TestRows.createBudget());
+    sets.addValues(new int[values.length], LongVector.of(values));
+    return sets.serializeGroups(0, GROUP_COUNT);
   }
 
   @Test
