@@ -18,9 +18,11 @@ more.
 | Move sparse values by iterating over bitmap words instead of testing each row | Scatter and validity 12.9% | 10.2% |
 | CSV: find separators with vector masks, and parse 2,048 fields at a time while they are in L1 (made together) | 7.5 to 7.8 s for 200,000 rows of 250 columns | 5.6 to 5.8 s |
 | Larger G1 regions. With 1 MiB regions every column array is humongous and starts concurrent marking. | Marking 26% on a node with a 1.6 GB heap | Not measured again on that heap. On a 3 GB heap, 16 MiB regions changed nothing (23.3 and 23.0 s). |
+| 3848472: Parquet dictionary indexes reach the run, and the run's codes the encoder, as 16-bit codes. Doubles travel as decimal keys, and rollups group by codes. | Its CPU figures were lost | Runs 8 to 11% smaller |
 
 ## What did not help
 
+- **A cache of the parsed values of short CSV fields** (cb65a9e, removed in d6aaf69) gained nothing.
 - **Smaller runs**, cut at 100,000 rows instead of 524,288 so that gathers stay in L2: 20.8 s against
   19.1 s at 250 columns, and 18.1 against 16.6 at 40. The machine was busier during the first of each
   pair, so this shows no gain rather than a loss.
