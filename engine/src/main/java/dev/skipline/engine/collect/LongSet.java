@@ -348,7 +348,7 @@ final class LongSet {
   }
 
   /**
-   * Leaves all values in one of the bitmap, the runs and the buffer; the latter without duplicates.
+   * Leaves all values in one of the bitmap, the runs and the buffer; the latter without duplicates. A second call may move them to another of the three.
    */
   private void consolidateValues() {
     if ((words.length > 0 || hasRuns()) && !moveToBitmap(0)) {
@@ -421,7 +421,11 @@ final class LongSet {
 
   long countValues() {
     consolidateValues();
-    return hasRuns() ? mergeRuns(openRuns(), (_, _) -> {}) : countBits() + bufferSize;
+    return hasRuns() ? countRunValues() : countBits() + bufferSize;
+  }
+
+  private long countRunValues() {
+    return mergeRuns(openRuns(), (_, _) -> {});
   }
 
   long[] listValues() {
@@ -429,7 +433,7 @@ final class LongSet {
     if (!hasRuns()) {
       return words.length > 0 ? listBits() : Arrays.copyOf(buffer, bufferSize);
     }
-    LongArrayList values = allocateList(countValues());
+    LongArrayList values = allocateList(countRunValues());
     mergeRuns(
         openRuns(), (distinct, count) -> values.addElements(values.size(), distinct, 0, count));
     return values.elements();

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Collections;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -103,6 +104,45 @@ class GroupValuesTest {
     }
   }
 
+  /** Reading a set can change its form, so each way to read it must also be the first. */
+  @Test
+  void everyReadIsCompleteNearDensityThresholds() {
+    for (int seed = 0; seed < 10 * Integer.getInteger("seeds", 200); seed++) {
+      Random random = new Random(seed);
+      int count = (int) Math.pow(2, random.nextDouble(7, seed % 10 == 0 ? 18 : 15));
+      double meanGap = TestRows.pickElement(random, List.of(8, 64, 64, 160, 512, 16_384)) * random.nextDouble(0.6, 1.6);
+      long[] values = random.longs(count, -1000, (long) (count * meanGap)).toArray();
+      if (seed % 7 == 0) {
+        Arrays.sort(values);
+      }
+      GroupValues sets = createSets(DataType.BIGINT, TestRows.createBudget());
+      for (int from = 0, to = 0; from < count; from = to) {
+        to = Math.min(count, from + 1 + random.nextInt(count));
+        long[] part = Arrays.copyOfRange(values, from, to);
+        if (random.nextBoolean()) {
+          sets.addValues(new int[part.length], LongVector.of(part));
+        } else {
+          distributeSets(serializeSet(part), Collections.nCopies(1 + random.nextInt(3), sets));
+        }
+      }
+      long[] expected = Arrays.stream(values).sorted().distinct().toArray();
+      for (int read = seed; read < seed + 3; read++) {
+        GroupValues source = sets;
+        if (read % 3 == 0) {
+          assertThat(sets.countValues(0)).as("seed %d", seed).isEqualTo(expected.length);
+        } else if (read % 3 == 1) {
+          source = createSets(DataType.BIGINT, TestRows.createBudget());
+          source.addSerialized(ALL_GROUPS, sets.serializeGroups(0, GROUP_COUNT));
+        }
+        assertThat(Arrays.equals(listSorted(source), expected)).as("seed %d", seed).isTrue();
+      }
+    }
+  }
+
+  private static long[] listSorted(GroupValues sets) {
+    return Arrays.stream(Vectors.toSortKeys(sets.readValues(0, DataType.BIGINT))).sorted().toArray();
+  }
+
   @Test
   void sparseValuesReplaceBitmapDuringMerge() {
     GroupValues merged = createSets(DataType.BIGINT, TestRows.createBudget());
@@ -123,10 +163,7 @@ class GroupValuesTest {
       assertThat(((TextVector) states.getFirst()).getLength(0)).isLessThan(2 * values.length + 50);
       GroupValues merged = createSets(DataType.BIGINT, TestRows.createBudget());
       merged.addSerialized(ALL_GROUPS, states);
-      assertThat(
-              Arrays.stream(Vectors.toSortKeys(merged.readValues(0, DataType.BIGINT)))
-                  .sorted()
-                  .toArray())
+      assertThat(listSorted(merged))
           .isEqualTo(values);
     }
   }
