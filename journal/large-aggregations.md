@@ -39,6 +39,24 @@ The last row changes three things at once; garbage collection alone fell from 15
 
 Pruning by such bounds only inside the merge would need no second scan, but could save at most the merge's half of the cost. It was not built.
 
+### Bucket counts on many nodes
+
+The bucket count was divided by the node count, to bound what the broker receives. On 300 nodes that left 65,536 buckets, which cannot separate the first groups of a day, so the full merge ran after both scans. Since `e75bebc` a bound travels as one byte and the count ignores the nodes. It starts at 65,536, which fit the CPU cache, and grows fourfold after a failure.
+
+The broker remembers failed counts by table and keys. At first it remembered every failure, so one query with only zero weights made all later ones use the most buckets for an hour. It now remembers a failure only when a higher count then succeeds (`933edf2`).
+
+## Top-N of 60,000 groups that every node has
+
+On 300 nodes the worst query was a quarter grouped by such a column (scale-out.md): every node returned nearly every group, for each cache unit.
+
+Since `965de3c` a node omits the groups below an eighth of its N-th weight and reports that bound. The bounds travel in two extra count columns, so truncated partials merge and are cached like any others. The broker then knows the most weight that each group can be missing:
+
+- If no candidate misses any, the answer is exact after one scan.
+- Otherwise a second scan reads only the candidates' keys. That is the usual case for a clustered key, where the filter prunes well.
+- If a group that every node omitted could be among the first, the full plan runs.
+
+The measurements of this change, and of `b191ff5` and `82ccdcc` below, were lost in a shutdown, so their separate gains are not known.
+
 ## Distinct counts
 
 | Design | Commit | Subscribers | IMEIs by segment | Callees by segment | Handsets by region |
@@ -48,6 +66,24 @@ Pruning by such bounds only inside the merge would need no second scan, but coul
 | Bitmaps for dense integers (side by side with the row above) | `e19a719` | 21 | 33 | 141 | 5.2 |
 
 The study draws from 40 million subscribers, so its bitmaps exceed the L2 cache and gain less than I expected.
+
+Later changes:
+
+| Commit | Problem | Change |
+|---|---|---|
+| `b191ff5` | Sparse sets were copied and partitioned again at every step | Values are hash-partitioned once, into runs with as few bytes as their range needs. Numeric strings of up to 16 characters become longs. |
+| `82ccdcc` | Text keys and grouped sets were bound by memory latency | Their cache misses overlap. |
+| `a3271f2` | A node's share of a day's subscribers is too sparse for a bitmap and took 3 bytes a value | Gaps of one or two bytes. 150 sources send 32 MB instead of 96, or 64 instead of 128 with 40 groups. Nodes spend up to 6 ns more per row. |
+
+A set can be a buffer, a bitmap or runs, and reading it may convert it. That caused a wrong answer: listing the values converted twice, the second conversion could move the runs to a bitmap, and the list was then all zeros. Counts were right; `sum(DISTINCT)` and the like were not. A seeded test near the density thresholds found it at seed 833.
+
+## Merging on storage nodes
+
+| Commit | Problem | Change |
+|---|---|---|
+| `e93ec77`, `015548f` | Distinct counts were always split by value. That repeats every key in every partition, and millions of small groups exceeded the broker's memory. | They are split by key unless a node reports a large group, which may have one row in each of 90 partials. |
+| `d8d62a4` | Only merging nodes reported silent sources. If they were paused or cut off too, the query waited 15 s or more. | The broker also watches the sources, and replaces one after 2 s of silence. |
+| `ed1f8a7` | After three lost sources all partials went through the broker, which turned a fault into a memory error. | They do so only if they fit. Finished partitions are kept, and the twelfth loss ends the query with a retryable error. |
 
 ## Garbage collectors
 

@@ -348,7 +348,8 @@ final class LongSet {
   }
 
   /**
-   * Leaves all values in one of the bitmap, the runs and the buffer; the latter without duplicates. A second call may move them to another of the three.
+   * Leaves all values in one of the bitmap, the runs and the buffer; the latter without duplicates.
+   * A second call may move them to another of the three.
    */
   private void consolidateValues() {
     if ((words.length > 0 || hasRuns()) && !moveToBitmap(0)) {

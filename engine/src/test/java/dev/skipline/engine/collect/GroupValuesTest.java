@@ -13,9 +13,9 @@ import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Collections;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -110,7 +110,9 @@ class GroupValuesTest {
     for (int seed = 0; seed < 10 * Integer.getInteger("seeds", 200); seed++) {
       Random random = new Random(seed);
       int count = (int) Math.pow(2, random.nextDouble(7, seed % 10 == 0 ? 18 : 15));
-      double meanGap = TestRows.pickElement(random, List.of(8, 64, 64, 160, 512, 16_384)) * random.nextDouble(0.6, 1.6);
+      double meanGap =
+          TestRows.pickElement(random, List.of(8, 64, 64, 160, 512, 16_384))
+              * random.nextDouble(0.6, 1.6);
       long[] values = random.longs(count, -1000, (long) (count * meanGap)).toArray();
       if (seed % 7 == 0) {
         Arrays.sort(values);
@@ -140,7 +142,9 @@ class GroupValuesTest {
   }
 
   private static long[] listSorted(GroupValues sets) {
-    return Arrays.stream(Vectors.toSortKeys(sets.readValues(0, DataType.BIGINT))).sorted().toArray();
+    return Arrays.stream(Vectors.toSortKeys(sets.readValues(0, DataType.BIGINT)))
+        .sorted()
+        .toArray();
   }
 
   @Test
@@ -163,8 +167,7 @@ class GroupValuesTest {
       assertThat(((TextVector) states.getFirst()).getLength(0)).isLessThan(2 * values.length + 50);
       GroupValues merged = createSets(DataType.BIGINT, TestRows.createBudget());
       merged.addSerialized(ALL_GROUPS, states);
-      assertThat(listSorted(merged))
-          .isEqualTo(values);
+      assertThat(listSorted(merged)).isEqualTo(values);
     }
   }
 
