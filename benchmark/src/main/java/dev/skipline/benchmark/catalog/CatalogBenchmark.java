@@ -64,7 +64,7 @@ public final class CatalogBenchmark implements Callable<Integer> {
         .addShutdownHook(
             new Thread(() ->
                 ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly)));
-    CatalogAccess access = CatalogAccess.of(cluster);
+    CatalogAccess access = cluster.getCatalogAccess();
     try (SimulatedStorage storage = new SimulatedStorage(directory);
         RpcClient rpc = new RpcClient(access.readClusterSecret());
         CatalogRun run =

@@ -20,7 +20,6 @@ import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.server.client.ConnectionUrl;
 import dev.skipline.server.local.LocalCluster;
 import dev.skipline.server.local.LocalNode;
-import dev.skipline.server.node.CatalogAccess;
 import dev.skipline.server.node.Role;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -132,7 +131,7 @@ final class CatalogRun implements AutoCloseable {
   void measurePlanning() throws IOException {
     long heapBytesBefore = measureLiveHeapBytes();
     long startNanos = System.nanoTime();
-    try (PlanningBroker broker = new PlanningBroker(CatalogAccess.of(cluster))) {
+    try (PlanningBroker broker = new PlanningBroker(cluster.getCatalogAccess())) {
       for (int hourCount : List.of(WEEK_HOURS, loadCount)) {
         broker.planSearch(hourCount);
         System.out.printf(

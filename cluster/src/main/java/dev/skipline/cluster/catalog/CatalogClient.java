@@ -72,7 +72,7 @@ public final class CatalogClient implements AutoCloseable {
   }
 
   /** Starts from a committed state, whose memory the client then shares. */
-  CatalogClient(RpcClient rpc, List<NodeAddress> members, CatalogState state) {
+  public CatalogClient(RpcClient rpc, List<NodeAddress> members, CatalogState state) {
     this(rpc, members, state, null);
   }
 

@@ -7,6 +7,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.net.InetAddresses;
 import dev.skipline.cluster.NodeConfig;
 import dev.skipline.cluster.maintenance.StorageMembership;
+import dev.skipline.cluster.node.CatalogNode;
 import dev.skipline.cluster.rpc.ClusterSecret;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcClient;

@@ -37,7 +37,7 @@ final class AdminTarget {
     CatalogAccess access =
         choice.deployment != null
             ? choice.deployment
-            : CatalogAccess.of(LocalCluster.open(requireNonNull(choice.dataDirectory)));
+            : LocalCluster.open(requireNonNull(choice.dataDirectory)).getCatalogAccess();
     try (RpcClient rpc = new RpcClient(access.readClusterSecret())) {
       return call.apply(new CatalogConnection(rpc, access.listMembers(), RETRY_INTERVAL));
     }

@@ -2,6 +2,7 @@ package dev.skipline.server.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skipline.server.node.CatalogAccess;
 import dev.skipline.server.node.Role;
 import dev.skipline.server.node.ServerCommand;
 import java.io.IOException;
@@ -20,7 +21,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -108,6 +108,14 @@ public final class LocalCluster {
 
   public Path getDirectory() {
     return directory;
+  }
+
+  public CatalogAccess getCatalogAccess() {
+    return CatalogAccess.of(listCatalogMembers(), directory.resolve("secret"));
+  }
+
+  private List<String> listCatalogMembers() {
+    return listNodes(Role.CATALOG).stream().map(node -> HOST + ":" + node.rpcPort()).toList();
   }
 
   public List<LocalNode> listNodes() {
@@ -259,10 +267,6 @@ public final class LocalCluster {
   }
 
   private List<String> buildCommand(LocalNode node) throws IOException {
-    String catalogMembers =
-        listNodes(Role.CATALOG).stream()
-            .map(member -> HOST + ":" + member.rpcPort())
-            .collect(Collectors.joining(","));
     List<String> command = new ArrayList<>();
     // A new session detaches the node from the terminal's SIGINT and SIGHUP.
     command.add("setsid");
@@ -280,7 +284,7 @@ public final class LocalCluster {
         "--zone=" + node.zone(),
         "--port=" + node.rpcPort(),
         "--http-port=" + node.httpPort(),
-        "--catalog=" + catalogMembers,
+        "--catalog=" + String.join(",", listCatalogMembers()),
         "--secret-file=" + directory.resolve("secret"),
         "--metrics-token-file=" + directory.resolve("metrics-token"),
         "--ready-file=" + getRunFile(node, "ready"));

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.net.HostAndPort;
 import dev.skipline.cluster.rpc.ClusterSecret;
 import dev.skipline.cluster.rpc.NodeAddress;
-import dev.skipline.server.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,13 +32,10 @@ public final class CatalogAccess {
           "The secret shared by all nodes. Default: the SKIPLINE_SECRET environment variable.")
   @Nullable Path secretFile;
 
-  public static CatalogAccess of(LocalCluster cluster) {
+  public static CatalogAccess of(List<String> catalogMembers, Path secretFile) {
     CatalogAccess access = new CatalogAccess();
-    access.catalogMembers =
-        cluster.listNodes(Role.CATALOG).stream()
-            .map(node -> LocalCluster.HOST + ":" + node.rpcPort())
-            .toList();
-    access.secretFile = cluster.getDirectory().resolve("secret");
+    access.catalogMembers = catalogMembers;
+    access.secretFile = secretFile;
     return access;
   }
 

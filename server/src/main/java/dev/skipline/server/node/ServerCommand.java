@@ -1,9 +1,9 @@
 package dev.skipline.server.node;
 
 import dev.skipline.cluster.NodeConfig;
-import dev.skipline.cluster.StorageNode;
 import dev.skipline.cluster.broker.Broker;
-import dev.skipline.cluster.catalog.CatalogNode;
+import dev.skipline.cluster.node.CatalogNode;
+import dev.skipline.cluster.node.StorageNode;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.planner.session.QueryLogArchive;
 import dev.skipline.planner.session.SessionManager;

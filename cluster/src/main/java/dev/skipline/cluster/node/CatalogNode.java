@@ -1,9 +1,13 @@
-package dev.skipline.cluster.catalog;
+package dev.skipline.cluster.node;
 
 import dev.skipline.cluster.NodeConfig;
+import dev.skipline.cluster.catalog.CatalogClient;
+import dev.skipline.cluster.catalog.CatalogProtocol;
 import dev.skipline.cluster.catalog.CatalogProtocol.LeaderUpdate;
 import dev.skipline.cluster.catalog.CatalogProtocol.ReadRequest;
 import dev.skipline.cluster.catalog.CatalogProtocol.ReadResponse;
+import dev.skipline.cluster.catalog.MetricsSampler;
+import dev.skipline.cluster.catalog.NodeReport;
 import dev.skipline.cluster.catalog.raft.AppliedLog;
 import dev.skipline.cluster.catalog.raft.LeaderTerm;
 import dev.skipline.cluster.catalog.raft.RaftMember;

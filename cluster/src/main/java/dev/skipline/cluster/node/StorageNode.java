@@ -1,5 +1,6 @@
-package dev.skipline.cluster;
+package dev.skipline.cluster.node;
 
+import dev.skipline.cluster.NodeConfig;
 import dev.skipline.cluster.maintenance.StorageMembership;
 import dev.skipline.cluster.read.ReadProtocol;
 import dev.skipline.cluster.read.ReadService;
