@@ -56,3 +56,21 @@ Production sends two million queries between loads, so caches are normally full.
 ## Why the mix is at 6.5x and not 10x
 
 Uncached, long-range queries are half of Skipline's 57 ms (7% × 407 ms), and that is its weakest class, at 1.9x. Ad-hoc and high-cardinality queries rarely repeat, and cost 10 ms of the mix uncached. A ratio of 10 allows 14 ms in all; the cached mix takes 22.
+
+## Rehearsal after the decoding changes
+
+Commit a3271f2 with batches of 2 KiB in the packed filter; 100.8 million rows of 40 columns, one replica, data in memory; 8 clients on 8 vCPUs of a machine at a load average of about 50; two alternating runs, CPU ms per query.
+
+| | Skipline | DuckDB | Ratio |
+|---|---|---|---|
+| Dashboard | 5.8, 7.0 | 43, 44 | 6.8 |
+| Search | 2.1, 2.1 | 10, 10 | 4.9 |
+| Subscriber | 1.7, 1.9 | 5.3, 5.5 | 3.1 |
+| Identifier | 2.5, 2.7 | 688, 746 | 278 |
+| Long range | 72, 89 | 416, 643 | 6.6 |
+| Ad hoc | 19, 22 | 204, 310 | 13 |
+| High cardinality | 71, 132 | 435, 544 | 4.8 |
+| Mix, caches off | 12.6, 12.8 | 116, 118 | 9.2 |
+| Mix, caches on | 5.6, 8.1 | 106, 109 | 15.8 |
+
+An earlier rehearsal, at 6eb72a0, gave only 1.3 for the subscriber class. The checks of the page cache that came with cold reads were suspected, but they are still there. That run of the class lasted 0.2 s, less than one cycle of the broker's collector; since b439207 it has 30 times the queries.
