@@ -73,6 +73,6 @@ broker take turns on each batch of 10,000 rows; it also accepts `COPY … TO STD
 1,200 random sequences of Parse, Bind, Describe, Execute, Close, Sync and Query were sent to Skipline
 and to PostgreSQL 15, and the replies compared. That found two faults, now in `ProtocolTest`:
 `DEALLOCATE ALL` dropped the unnamed statement, and re-executing a finished portal gave the wrong
-SQLSTATE. The [library audit](library-audit.md) later corrected the lifetime of portals and two error
+SQLSTATE. Commits e7cc572 and 3dc87b4 later corrected the lifetime of portals and two error
 cases. These differences remain: there is no warning for a redundant BEGIN, COMMIT or ROLLBACK, and the
 NoData before a failing command is omitted.

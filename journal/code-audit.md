@@ -83,6 +83,18 @@ queries/s, that is 25 GB a day, or 2.2 GB compressed. The old limit of 1 GiB thu
 now compressed and kept for 90 days, which is 200 GB over all brokers and fits the limit of 100 GiB each
 with two of them.
 
+## As a new user, and the structure
+
+At commit b53b988:
+
+| Check | Result |
+|---|---|
+| The README's commands, in a fresh clone with an empty Maven repository | All worked. The build downloaded 231 MB. `demo` took 3.5 minutes on four cores shared with the test suite. An earlier pass found that the first build was silent for minutes (dd3f531). |
+| 74 variants of a CSV file, as spreadsheets, editors and other locales save it | 53 loaded the same values, and 6 loaded their deliberately changed values. 15 were refused, with the row, column and value where one applies: among them a total row, `n/a`, `(12.00)` and a spreadsheet's date serial. None was misread. |
+| Methods and constants of the main code that nothing refers to | None after e4bbde9, by a count of identifiers. That misses a dead method whose name is used elsewhere. |
+| Identical runs of five or more lines | 23 pairs: unrolled kernels, record components, option declarations and interface signatures. None was worth merging. |
+| Dependencies | The modules pointed one way. Packages had cycles in `cluster` and `server`, which three moves removed. `core` and `benchmark` still have some. |
+
 ## Left alone
 
 - A session outlives `DROP USER`, though its statements fail. There is no `pg_terminate_backend`.
