@@ -33,7 +33,14 @@ import org.jspecify.annotations.Nullable;
  * them; other nodes each fetch and merge one hash partition and return its final groups.
  */
 final class DistributedMerge implements Dispatcher.Protocol<Integer> {
-  private static final long BYTES_PER_PARTITION = 24 << 20;
+  /** A merging node must receive its whole partition, so smaller ones finish sooner. */
+  private static final long MIN_PARTITION_BYTES = 4 << 20;
+
+  private static final long MAX_PARTITION_BYTES = 24 << 20;
+
+  /** Each partition takes a fetch from every source, and a smaller fetch is mostly overhead. */
+  private static final long MIN_FETCH_BYTES = 48 << 10;
+
   private static final int MAX_PARTITION_COUNT = 256;
 
   /**
@@ -56,6 +63,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
   private final QueryContext context;
   private final boolean splitsByValue;
   private final int partitionCount;
+  private final long partitionBytes;
 
   /** A merged partition has had every source, so its result outlasts the loss of one. */
   private final BitSet unmergedPartitions = new BitSet();
@@ -77,8 +85,22 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
     this.query =
         splitsByValue ? new GroupQuery(query.groups(), List.of(), ScanOutput.NO_LIMIT) : query;
     partitionCount =
-        Math.clamp(Math.ceilDiv(scan.getHeldBytes(), BYTES_PER_PARTITION), 1, MAX_PARTITION_COUNT);
+        countPartitions(
+            scan.getHeldBytes(),
+            scan.listRemoteResults().size(),
+            router.listHealthyNodeIds().size());
+    partitionBytes = scan.getHeldBytes() / partitionCount;
     unmergedPartitions.set(0, partitionCount);
+  }
+
+  private static int countPartitions(long byteCount, int sourceCount, int nodeCount) {
+    long usefulCount =
+        Math.min(
+            nodeCount, byteCount / Math.max(MIN_PARTITION_BYTES, MIN_FETCH_BYTES * sourceCount));
+    return Math.clamp(
+        Math.max(usefulCount, Math.ceilDiv(byteCount, MAX_PARTITION_BYTES)),
+        1,
+        MAX_PARTITION_COUNT);
   }
 
   /**
@@ -179,7 +201,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
 
   @Override
   public long getRowCount(Integer partition) {
-    return ScanTask.ROWS_PER_PARTIAL_BYTE * BYTES_PER_PARTITION;
+    return ScanTask.ROWS_PER_PARTIAL_BYTE * partitionBytes;
   }
 
   @Override
