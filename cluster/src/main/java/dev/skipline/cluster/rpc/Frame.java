@@ -2,11 +2,9 @@ package dev.skipline.cluster.rpc;
 
 import dev.skipline.core.error.SqlState;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.handler.stream.ChunkedStream;
 import java.nio.ByteBuffer;
 
 /**
@@ -47,8 +45,7 @@ record Frame(int type, long callId, ByteBuffer payload) {
             .writeLong(callId);
     ByteBuf bytes = Unpooled.wrappedBuffer(header, Unpooled.wrappedBuffer(payload));
     channel
-        .writeAndFlush(
-            isLarge() ? new ChunkedStream(new ByteBufInputStream(bytes, true), 64 << 10) : bytes)
+        .writeAndFlush(isLarge() ? new SlicedInput(bytes) : bytes)
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 }

@@ -4,6 +4,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.zip.CRC32C;
 
@@ -11,10 +12,10 @@ import java.util.zip.CRC32C;
 record CheckedRange(long offset, int length, int checksum) {
   private static final int BUFFER_BYTES = 1 << 15;
 
-  static CheckedRange of(long offset, byte[] bytes, int length) {
+  static CheckedRange of(long offset, ByteBuffer bytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, length);
-    return new CheckedRange(offset, length, (int) checksum.getValue());
+    checksum.update(bytes.slice());
+    return new CheckedRange(offset, bytes.remaining(), (int) checksum.getValue());
   }
 
   /** Throws DATA_CORRUPTED unless {@code file} still holds what was written to {@code ranges}. */

@@ -20,7 +20,7 @@ import dev.skipline.cluster.write.WriteProtocol.Upload;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.io.IOException;
-import java.nio.channels.Channels;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -46,6 +46,10 @@ public final class LoadWorker implements AutoCloseable {
   private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
   private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() * 2 / 5;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
+
+  /** A rewrite's task is overtaken by load tasks that arrive up to this much later. */
+  private static final Duration REWRITE_DELAY = Duration.ofSeconds(30);
+
   private static final int FETCH_RESULT_BYTES = 1 << 20;
   private static final int MAX_RETAINED_BUFFER_BYTES = 8 << 20;
   private static final ThreadLocal<BitOutput> FETCH_BUFFERS =
@@ -84,6 +88,7 @@ public final class LoadWorker implements AutoCloseable {
         WriteProtocol.SORT,
         request ->
             workers.submitTask(
+                request.source() instanceof WriteProtocol.InputRows ? Duration.ZERO : REWRITE_DELAY,
                 PieceSorter.estimateMemoryBytes(request),
                 bindTask(
                     request.writeId(),
@@ -93,6 +98,7 @@ public final class LoadWorker implements AutoCloseable {
         request ->
             workers
                 .submitTask(
+                    request.isNewLoad() ? Duration.ZERO : REWRITE_DELAY,
                     2 * request.weight(),
                     bindTask(request.writeId(), session -> buildSegments(session, request)))
                 .thenApplyAsync(result -> replicateSegments(request, result), transfers));
@@ -100,7 +106,7 @@ public final class LoadWorker implements AutoCloseable {
     server.register(WriteProtocol.GATHER, new InputGatherer()::addMember);
     server.register(
         WriteProtocol.VERIFY,
-        request -> fetchers.submitTask(0, () -> verifyRuns(request.runIds())));
+        request -> fetchers.submitTask(Duration.ZERO, 0, () -> verifyRuns(request.runIds())));
     var _ = cleaner.scheduleWithFixedDelay(this::closeExpiredSessions, 5, 5, TimeUnit.SECONDS);
   }
 
@@ -139,17 +145,18 @@ public final class LoadWorker implements AutoCloseable {
   }
 
   private Empty storeUpload(Upload upload) throws IOException {
-    store.checkSpace(upload.bytes().length);
+    store.checkSpace(upload.bytes().remaining());
     WorkerSession session = getSession(upload.writeId());
     try (FileChannel channel =
         FileChannel.open(
             session.resolvePath("piece", upload.pieceId()),
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE)) {
-      Channels.newOutputStream(channel.position(upload.offset())).write(upload.bytes());
+      for (ByteBuffer bytes = upload.bytes().slice(); bytes.hasRemaining(); ) {
+        channel.write(bytes, upload.offset() + bytes.position());
+      }
     }
-    session.addUpload(
-        upload.pieceId(), CheckedRange.of(upload.offset(), upload.bytes(), upload.bytes().length));
+    session.addUpload(upload.pieceId(), CheckedRange.of(upload.offset(), upload.bytes()));
     return Empty.INSTANCE;
   }
 
@@ -169,7 +176,7 @@ public final class LoadWorker implements AutoCloseable {
   }
 
   private CompletableFuture<FetchResult> startFetch(FetchRequest request) {
-    return fetchers.submitTask(0, () -> copySlices(request));
+    return fetchers.submitTask(Duration.ZERO, 0, () -> copySlices(request));
   }
 
   private FetchResult copySlices(FetchRequest request) throws IOException {

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -195,7 +196,7 @@ final class PieceSorter {
         RunColumn.appendCheckpoints(output, order.length);
         int length = output.alignToByte();
         file.write(output.getBytes(), 0, length);
-        ranges.add(CheckedRange.of(offset, output.getBytes(), length));
+        ranges.add(CheckedRange.of(offset, ByteBuffer.wrap(output.getBytes(), 0, length)));
         offset += length;
       }
       file.write(new byte[PackedBits.PADDING_BYTES]);

@@ -9,6 +9,7 @@ import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.planner.database.QueryContext;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
@@ -82,10 +83,8 @@ public final class PieceUploader {
   private void sendBuffer(int maxPendingCount, QueryContext context) {
     shuffle.checkFailure();
     StorageNodeInfo target = node != null ? node : startPiece();
-    // The call encodes the request before it returns, so a full buffer needs no copy.
-    buffer.trim(MESSAGE_BYTES);
-    byte[] bytes =
-        buffer.size() == buffer.elements().length ? buffer.elements() : buffer.toByteArray();
+    // The call encodes the request before it returns, so the buffer can then be reused.
+    ByteBuffer bytes = ByteBuffer.wrap(buffer.elements(), 0, buffer.size());
     WriteProtocol.Upload upload =
         new WriteProtocol.Upload(job.getWriteId(), pieceId, pieceBytes, bytes);
     messages.add(

@@ -11,6 +11,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.segment.SegmentSummary;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +78,7 @@ public final class WriteProtocol {
   public record Capacity(int threadCount, long memoryBytes, long usableDiskBytes) {}
 
   /** Bytes of a piece. */
-  public record Upload(long writeId, int pieceId, long offset, byte[] bytes) {}
+  public record Upload(long writeId, int pieceId, long offset, ByteBuffer bytes) {}
 
   /** The rows of a piece. */
   public sealed interface RowSource {}

@@ -53,6 +53,21 @@ public final class RecordCodec {
           },
           input -> new String(ArrayCodec.BYTES.readArray(input), UTF_8));
 
+  /** Has the form of a byte array, but is decoded as a view of the message instead of a copy. */
+  private static final Codec<ByteBuffer> BUFFER =
+      new Codec<>(
+          (output, value) ->
+              output
+                  .reserveBytes(4L + value.remaining())
+                  .putInt(value.remaining())
+                  .put(value.slice()),
+          input -> {
+            int length = input.getInt();
+            ByteBuffer value = input.slice(input.position(), length);
+            input.position(input.position() + length);
+            return value;
+          });
+
   private static final Map<Type, Codec<?>> CODECS = new ConcurrentHashMap<>();
 
   static {
@@ -86,6 +101,7 @@ public final class RecordCodec {
             },
             input -> new BigDecimal(new BigInteger(bytes.readValue(input)), input.getInt())));
     addCodec(byte[].class, bytes);
+    addCodec(ByteBuffer.class, BUFFER);
     addCodec(int[].class, ArrayCodec.INTS.toCodec());
     addCodec(long[].class, ArrayCodec.LONGS.toCodec());
     addCodec(double[].class, ArrayCodec.DOUBLES.toCodec());
