@@ -3,7 +3,6 @@ package dev.skipline.cluster.input;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.BinaryFormat;
-import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.VectorBuilder;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
@@ -24,20 +23,24 @@ final class BinaryBlockDecoder implements BlockDecoder {
   }
 
   @Override
-  public Batch decodeBlock(byte[] block, long firstRow) {
+  public void decodeBlock(VectorBuffer input, int byteCount, long firstRow, ColumnSink sink) {
+    byte[] block = input.getBytes(0);
+    // A field takes at least the four bytes of its length.
+    long[][] validity =
+        new long[columns.size()][byteCount / Integer.BYTES / columns.size() / Long.SIZE + 1];
     List<VectorBuilder> builders =
         columns.stream().map(column -> new VectorBuilder(column.type(), 256)).toList();
     ByteBuffer buffer = ByteBuffer.wrap(block);
     int rowCount = 0;
-    for (int position = 0; position < block.length; rowCount++) {
+    for (int position = 0; position < byteCount; rowCount++) {
       position += Short.BYTES;
       for (int index = 0; index < columns.size(); index++) {
         int length = buffer.getInt(position);
         position += Integer.BYTES;
         if (length < 0) {
-          builders.get(index).appendNull();
           continue;
         }
+        validity[index][rowCount >>> 6] |= 1L << rowCount;
         try {
           BinaryFormat.parseInto(
               columns.get(index).type(), block, position, position + length, builders.get(index));
@@ -52,6 +55,8 @@ final class BinaryBlockDecoder implements BlockDecoder {
         position += length;
       }
     }
-    return new Batch(rowCount, builders.stream().map(VectorBuilder::build).toList());
+    for (int index = 0; index < columns.size(); index++) {
+      sink.appendRows(index, rowCount, validity[index], builders.get(index).build());
+    }
   }
 }

@@ -26,6 +26,11 @@ public record CodedColumn(int rowCount, byte[] codes, Vector entries) {
 
   /** Returns the values for which {@code wideCodes} stand. */
   public Vector decodeValues(LongVector wideCodes) {
+    return decodeValues(entries, wideCodes);
+  }
+
+  /** Does the same for the codes of other {@code entries}. */
+  public static Vector decodeValues(Vector entries, LongVector wideCodes) {
     int count = wideCodes.size();
     int[] indexes = new int[count];
     boolean[] nulls = new boolean[count];

@@ -1,11 +1,9 @@
 package dev.skipline.cluster.input;
 
-import dev.skipline.core.vector.Batch;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,17 +34,19 @@ public record RecordPiece(
     return totalBytes + columnBytes + rowCount * bytesPerRow + 16L * blocks.getFirst().byteCount();
   }
 
-  /** Passes each block's rows to {@code consumer}, as a batch of {@code layout.columns()}. */
-  public void decodeBlocks(MemorySegment data, Consumer<Batch> consumer) {
+  /** Passes the rows of {@code layout.columns()} to {@code sink}. */
+  public void decodeBlocks(MemorySegment data, ColumnSink sink) {
     BlockDecoder decoder =
         dialect == null
             ? new BinaryBlockDecoder(fileName, layout.columns())
             : new TextBlockDecoder(fileName, dialect, layout, ZoneId.of(timeZone));
+    VectorBuffer buffer = new VectorBuffer();
     long offset = 0;
     for (Block block : blocks) {
-      byte[] bytes = data.asSlice(offset, block.byteCount).toArray(ValueLayout.JAVA_BYTE);
+      byte[] bytes = buffer.getBytes((long) block.byteCount + PackedBits.PADDING_BYTES);
+      MemorySegment.copy(data, ValueLayout.JAVA_BYTE, offset, bytes, 0, block.byteCount);
       offset += block.byteCount;
-      consumer.accept(decoder.decodeBlock(bytes, block.firstRow));
+      decoder.decodeBlock(buffer, block.byteCount, block.firstRow, sink);
     }
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.storage.encoding.Species;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.HexFormat;
 import jdk.incubator.vector.ByteVector;
@@ -18,6 +19,9 @@ final class RecordTokenizer {
   private static final VectorSpecies<Byte> SPECIES = Species.BYTES;
   private static final int MAX_RECORD_FIELDS = 1 << 16;
 
+  /** Set if a field's raw text differs from its value, and is not the NULL text. */
+  private static final long ESCAPED_BIT = Long.MIN_VALUE;
+
   private final TextDialect dialect;
   private final byte[] nullText;
   private final byte delimiter;
@@ -26,6 +30,7 @@ final class RecordTokenizer {
   private final byte special;
 
   private byte[] bytes = {};
+  private int length;
   private int position;
 
   /**
@@ -34,11 +39,9 @@ final class RecordTokenizer {
   private long[] structuralBits = {};
 
   private int fieldCount;
-  private int[] starts = new int[1024];
-  private int[] ends = new int[1024];
 
-  /** Whether the field's raw text differs from its value, and is not the NULL text. */
-  private boolean[] escaped = new boolean[1024];
+  /** Each field as {@code start << 32 | end}, plus {@link #ESCAPED_BIT}. */
+  private long[] fields = new long[1024];
 
   RecordTokenizer(TextDialect dialect) {
     this.dialect = dialect;
@@ -47,17 +50,19 @@ final class RecordTokenizer {
     special = dialect.isCsv() ? dialect.quote() : dialect.escape();
   }
 
-  void startBlock(byte[] block) {
+  void startBlock(byte[] block, int blockLength) {
     bytes = block;
+    length = blockLength;
     position = 0;
     fieldCount = 0;
     structuralBits = findStructuralBits(block);
   }
 
   private long[] findStructuralBits(byte[] block) {
-    long[] bits = new long[block.length / Long.SIZE + 1];
+    long[] bits = LongArrays.grow(structuralBits, length / Long.SIZE + 1, 0);
+    Arrays.fill(bits, 0, length / Long.SIZE + 1, 0);
     int index = 0;
-    for (; index <= block.length - SPECIES.length(); index += SPECIES.length()) {
+    for (; index <= length - SPECIES.length(); index += SPECIES.length()) {
       ByteVector vector = ByteVector.fromArray(SPECIES, block, index);
       long matches =
           vector
@@ -68,20 +73,16 @@ final class RecordTokenizer {
               .toLong();
       bits[index >>> 6] |= matches << index;
     }
-    for (; index <= block.length; index++) {
-      if (index == block.length || block[index] == special || isSeparator(block[index])) {
+    for (; index <= length; index++) {
+      if (index == length || block[index] == special || isSeparator(block[index])) {
         bits[index >>> 6] |= 1L << index;
       }
     }
     return bits;
   }
 
-  byte[] getBytes() {
-    return bytes;
-  }
-
   boolean hasRecord() {
-    return position < bytes.length;
+    return position < length;
   }
 
   int getPosition() {
@@ -96,20 +97,53 @@ final class RecordTokenizer {
     fieldCount = count;
   }
 
-  int getStart(int field) {
-    return starts[field];
+  /**
+   * Appends every {@code stride}th field from {@code firstField}, 64 at most, to {@code column}.
+   *
+   * @param isNullable whether the NULL text without quotes or escapes means NULL
+   * @param forcesNull whether it means NULL with them
+   */
+  void collectFields(
+      int firstField, int stride, boolean isNullable, boolean forcesNull, FieldColumn column) {
+    long[] ranges = column.reserveTile();
+    int count = column.getValueCount();
+    int rowCount = fieldCount / stride;
+    long validity = 0;
+    if (nullText.length == 0 && isNullable && !forcesNull) {
+      validity = collectNonEmptyFields(fields, firstField, stride, rowCount, ranges, count);
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        int field = firstField + row * stride;
+        if (!equalsNullText(getStart(field), getEnd(field))
+            || !(fields[field] < 0 ? forcesNull : isNullable)) {
+          ranges[count++] = fields[field] & ~ESCAPED_BIT;
+          validity |= 1L << row;
+        }
+      }
+    }
+    column.finishTile(validity);
   }
 
-  int getEnd(int field) {
-    return ends[field];
+  /** Applies CSV's default rule without a branch on NULL, and returns the validity bits. */
+  private static long collectNonEmptyFields(
+      long[] fields, int firstField, int stride, int rowCount, long[] ranges, int offset) {
+    long validity = 0;
+    for (int row = 0, count = offset; row < rowCount; row++) {
+      long field = fields[firstField + row * stride];
+      long validBit = (field | (field - (field << Integer.SIZE))) >>> 63;
+      ranges[count] = field & ~ESCAPED_BIT;
+      count += (int) validBit;
+      validity |= validBit << row;
+    }
+    return validity;
   }
 
-  boolean isEscaped(int field) {
-    return escaped[field];
+  private int getStart(int field) {
+    return (int) ((fields[field] & ~ESCAPED_BIT) >>> Integer.SIZE);
   }
 
-  boolean equalsNullText(int field) {
-    return equalsNullText(starts[field], ends[field]);
+  private int getEnd(int field) {
+    return (int) fields[field];
   }
 
   private boolean equalsNullText(int start, int end) {
@@ -118,12 +152,15 @@ final class RecordTokenizer {
   }
 
   boolean isBlank(int field) {
-    int start = starts[field];
-    return start == ends[field] || (bytes[start] == ' ' && skipSpaces(start) >= ends[field]);
+    return isBlank(getStart(field), getEnd(field));
+  }
+
+  boolean isBlank(int start, int end) {
+    return start == end || (bytes[start] == ' ' && skipSpaces(start) >= end);
   }
 
   String getText(int field) {
-    return new String(bytes, starts[field], ends[field] - starts[field], UTF_8);
+    return new String(bytes, getStart(field), getEnd(field) - getStart(field), UTF_8);
   }
 
   /** Appends the fields of the next record. */
@@ -131,18 +168,18 @@ final class RecordTokenizer {
     int fieldLimit = fieldCount + MAX_RECORD_FIELDS;
     while (fieldCount < fieldLimit) {
       if (!dialect.isPadded()) {
-        readPlainFields(Math.min(starts.length, fieldLimit - 1));
+        readPlainFields(Math.min(fields.length, fieldLimit - 1));
       }
       int start = position;
       position = findStructuralByte(start);
-      if (position == bytes.length || bytes[position] != special) {
+      if (position == length || bytes[position] != special) {
         addField(start, position, false);
       } else if (dialect.isCsv()) {
         readQuotedField(start);
       } else {
         readBackslashField(start);
       }
-      if (position == bytes.length) {
+      if (position == length) {
         return;
       }
       byte separator = bytes[position++];
@@ -150,7 +187,7 @@ final class RecordTokenizer {
         finishLine(separator);
         return;
       }
-      if (dialect.isPadded() && position < bytes.length && bytes[position] == ' ') {
+      if (dialect.isPadded() && position < length && bytes[position] == ' ') {
         position++;
       }
     }
@@ -167,12 +204,10 @@ final class RecordTokenizer {
         bits = structuralBits[++word];
       }
       int end = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-      if (end >= bytes.length || bytes[end] != delimiter) {
+      if (end >= length || bytes[end] != delimiter) {
         break;
       }
-      starts[count] = start;
-      ends[count] = end;
-      escaped[count++] = false;
+      fields[count++] = ((long) start << Integer.SIZE) | end;
       start = end + 1;
     }
     fieldCount = count;
@@ -183,7 +218,7 @@ final class RecordTokenizer {
     if (lineBreak == dialect.terminator()) {
       return;
     }
-    if (lineBreak != '\r' || position == bytes.length || bytes[position] != '\n') {
+    if (lineBreak != '\r' || position == length || bytes[position] != '\n') {
       throw createError(
           (lineBreak == '\r' ? "a carriage return" : "a newline")
               + " in a value must be "
@@ -207,12 +242,12 @@ final class RecordTokenizer {
   }
 
   private boolean isAtFieldEnd() {
-    return position == bytes.length || isSeparator(bytes[position]);
+    return position == length || isSeparator(bytes[position]);
   }
 
   private int skipSpaces(int start) {
     int index = start;
-    while (index < bytes.length && bytes[index] == ' ' && delimiter != ' ') {
+    while (index < length && bytes[index] == ' ' && delimiter != ' ') {
       index++;
     }
     return index;
@@ -249,10 +284,10 @@ final class RecordTokenizer {
   private int copyQuotedText(int target) {
     byte escape = dialect.escape();
     int end = target;
-    for (int index = position + 1; index < bytes.length; ) {
+    for (int index = position + 1; index < length; ) {
       byte value = bytes[index++];
       if (value == escape
-          && index < bytes.length
+          && index < length
           && (bytes[index] == escape || bytes[index] == special)) {
         value = bytes[index++];
       } else if (value == special) {
@@ -266,7 +301,7 @@ final class RecordTokenizer {
 
   private void readBackslashField(int start) {
     while (!isAtFieldEnd()) {
-      position = Math.min(bytes.length, position + (bytes[position] == special ? 2 : 1));
+      position = Math.min(length, position + (bytes[position] == special ? 2 : 1));
     }
     if (equalsNullText(start, position)) {
       addField(start, position, false);
@@ -316,18 +351,8 @@ final class RecordTokenizer {
   }
 
   private void addField(int start, int end, boolean isEscaped) {
-    if (fieldCount == starts.length) {
-      growArrays();
-    }
-    starts[fieldCount] = start;
-    ends[fieldCount] = end;
-    escaped[fieldCount++] = isEscaped;
-  }
-
-  private void growArrays() {
-    starts = Arrays.copyOf(starts, 2 * fieldCount);
-    ends = Arrays.copyOf(ends, 2 * fieldCount);
-    escaped = Arrays.copyOf(escaped, 2 * fieldCount);
+    fields = LongArrays.grow(fields, fieldCount + 1);
+    fields[fieldCount++] = ((long) start << Integer.SIZE) | end | (isEscaped ? ESCAPED_BIT : 0);
   }
 
   private static SqlException createError(String reason) {

@@ -1,13 +1,15 @@
 package dev.skipline.cluster.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.PlainNumberParser;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.TypeKind;
-import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.core.type.Utf8Text;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.ZoneId;
 import java.util.BitSet;
@@ -18,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * Decodes blocks of CSV or of PostgreSQL's text format: first the fields, then column by column.
  */
 final class TextBlockDecoder implements BlockDecoder {
-  /** The fields that are split and then parsed together, while they are in the L1 cache. */
-  private static final int FIELDS_PER_TILE = 2048;
-
   private final String fileName;
   private final TextDialect dialect;
   private final FieldLayout layout;
@@ -32,7 +31,12 @@ final class TextBlockDecoder implements BlockDecoder {
   /** Columns in which PostgreSQL's syntax has failed once, and whose values are now normalized. */
   private final BitSet normalizedColumns = new BitSet();
 
-  private int expectedRowCount;
+  private final List<FieldColumn> fields;
+
+  /** The error in the block's earliest row, and that row's index. */
+  private @Nullable SqlException firstError;
+
+  private int firstErrorRow = Integer.MAX_VALUE;
 
   /** Locates the first number like 1.234. It is an error once a decimal comma appears too. */
   private @Nullable SqlException ambiguousPointError;
@@ -44,31 +48,65 @@ final class TextBlockDecoder implements BlockDecoder {
     textFormat = new TextFormat(zone);
     tokenizer = new RecordTokenizer(dialect);
     normalizer = new ValueNormalizer(dialect);
+    fields = layout.columns().stream().map(_ -> new FieldColumn()).toList();
   }
 
   @Override
-  public Batch decodeBlock(byte[] block, long firstRow) {
-    tokenizer.startBlock(block);
-    List<VectorBuilder> builders =
-        layout.columns().stream()
-            .map(column -> new VectorBuilder(column.type(), expectedRowCount))
-            .toList();
-    for (long row = firstRow; tokenizer.hasRecord(); ) {
-      tokenizer.truncateFields(0);
-      rowNumbers.clear();
-      while (tokenizer.hasRecord() && tokenizer.getFieldCount() < FIELDS_PER_TILE) {
-        readRecord(row++);
+  public void decodeBlock(VectorBuffer block, int length, long firstRow, ColumnSink sink) {
+    byte[] bytes = block.getBytes(0);
+    tokenizer.startBlock(bytes, length);
+    rowNumbers.clear();
+    fields.forEach(FieldColumn::clear);
+    for (long row = firstRow; tokenizer.hasRecord() && firstError == null; ) {
+      row = readTile(row);
+    }
+    boolean isPlainAscii = Utf8Text.isPlainAscii(bytes, 0, length);
+    for (int index = 0; index < fields.size(); index++) {
+      DataType type = layout.columns().get(index).type();
+      if (type.kind() != TypeKind.TEXT || type.precision() > 0 || !isPlainAscii) {
+        parseColumn(bytes, index, type);
       }
-      for (int index = 0; index < builders.size(); index++) {
-        parseColumn(block, index, builders.get(index));
+      FieldColumn column = fields.get(index);
+      if (firstError == null) {
+        sink.appendRows(
+            index,
+            rowNumbers.size(),
+            column.getValidity(),
+            block.convertWords(
+                type.getRepresentation(), column.getWords(), column.getValueCount(), null));
       }
+    }
+    if (firstError != null) {
+      throw firstError;
     }
     if (ambiguousPointError != null && normalizer.hasSeenDecimalComma()) {
       throw ambiguousPointError;
     }
-    int rowCount = builders.getFirst().size();
-    expectedRowCount = rowCount + rowCount / 16;
-    return new Batch(rowCount, builders.stream().map(VectorBuilder::build).toList());
+  }
+
+  /** Appends up to 64 rows to {@code fields}, and returns the number of the next record. */
+  private long readTile(long firstRow) {
+    long row = firstRow;
+    int firstIndex = rowNumbers.size();
+    tokenizer.truncateFields(0);
+    try {
+      while (tokenizer.hasRecord() && rowNumbers.size() - firstIndex < Long.SIZE) {
+        readRecord(row++);
+      }
+    } catch (SqlException failure) {
+      firstError = failure;
+      tokenizer.truncateFields((rowNumbers.size() - firstIndex) * layout.fieldCount());
+    }
+    for (int index = 0; index < fields.size(); index++) {
+      Column column = layout.columns().get(index);
+      tokenizer.collectFields(
+          layout.fieldIndexes().get(index),
+          layout.fieldCount(),
+          !isListed(column, dialect.forceNotNullColumns()),
+          isListed(column, dialect.forceNullColumns()),
+          fields.get(index));
+    }
+    return row;
   }
 
   private void readRecord(long row) {
@@ -115,75 +153,98 @@ final class TextBlockDecoder implements BlockDecoder {
     return true;
   }
 
-  private void parseColumn(byte[] block, int index, VectorBuilder builder) {
-    Column column = layout.columns().get(index);
-    DataType type = column.type();
-    boolean isNullable = !isListed(column, dialect.forceNotNullColumns());
-    boolean forcesNull = isListed(column, dialect.forceNullColumns());
-    boolean isLenient = dialect.isLenient() && type.kind() != TypeKind.TEXT;
-
-    int field = layout.fieldIndexes().get(index);
+  /** Replaces the words of a column with its values, or records its first error. */
+  private void parseColumn(byte[] bytes, int columnIndex, DataType type) {
+    FieldColumn column = fields.get(columnIndex);
+    long[] words = column.getWords();
+    BitSet blanks = new BitSet();
+    int index = parsePlainValues(bytes, columnIndex, type, 0);
     try {
-      for (int row = 0; row < rowNumbers.size(); row++, field += layout.fieldCount()) {
-        if (tokenizer.equalsNullText(field)
-            && (tokenizer.isEscaped(field) ? forcesNull : isNullable)) {
-          builder.appendNull();
-        } else if (isLenient) {
-          parseLeniently(block, field, index, type, builder);
+      while (index < column.getValueCount()) {
+        int start = (int) (words[index] >>> Integer.SIZE);
+        int end = (int) words[index];
+        if (type.kind() == TypeKind.TEXT) {
+          words[index] -= end - TextFormat.checkText(type, bytes, start, end);
+        } else if (!dialect.isLenient()) {
+          words[index] = textFormat.parseWord(type, bytes, start, end);
+        } else if (tokenizer.isBlank(start, end)) {
+          blanks.set(index);
         } else {
-          textFormat.parseInto(
-              type, block, tokenizer.getStart(field), tokenizer.getEnd(field), builder);
+          if (ambiguousPointError == null
+              && normalizer.hasAmbiguousPoint(type, bytes, start, end)) {
+            ambiguousPointError =
+                createValueError(bytes, columnIndex, index, ValueNormalizer.createSeparatorError());
+          }
+          words[index] = parseLeniently(bytes, start, end, columnIndex, type);
         }
+        index = parsePlainValues(bytes, columnIndex, type, index + 1);
+      }
+      if (!blanks.isEmpty()) {
+        column.removeValues(blanks);
       }
     } catch (SqlException failure) {
-      boolean suggestsEncoding =
-          dialect.isLenient()
-              && failure.getState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE
-              && tokenizer.getText(field).indexOf(0) < 0;
-      throw createValueError(
-          index,
-          field,
-          suggestsEncoding
-              ? new SqlException(
-                  failure.getState(),
-                  "not valid UTF-8; name the file's encoding, such as --encoding windows-1252")
-              : failure);
+      int row = column.findRow(index);
+      if (row < firstErrorRow) {
+        firstErrorRow = row;
+        firstError = createValueError(bytes, columnIndex, index, failure);
+      }
     }
   }
 
-  private SqlException createValueError(int index, int field, SqlException cause) {
+  /** Parses values from {@code from} in bulk, and returns the index of the first that remains. */
+  private int parsePlainValues(byte[] bytes, int columnIndex, DataType type, int from) {
+    String separator = dialect.isLenient() ? dialect.decimalSeparator() : ".";
+    if (normalizedColumns.get(columnIndex) || separator.equals(",")) {
+      return from;
+    }
+    FieldColumn column = fields.get(columnIndex);
+    return PlainNumberParser.parseRanges(
+        type,
+        separator.isEmpty() && ambiguousPointError == null,
+        bytes,
+        column.getWords(),
+        from,
+        column.getValueCount());
+  }
+
+  private SqlException createValueError(
+      byte[] bytes, int columnIndex, int valueIndex, SqlException cause) {
+    FieldColumn column = fields.get(columnIndex);
+    long range = column.getWords()[valueIndex];
+    int start = (int) (range >>> Integer.SIZE);
+    String text = new String(bytes, start, (int) range - start, UTF_8);
+    boolean suggestsEncoding =
+        dialect.isLenient()
+            && cause.getState() == SqlState.CHARACTER_NOT_IN_REPERTOIRE
+            && text.indexOf(0) < 0;
     return InputErrors.createValueError(
         fileName,
-        rowNumbers.getLong(field / layout.fieldCount()),
-        layout.columns().get(index),
-        tokenizer.getText(field),
-        cause);
+        rowNumbers.getLong(column.findRow(valueIndex)),
+        layout.columns().get(columnIndex),
+        text,
+        suggestsEncoding
+            ? new SqlException(
+                cause.getState(),
+                "not valid UTF-8; name the file's encoding, such as --encoding windows-1252")
+            : cause);
   }
 
   private static boolean isListed(Column column, List<String> names) {
     return !names.isEmpty() && (names.contains(column.name()) || names.contains("*"));
   }
 
-  private void parseLeniently(
-      byte[] block, int field, int index, DataType type, VectorBuilder builder) {
-    int start = tokenizer.getStart(field);
-    int end = tokenizer.getEnd(field);
-    if (tokenizer.isBlank(field)) {
-      builder.appendNull();
-      return;
-    }
-    if (ambiguousPointError == null && normalizer.hasAmbiguousPoint(type, block, start, end)) {
-      ambiguousPointError = createValueError(index, field, ValueNormalizer.createSeparatorError());
-    }
-    if (!normalizedColumns.get(index) && !normalizer.mustNormalize(type, block, start, end)) {
+  private long parseLeniently(byte[] bytes, int start, int end, int columnIndex, DataType type) {
+    if (!normalizedColumns.get(columnIndex) && !normalizer.mustNormalize(type, bytes, start, end)) {
       try {
-        textFormat.parseInto(type, block, start, end, builder);
-        return;
+        return textFormat.parseWord(type, bytes, start, end);
       } catch (SqlException _) {
-        normalizedColumns.set(index);
+        normalizedColumns.set(columnIndex);
       }
     }
-    builder.appendValue(
-        textFormat.parseValue(type, normalizer.normalizeValue(type, tokenizer.getText(field))));
+    byte[] text =
+        normalizer
+            .normalizeValue(type, new String(bytes, start, end - start, UTF_8))
+            .getBytes(UTF_8);
+    return textFormat.parseWord(type, text, 0, text.length);
   }
 }

@@ -138,7 +138,7 @@ record TextHeader(TextDialect dialect, FieldLayout layout, BlockReader.Records s
   private static List<Row> readRows(
       byte[] bytes, int length, TextDialect dialect, int maxRowCount) {
     RecordTokenizer tokenizer = new RecordTokenizer(dialect);
-    tokenizer.startBlock(Arrays.copyOf(bytes, length));
+    tokenizer.startBlock(Arrays.copyOf(bytes, length), length);
     List<Row> rows = new ArrayList<>();
     while (tokenizer.hasRecord() && rows.size() < maxRowCount) {
       tokenizer.truncateFields(0);

@@ -114,6 +114,12 @@ public final class VectorBuffer {
     boolean[] sourceNulls = source.nulls();
     boolean[] selectedNulls =
         sourceNulls == null ? null : selectNulls(sourceNulls, rows, from, count);
+    return selectValues(source, rows, from, count, selectedNulls);
+  }
+
+  /** Does the same with {@code selectedNulls} in place of the source's NULL flags. */
+  public Vector selectValues(
+      Vector source, int[] rows, int from, int count, boolean @Nullable [] selectedNulls) {
     return switch (source) {
       case LongVector vector ->
           new LongVector(count, selectLongs(vector.values(), rows, from, count), selectedNulls);
@@ -130,7 +136,7 @@ public final class VectorBuffer {
     };
   }
 
-  public long[] selectLongs(long[] source, int[] rows, int from, int count) {
+  private long[] selectLongs(long[] source, int[] rows, int from, int count) {
     long[] selected = getLongs(count);
     for (int i = 0; i < count; i++) {
       selected[i] = source[rows[from + i]];
@@ -138,7 +144,7 @@ public final class VectorBuffer {
     return selected;
   }
 
-  public double[] selectDoubles(double[] source, int[] rows, int from, int count) {
+  private double[] selectDoubles(double[] source, int[] rows, int from, int count) {
     double[] selected = getDoubles(count);
     for (int i = 0; i < count; i++) {
       selected[i] = source[rows[from + i]];

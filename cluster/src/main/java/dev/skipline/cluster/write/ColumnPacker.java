@@ -2,6 +2,7 @@ package dev.skipline.cluster.write;
 
 import dev.skipline.cluster.input.CodeSelection;
 import dev.skipline.cluster.input.CodedColumn;
+import dev.skipline.cluster.input.ColumnSink;
 import dev.skipline.cluster.input.ColumnSource;
 import dev.skipline.cluster.input.PackedBits;
 import dev.skipline.cluster.input.ShortCodes;
@@ -51,6 +52,39 @@ final class ColumnPacker {
     return new PackedRows(rows.length, offsets, batchOutput.toPaddedArray());
   }
 
+  /** Packs one column that is given as in {@link ColumnSink}, without a dictionary. */
+  PackedRows packValues(int rowCount, long[] validityWords, Vector values) {
+    batchOutput.clear();
+    int headerOffset = batchOutput.allocateBytes(PackedColumn.HEADER_BYTES);
+    writeValidity(validityWords, values.size(), rowCount, batchOutput);
+    packPlainValues(values, batchOutput).write(batchOutput.getBytes(), headerOffset);
+    return new PackedRows(rowCount, new int[] {headerOffset}, batchOutput.toPaddedArray());
+  }
+
+  /** Appends {@code values}, which have no NULL, and may overwrite them. */
+  private PackedColumn packPlainValues(Vector values, BitOutput output) {
+    int count = values.size();
+    return switch (values) {
+      case LongVector vector -> packNumbers(vector.values(), count, output);
+      case DoubleVector vector -> {
+        long[] keys = scratch.getLongs(count);
+        DoubleFormat format =
+            count == 0
+                ? DoubleFormat.fromByte(0)
+                : DoubleFormat.encodeValues(vector.values(), count, keys);
+        yield packNumbers(keys, count, output).withFormat(format);
+      }
+      case TextVector vector -> {
+        long[] lengths = scratch.getLongs(count);
+        long textLength = computeLengths(vector, lengths);
+        PackedColumn header = packNumbers(lengths, count, output);
+        copyText(vector, textLength, output);
+        yield header.withCounts(count, 0, (int) textLength);
+      }
+      case ObjectVector _ -> throw new IllegalArgumentException("object vectors are not stored");
+    };
+  }
+
   /** Appends the given rows of one column of {@code source}. */
   void packColumn(ColumnSource source, Column column, int[] rows, BitOutput output) {
     CodedColumn codes = source.readCodes(column, columnBuffer);
@@ -71,19 +105,9 @@ final class ColumnPacker {
     PackedColumn header =
         switch (source) {
           case null -> packNumbers(numbers, 0, output);
-          case LongVector vector ->
-              packNumbers(scratch.selectLongs(vector.values(), selected, 0, count), count, output);
-          case DoubleVector vector -> {
-            double[] values = scratch.selectDoubles(vector.values(), selected, 0, count);
-            DoubleFormat format =
-                count == 0
-                    ? DoubleFormat.fromByte(0)
-                    : DoubleFormat.encodeValues(values, count, numbers);
-            yield packNumbers(numbers, count, output).withFormat(format);
-          }
           case TextVector vector -> packText(vector, selected, count, numbers, output);
-          case ObjectVector _ ->
-              throw new IllegalArgumentException("object vectors are not stored");
+          default ->
+              packPlainValues(scratch.selectValues(source, selected, 0, count, null), output);
         };
     header.write(output.getBytes(), headerOffset);
   }
@@ -192,11 +216,7 @@ final class ColumnPacker {
                 (TextVector) scratch.selectRows(strings, rows, 0, PROBE_COUNT), count);
     // IDs are assigned in source order, so that the random reads of the sort touch 2 bytes per row.
     if (count == 0 || !mayRepeat || !assignEntryIds(strings, count)) {
-      TextVector values = (TextVector) scratch.selectRows(strings, rows, 0, count);
-      long textLength = computeLengths(values, numbers);
-      PackedColumn header = packNumbers(numbers, count, output);
-      copyText(values, textLength, output);
-      return header.withCounts(count, 0, (int) textLength);
+      return packPlainValues(scratch.selectRows(strings, rows, 0, count), output);
     }
     gatherIds(entryIds, rows, count, numbers);
     return writeEntries(packNumbers(numbers, count, output), output);

@@ -23,7 +23,6 @@ final class PackedSource implements ColumnSource {
   private final Map<Integer, Integer> indexesByColumnId = new HashMap<>();
   private final List<PackedRows> slices;
   private final int rowCount;
-  private final TextDictionary dictionary = new TextDictionary();
 
   PackedSource(List<Column> columns, List<PackedRows> slices) {
     columns.forEach(column -> indexesByColumnId.put(column.id(), indexesByColumnId.size()));
@@ -114,7 +113,7 @@ final class PackedSource implements ColumnSource {
 
   /** Returns null if the slices have too many distinct entries. */
   private @Nullable CodedColumn mergeDictionaries(List<SliceColumn> parts, VectorBuffer buffer) {
-    dictionary.clear();
+    TextDictionary dictionary = new TextDictionary();
     byte[] codes = buffer.getCodes(rowCount);
     int firstRow = 0;
     for (SliceColumn part : parts) {

@@ -93,16 +93,8 @@ final class PieceSorter {
       MemorySegment data = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
       switch (piece) {
         case ParquetPiece parquet -> parquet.openSources(data).forEach(this::sortNewRows);
-        case RecordPiece records -> {
-          List<PackedRows> blocks = new ArrayList<>();
-          records.decodeBlocks(
-              data,
-              batch -> {
-                session.checkOpen();
-                blocks.add(packer.packBatch(batch));
-              });
-          sortNewRows(new PackedSource(records.layout().columns(), blocks));
-        }
+        case RecordPiece records ->
+            sortNewRows(new RecordSource(records, data, session::checkOpen));
       }
       CheckedRange.verifyRanges(data, uploads);
     }

@@ -3,10 +3,10 @@ package dev.skipline.cluster.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.cluster.write.RecordSource;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
-import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -85,9 +85,7 @@ public final class InputFixture implements PieceSink {
     pieceBytes.reset();
     switch (piece) {
       case ParquetPiece parquet -> parquet.openSources(data).forEach(this::addRows);
-      case RecordPiece records ->
-          records.decodeBlocks(
-              data, batch -> addRows(new BatchSource(records.layout().columns(), batch)));
+      case RecordPiece records -> addRows(new RecordSource(records, data, () -> {}));
     }
   }
 
@@ -123,17 +121,5 @@ public final class InputFixture implements PieceSink {
       }
     }
     Stream.of(joiners).map(StringJoiner::toString).forEach(rows::add);
-  }
-
-  private record BatchSource(List<Column> columns, Batch batch) implements ColumnSource {
-    @Override
-    public int getRowCount() {
-      return batch.rowCount();
-    }
-
-    @Override
-    public Vector readColumn(Column column, VectorBuffer buffer) {
-      return columns.contains(column) ? batch.getColumn(columns.indexOf(column)) : null;
-    }
   }
 }

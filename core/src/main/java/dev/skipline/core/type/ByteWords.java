@@ -24,18 +24,23 @@ final class ByteWords {
     WORDS.set(bytes, offset, word);
   }
 
+  /** Returns 1 to 8 characters as digit values in the last bytes of a word, after zeros. */
+  static long readDigits(byte[] bytes, int start, int length) {
+    return (readWord(bytes, start) ^ ZEROS) << (Long.SIZE - length * Byte.SIZE);
+  }
+
   /**
-   * Returns the value of the 1 to 18 decimal digits {@code bytes[start..end)}. The result is
-   * negative for any other input, and may be for input within eight bytes of the array's end.
+   * Returns the value of the 1 to 19 decimal digits {@code bytes[start..end)}. The result is
+   * negative for any other input and on overflow, and may be for input within eight bytes of the
+   * array's end.
    */
   static long parseDigits(byte[] bytes, int start, int end) {
     int length = end - start;
-    if (length < 1 || length > 18 || start > bytes.length - Long.BYTES) {
+    if (length < 1 || length > 19 || start > bytes.length - Long.BYTES) {
       return -1;
     }
     int headLength = (length - 1) % Long.BYTES + 1;
-    long value =
-        combineDigits((readWord(bytes, start) ^ ZEROS) << (Long.SIZE - headLength * Byte.SIZE));
+    long value = combineDigits(readDigits(bytes, start, headLength));
     for (int position = start + headLength; position < end && value >= 0; position += Long.BYTES) {
       long group = combineDigits(readWord(bytes, position) ^ ZEROS);
       value = group < 0 ? -1 : value * 100_000_000 + group;
@@ -87,7 +92,7 @@ final class ByteWords {
   }
 
   /** Returns the number whose digits are the bytes of {@code digits}, or -1 if one exceeds 9. */
-  private static long combineDigits(long digits) {
+  static long combineDigits(long digits) {
     if (((digits | (digits + (0x80 - 10) * LOW_BITS)) & HIGH_BITS) != 0) {
       return -1;
     }

@@ -33,22 +33,40 @@ public final class TextFormat {
 
   /** Parses {@code bytes[start..end)} and appends the value, or throws and appends nothing. */
   public void parseInto(DataType type, byte[] bytes, int start, int end, VectorBuilder output) {
-    Representation representation = type.getRepresentation();
-    if (representation != Representation.TEXT) {
-      while (start < end && AsciiText.isSpace(bytes[start])) {
-        start++;
-      }
-      while (start < end && AsciiText.isSpace(bytes[end - 1])) {
-        end--;
-      }
-    }
-    switch (representation) {
-      case LONG -> output.appendLong(parseLong(type, bytes, start, end));
+    switch (type.getRepresentation()) {
+      case LONG -> output.appendLong(parseWord(type, bytes, start, end));
       case DOUBLE ->
-          output.appendDouble(NumberParser.parseFloatingPoint(type.kind(), bytes, start, end));
+          output.appendDouble(Double.longBitsToDouble(parseWord(type, bytes, start, end)));
       case TEXT -> output.appendText(bytes, start, checkText(type, bytes, start, end));
-      case OBJECT -> output.appendValue(parseObject(type, bytes, start, end));
+      case OBJECT -> {
+        int first = skipLeadingSpaces(bytes, start, end);
+        output.appendValue(parseObject(type, bytes, first, skipTrailingSpaces(bytes, first, end)));
+      }
     }
+  }
+
+  /** Parses {@code bytes[start..end)} into a LONG value, or into the bits of a DOUBLE value. */
+  public long parseWord(DataType type, byte[] bytes, int start, int end) {
+    int first = skipLeadingSpaces(bytes, start, end);
+    int limit = skipTrailingSpaces(bytes, first, end);
+    return type.getRepresentation() == Representation.LONG
+        ? parseLong(type, bytes, first, limit)
+        : Double.doubleToRawLongBits(
+            NumberParser.parseFloatingPoint(type.kind(), bytes, first, limit));
+  }
+
+  private static int skipLeadingSpaces(byte[] bytes, int start, int end) {
+    while (start < end && AsciiText.isSpace(bytes[start])) {
+      start++;
+    }
+    return start;
+  }
+
+  private static int skipTrailingSpaces(byte[] bytes, int start, int end) {
+    while (start < end && AsciiText.isSpace(bytes[end - 1])) {
+      end--;
+    }
+    return end;
   }
 
   /** Returns the boxed value of {@code text}. */

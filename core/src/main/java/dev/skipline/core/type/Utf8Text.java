@@ -40,7 +40,7 @@ public final class Utf8Text {
   }
 
   /** Whether every byte is from 1 to 127. The result may be false near the end of the array. */
-  static boolean isPlainAscii(byte[] bytes, int start, int end) {
+  public static boolean isPlainAscii(byte[] bytes, int start, int end) {
     if (end > bytes.length - Long.BYTES) {
       return false;
     }

@@ -207,7 +207,8 @@ public final class TextDictionary {
     return ((long) start << Integer.SIZE) | end;
   }
 
-  private int findOrAddEntry(byte[] text, int start, int end) {
+  /** Returns the ID of {@code text[start..end)}. */
+  public int findOrAddEntry(byte[] text, int start, int end) {
     int hash = (int) HASHER.hashBytesToLong(text, start, end - start);
     int slot = hash & (slots.length - 1);
     for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
