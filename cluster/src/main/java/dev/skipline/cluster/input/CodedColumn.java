@@ -7,19 +7,22 @@ import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 
 /**
- * A column with few distinct values, at two bytes per row instead of the nine of a vector.
+ * A column with few distinct values, at two bytes per value instead of a vector's nine per row.
  *
- * @param codes {@link ShortCodes}: 0 for NULL, or else 1 plus an index of {@code entries}
+ * @param codes {@link ShortCodes}: for each row that is not NULL, 1 plus an index of {@code
+ *     entries}
  * @param entries has no NULL, but may have duplicates and unused values
  */
-public record CodedColumn(int rowCount, byte[] codes, Vector entries) {
+public record CodedColumn(Validity validity, byte[] codes, Vector entries) {
   public static final int MAX_ENTRY_COUNT = Character.MAX_VALUE;
 
-  /** Returns the codes as numbers, which are cheaper to group by than text. */
+  /** Returns a code for each row, 0 for NULL. They are cheaper to group by than text. */
   public LongVector widenCodes() {
-    long[] values = new long[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      values[row] = ShortCodes.getCode(codes, row);
+    long[] values = new long[validity.getRowCount()];
+    for (int row = 0, index = 0; row < values.length; row++) {
+      int validBit = (int) (validity.getWords()[row >>> 6] >>> row) & 1;
+      values[row] = ShortCodes.getCode(codes, index) & -validBit;
+      index += validBit;
     }
     return LongVector.of(values);
   }

@@ -82,10 +82,11 @@ final class ParquetPageReader {
   }
 
   /**
-   * Decodes all rows of {@code chunks} into the buffer's codes and returns their entries. Returns
-   * null unless the column is Boolean or all its pages refer to small dictionaries.
+   * Decodes all rows of {@code chunks} into {@code validity} and the buffer's codes, and returns
+   * their entries. Returns null unless the column is Boolean or all its pages refer to small
+   * dictionaries.
    */
-  @Nullable Values readCodes(List<List<ParquetPage>> chunks) throws IOException {
+  @Nullable Values readCodes(List<List<ParquetPage>> chunks, Validity validity) throws IOException {
     boolean isBoolean = field.physicalType() == PhysicalType.BOOLEAN;
     long entryCount = isBoolean ? 2 : 0;
     for (List<ParquetPage> pages : chunks) {
@@ -120,9 +121,8 @@ final class ParquetPageReader {
         checkArgument(
             ShortCodes.offsetCodes(values, valueCount, entries.size() - firstEntry, firstEntry + 1),
             "a dictionary index is out of range");
-        ShortCodes.insertNulls(
-            values, valueCount, decoder.getValidity(), 0, codes, decodedCount, page.rowCount());
-        decodedCount += page.rowCount();
+        ShortCodes.copyCodes(values, valueCount, codes, validity.getValueCount());
+        validity.appendRows(page.rowCount(), valueCount, decoder.getValidity(), 0);
       }
     }
     return createValues(entries.size(), entries.elements());

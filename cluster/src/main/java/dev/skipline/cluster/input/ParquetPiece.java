@@ -105,12 +105,14 @@ public record ParquetPiece(
       try {
         List<List<ParquetPage>> chunks = new ArrayList<>();
         listChunks(index, chunks);
+        Validity validity = new Validity(rowCount);
         ParquetPageReader.Values entries =
-            new ParquetPageReader(piece.fields.get(index), 0, rowCount, buffer).readCodes(chunks);
+            new ParquetPageReader(piece.fields.get(index), 0, rowCount, buffer)
+                .readCodes(chunks, validity);
         return entries == null
             ? null
             : new CodedColumn(
-                rowCount, buffer.getCodes(rowCount), convertValues(index, entries, buffer));
+                validity, buffer.getCodes(rowCount), convertValues(index, entries, buffer));
       } catch (IOException | RuntimeException _) {
         // readColumn reports the error with its row, or succeeds if no row uses a bad entry.
         return null;

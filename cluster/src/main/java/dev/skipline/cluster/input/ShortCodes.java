@@ -111,64 +111,20 @@ public final class ShortCodes {
     }
   }
 
-  /**
-   * Stores {@code valueCount} codes of {@code values} at the rows, counted from {@code from}, whose
-   * bit is set, and 0 at the others. The bitmap is not read if no row or every row has a value.
-   */
-  public static void insertNulls(
-      byte[] values,
-      int valueCount,
-      byte[] bitmap,
-      int bitmapOffset,
-      byte[] codes,
-      int from,
-      int rowCount) {
-    if (valueCount == rowCount) {
-      System.arraycopy(values, 0, codes, 2 * from, 2 * rowCount);
-      return;
+  /** Copies the codes at {@code indexes[0..count)} to {@code selected}. */
+  static void selectCodes(byte[] codes, int[] indexes, int count, byte[] selected) {
+    int i = 0;
+    for (; i <= count - LANE_COUNT; i += LANE_COUNT) {
+      putLanes(selected, i, gatherLanes(codes, indexes, i));
     }
-    int next = 0;
-    for (int first = 0; first < rowCount; first += Long.SIZE) {
-      long bits = valueCount == 0 ? 0 : LittleEndian.getLong(bitmap, bitmapOffset + (first >>> 3));
-      for (int row = first, end = Math.min(rowCount, first + Long.SIZE);
-          row < end;
-          row += LANE_COUNT) {
-        long present = Long.expand(bits, LOW_BITS);
-        putLanes(codes, from + row, Long.expand(getLanes(values, next), present * 0xFFFF));
-        next += Long.bitCount(present);
-        bits >>>= LANE_COUNT;
-      }
+    for (; i < count; i++) {
+      putLanes(selected, i, getCode(codes, indexes[i]));
     }
   }
 
-  /**
-   * Copies the codes of {@code rows[from..from + count)} that are not 0 to {@code values}, sets
-   * their bits in {@code validity}, and returns their count.
-   */
-  static int selectValues(
-      byte[] codes, int[] rows, int from, int count, byte[] values, long[] validity) {
-    int valueCount = 0;
-    int index = 0;
-    for (; index <= count - Long.SIZE; index += Long.SIZE) {
-      long bits = 0;
-      for (int lane = 0; lane < Long.SIZE; lane += LANE_COUNT) {
-        long lanes = gatherLanes(codes, rows, from + index + lane);
-        long present = ((((lanes & ~HIGH_BITS) + ~HIGH_BITS) | lanes) & HIGH_BITS) >>> 15;
-        putLanes(values, valueCount, Long.compress(lanes, present * 0xFFFF));
-        valueCount += Long.bitCount(present);
-        bits |= Long.compress(present, LOW_BITS) << lane;
-      }
-      validity[index >>> 6] = bits;
-    }
-    validity[index >>> 6] = 0;
-    for (; index < count; index++) {
-      int code = getCode(codes, rows[from + index]);
-      if (code != 0) {
-        putLanes(values, valueCount++, code);
-        validity[index >>> 6] |= 1L << index;
-      }
-    }
-    return valueCount;
+  /** Copies the first {@code count} codes of {@code source} to {@code target[from..)}. */
+  public static void copyCodes(byte[] source, int count, byte[] target, int from) {
+    System.arraycopy(source, 0, target, 2 * from, 2 * count);
   }
 
   private static long gatherLanes(byte[] codes, int[] rows, int index) {

@@ -35,7 +35,6 @@ final class ColumnPacker {
   private final VectorBuffer scratch = new VectorBuffer();
   private final BitOutput batchOutput = new BitOutput();
   private final TextDictionary dictionary = new TextDictionary();
-  private final CodeSelection selection = new CodeSelection();
   private long[] validity = {};
   private int[] valueRows = {};
 
@@ -85,13 +84,13 @@ final class ColumnPacker {
     };
   }
 
-  /** Appends the given rows of one column of {@code source}. */
-  void packColumn(ColumnSource source, Column column, int[] rows, BitOutput output) {
+  /** Appends one column of {@code source} in the order of {@code selection}. */
+  void packColumn(ColumnSource source, Column column, CodeSelection selection, BitOutput output) {
     CodedColumn codes = source.readCodes(column, columnBuffer);
     if (codes != null) {
-      packCodes(codes, rows, output);
+      packCodes(codes, selection, output);
     } else {
-      packVector(source.readColumn(column, columnBuffer), rows, output);
+      packVector(source.readColumn(column, columnBuffer), selection.getRows(), output);
     }
   }
 
@@ -113,51 +112,59 @@ final class ColumnPacker {
   }
 
   /** Appends the given rows of {@code source} without decoding them. */
-  private void packCodes(CodedColumn source, int[] rows, BitOutput output) {
+  private void packCodes(CodedColumn source, CodeSelection selection, BitOutput output) {
     int headerOffset = output.allocateBytes(PackedColumn.HEADER_BYTES);
-    int count = selection.selectRows(source, rows, 0, rows.length);
-    writeValidity(selection.getValidity(), count, rows.length, output);
+    int count = source.validity().getValueCount();
+    byte[] codes = selection.selectCodes(source);
+    if (count < selection.getRows().length) {
+      writeValidity(selection.selectValidity(source), count, selection.getRows().length, output);
+    }
     PackedColumn header =
         switch (source.entries()) {
-          case LongVector entries -> packNumberCodes(entries, count, output);
+          case LongVector entries -> packNumberCodes(entries, codes, count, output);
           case DoubleVector entries -> {
             long[] keys = new long[entries.size()];
             DoubleFormat format = DoubleFormat.encodeValues(entries.values(), keys.length, keys);
-            yield packNumberCodes(LongVector.of(keys), count, output).withFormat(format);
+            yield packNumberCodes(LongVector.of(keys), codes, count, output).withFormat(format);
           }
-          case TextVector entries -> packTextCodes(entries, count, output);
+          case TextVector entries -> packTextCodes(entries, codes, count, output);
           case ObjectVector _ ->
               throw new IllegalArgumentException("object vectors are not stored");
         };
     header.write(output.getBytes(), headerOffset);
   }
 
-  private PackedColumn packNumberCodes(LongVector entries, int count, BitOutput output) {
+  private PackedColumn packNumberCodes(
+      LongVector entries, byte[] codes, int count, BitOutput output) {
     PackedColumn header = PackedColumn.fitNumbers(entries.values(), entries.size(), count);
     if (header.width() > Short.SIZE) {
-      return packNumbers(
-          ((LongVector) selection.decodeValues(entries).values()).values(), count, output);
+      long[] numbers = scratch.getLongs(count);
+      for (int i = 0; i < count; i++) {
+        numbers[i] = entries.values()[ShortCodes.getCode(codes, i) - 1];
+      }
+      return packNumbers(numbers, count, output);
     }
     char[] table = new char[entries.size() + 1];
     for (int entry = 0; entry < entries.size(); entry++) {
       table[entry + 1] = (char) ((entries.values()[entry] - header.base()) >>> header.shift());
     }
-    ShortCodes.translateCodes(selection.getCodes(), count, table);
-    output.packCodes(selection.getCodes(), count, 0, header.width());
+    ShortCodes.translateCodes(codes, count, table);
+    output.packCodes(codes, count, 0, header.width());
     return header;
   }
 
-  private PackedColumn packTextCodes(TextVector entries, int count, BitOutput output) {
+  private PackedColumn packTextCodes(
+      TextVector entries, byte[] codes, int count, BitOutput output) {
     char[] table = new char[entries.size() + 1];
     dictionary.clear();
     dictionary.addStrings(entries, table, null);
     boolean hasDuplicates = dictionary.size() < entries.size();
     if (hasDuplicates) {
       System.arraycopy(table, 0, table, 1, entries.size());
-      ShortCodes.translateCodes(selection.getCodes(), count, table);
+      ShortCodes.translateCodes(codes, count, table);
     }
     PackedColumn header = new PackedColumn(count, 0, dictionary.size() - 1L, 0, 0, 0, 0);
-    output.packCodes(selection.getCodes(), count, hasDuplicates ? 0 : 1, header.width());
+    output.packCodes(codes, count, hasDuplicates ? 0 : 1, header.width());
     return writeEntries(header, output);
   }
 

@@ -4,6 +4,7 @@ import dev.skipline.cluster.input.CodedColumn;
 import dev.skipline.cluster.input.ColumnSource;
 import dev.skipline.cluster.input.PackedBits;
 import dev.skipline.cluster.input.ShortCodes;
+import dev.skipline.cluster.input.Validity;
 import dev.skipline.cluster.input.VectorBuffer;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.Representation;
@@ -96,26 +97,25 @@ final class PackedSource implements ColumnSource {
       return null;
     }
     byte[] codes = buffer.getCodes(rowCount);
-    int firstRow = 0;
+    Validity validity = new Validity(rowCount);
     for (SliceColumn part : parts) {
-      part.insertNulls(
-          part.unpackCodes((int) (part.header().base() - min) + 1, buffer), codes, firstRow);
-      firstRow += part.rowCount();
+      part.appendCodes(
+          part.unpackCodes((int) (part.header().base() - min) + 1, buffer), validity, codes);
     }
     long[] keys = LongStream.rangeClosed(min, min + range).toArray();
     if (representation == Representation.LONG) {
-      return new CodedColumn(rowCount, codes, LongVector.of(keys));
+      return new CodedColumn(validity, codes, LongVector.of(keys));
     }
     double[] values = buffer.getDoubles(keys.length);
     DoubleFormat.fromByte(format).decodeKeys(keys, keys.length, values);
-    return new CodedColumn(rowCount, codes, new DoubleVector(keys.length, values, null));
+    return new CodedColumn(validity, codes, new DoubleVector(keys.length, values, null));
   }
 
   /** Returns null if the slices have too many distinct entries. */
   private @Nullable CodedColumn mergeDictionaries(List<SliceColumn> parts, VectorBuffer buffer) {
     TextDictionary dictionary = new TextDictionary();
     byte[] codes = buffer.getCodes(rowCount);
-    int firstRow = 0;
+    Validity validity = new Validity(rowCount);
     for (SliceColumn part : parts) {
       char[] table = new char[part.header().entryCount()];
       dictionary.addEntries(part.readEntries(), table);
@@ -127,10 +127,9 @@ final class PackedSource implements ColumnSource {
       }
       byte[] values = part.unpackCodes((int) part.header().base(), buffer);
       ShortCodes.translateCodes(values, part.header().valueCount(), table);
-      part.insertNulls(values, codes, firstRow);
-      firstRow += part.rowCount();
+      part.appendCodes(values, validity, codes);
     }
-    return new CodedColumn(rowCount, codes, dictionary.takeEntries());
+    return new CodedColumn(validity, codes, dictionary.takeEntries());
   }
 
   private List<SliceColumn> listSlices(Column column) {

@@ -100,7 +100,7 @@ public final class RecordSource implements ColumnSource {
       CodedColumn codes = openBlocks().readCodes(getStoredColumn(), buffer);
       return codes == null || coder == null
           ? codes
-          : new CodedColumn(codes.rowCount(), codes.codes(), coder.getEntries());
+          : new CodedColumn(codes.validity(), codes.codes(), coder.getEntries());
     }
 
     private PackedSource openBlocks() {

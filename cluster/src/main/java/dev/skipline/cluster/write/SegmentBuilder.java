@@ -8,6 +8,7 @@ import dev.skipline.cluster.input.CodeSelection;
 import dev.skipline.cluster.input.CodedColumn;
 import dev.skipline.cluster.input.ColumnSource;
 import dev.skipline.cluster.input.ShortCodes;
+import dev.skipline.cluster.input.Validity;
 import dev.skipline.cluster.input.VectorBuffer;
 import dev.skipline.cluster.write.WriteProtocol.BuildRequest;
 import dev.skipline.cluster.write.WriteProtocol.BuiltSegment;
@@ -38,8 +39,6 @@ final class SegmentBuilder {
   private final VectorBuffer columnBuffer = new VectorBuffer();
   private final VectorBuffer chunkBuffer = new VectorBuffer();
 
-  private final CodeSelection selection = new CodeSelection();
-
   SegmentBuilder(WorkerSession session, BuildRequest request, List<PackedRows> slices) {
     this.session = session;
     this.request = request;
@@ -69,16 +68,20 @@ final class SegmentBuilder {
         closer.register(writer::close);
         writers.add(writer);
       }
+      CodeSelection selection = new CodeSelection(order);
       for (int column = 0; column < layout.columns().size(); column++) {
         session.checkOpen();
-        writeColumn(column, writers, days, order);
+        writeColumn(column, writers, days, selection);
       }
       return finishSegments(writers, days, order);
     }
   }
 
   private void writeColumn(
-      int columnIndex, List<SegmentWriter> writers, List<TimeBuckets.Day> days, int[] order)
+      int columnIndex,
+      List<SegmentWriter> writers,
+      List<TimeBuckets.Day> days,
+      CodeSelection selection)
       throws IOException {
     Column column = layout.columns().get(columnIndex);
     CodedColumn codes = readCodes(column);
@@ -91,10 +94,12 @@ final class SegmentBuilder {
           start += rowCounts[chunk++]) {
         if (codes == null) {
           writer.writeColumnChunk(
-              columnIndex, chunk, chunkBuffer.selectRows(vector, order, start, rowCounts[chunk]));
+              columnIndex,
+              chunk,
+              chunkBuffer.selectRows(vector, selection.getRows(), start, rowCounts[chunk]));
         } else {
-          selection.selectRows(codes, order, start, rowCounts[chunk]);
-          writer.writeColumnChunk(columnIndex, chunk, selection.decodeValues(vector));
+          writer.writeColumnChunk(
+              columnIndex, chunk, selection.decodeValues(codes, start, rowCounts[chunk]));
         }
       }
     }
@@ -126,7 +131,9 @@ final class SegmentBuilder {
     }
     byte[] codes = columnBuffer.getCodes(source.getRowCount());
     ShortCodes.fillCodes(codes, 0, source.getRowCount(), 1);
-    return new CodedColumn(source.getRowCount(), codes, LongVector.of(request.writeId()));
+    Validity validity = new Validity(source.getRowCount());
+    validity.appendRows(source.getRowCount(), source.getRowCount(), new byte[0], 0);
+    return new CodedColumn(validity, codes, LongVector.of(request.writeId()));
   }
 
   private Vector readColumn(Column column) {

@@ -2,6 +2,7 @@ package dev.skipline.cluster.write;
 
 import dev.skipline.cluster.input.PackedBits;
 import dev.skipline.cluster.input.ShortCodes;
+import dev.skipline.cluster.input.Validity;
 import dev.skipline.cluster.input.VectorBuffer;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.storage.encoding.DoubleFormat;
@@ -52,12 +53,10 @@ record SliceColumn(PackedColumn header, byte[] bytes, int offset, int rowCount) 
     return values;
   }
 
-  /**
-   * Stores a code for each row at {@code codes[from..)}: the next of {@code values}, or 0 for NULL.
-   */
-  void insertNulls(byte[] values, byte[] codes, int from) {
-    ShortCodes.insertNulls(
-        values, header.valueCount(), bytes, getValidityOffset(), codes, from, rowCount);
+  /** Appends this slice's rows to {@code validity}, and its {@code values} to {@code codes}. */
+  void appendCodes(byte[] values, Validity validity, byte[] codes) {
+    ShortCodes.copyCodes(values, header.valueCount(), codes, validity.getValueCount());
+    validity.appendRows(rowCount, header.valueCount(), bytes, getValidityOffset());
   }
 
   /** Replaces unpacked keys with the bits of their doubles. */

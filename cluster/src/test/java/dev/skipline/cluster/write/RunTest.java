@@ -2,6 +2,7 @@ package dev.skipline.cluster.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.cluster.input.CodeSelection;
 import dev.skipline.cluster.input.ColumnSource;
 import dev.skipline.cluster.input.InputFixture;
 import dev.skipline.cluster.input.PackedBits;
@@ -109,12 +110,13 @@ class RunTest {
       ColumnSource source = new PackedSource(columns, blocks);
       int[] order = layout.sortRows(vectors.getFirst(), source);
 
+      CodeSelection selection = new CodeSelection(order);
       ByteArrayOutputStream file = new ByteArrayOutputStream();
       long[] offsets = new long[columns.size()];
       for (int column = 0; column < offsets.length; column++) {
         offsets[column] = file.size();
         output.clear();
-        packer.packColumn(source, columns.get(column), order, output);
+        packer.packColumn(source, columns.get(column), selection, output);
         RunColumn.appendCheckpoints(output, rowCount);
         file.write(output.getBytes(), 0, output.alignToByte());
       }

@@ -42,6 +42,7 @@ final class MembershipFilterBuilder {
   private record ChunkKeys(int[] pageOffsets, int distinctCount, int slotCount, int slotWidth) {}
 
   private final long[] hashes = new long[ColumnChunk.PAGE_ROWS];
+  private final int[] slotIndexes = new int[ColumnChunk.PAGE_ROWS];
   private long[] words = {};
   private long[] keys = {};
   private int keyCount;
@@ -174,12 +175,25 @@ final class MembershipFilterBuilder {
     for (int page = 0; page + 1 < chunk.pageOffsets().length; page++) {
       int count = hashKeys(chunk.pageOffsets()[page], chunk.pageOffsets()[page + 1], filter);
       for (int probe = 0; probe < MembershipHash.PAGE_PROBE_COUNT; probe++) {
-        for (int i = 0; i < count; i++) {
-          slots[MembershipHash.getSlot(hashes[i], probe, slotCount)] |= 1L << page;
-        }
+        computeSlots(hashes, count, probe, slotCount, slotIndexes);
+        setBits(slots, slotIndexes, count, 1L << page);
       }
     }
     BitPacker.packValues(slots, 0, slotCount, 0, chunk.slotWidth(), sink);
+  }
+
+  /** A loop of its own, so that the JIT compiler vectorizes it. */
+  private static void computeSlots(
+      long[] hashes, int count, int probe, int slotCount, int[] indexes) {
+    for (int i = 0; i < count; i++) {
+      indexes[i] = MembershipHash.getSlot(hashes[i], probe, slotCount);
+    }
+  }
+
+  private static void setBits(long[] slots, int[] indexes, int count, long bit) {
+    for (int i = 0; i < count; i++) {
+      slots[indexes[i]] |= bit;
+    }
   }
 
   private long[] clearWords(int count) {
