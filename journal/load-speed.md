@@ -45,3 +45,17 @@ CPU seconds, the second 41.
 Write threads run at nice 10. With the storage node confined to two cores and loading, an uncached
 tower search had a p99 of 25 ms without a load, 34 and 34 ms at nice 10, and 51 and 53 ms at nice 0
 (380 to 690 queries per run).
+
+## Second round
+
+One storage node on six cores of the shared machine (load average about 50), warm JIT, four
+alternating runs. Figures are the storage node's CPU seconds unless noted. Parquet inputs are 1.5M rows
+× 250 columns and 5M × 40; CSV inputs are 300,000 × 250 and 1.4M × 40.
+
+| Change | Input | Before | After |
+|---|---|---|---|
+| Large frames go to TLS as slices, and uploads are decoded as views (broker's CPU) | CSV 250 | 1.11, 1.09, 1.08, 0.96 | 0.95, 0.93, 0.85, 0.97 |
+| CSV a column at a time: tiles of 64 rows, branch-free number parsing, one text dictionary per piece | CSV 250 | 6.4, 6.1, 6.2, 6.0 | 4.3, 3.6, 4.0, 4.0 |
+| | CSV 40 | 6.1, 5.8, 5.8, 5.5 | 4.3, 4.3, 4.4, 4.4 |
+| Codes stay dense beside a validity bitmap, and columns with equal bitmaps share one value order | Parquet 250 | 8.2, 7.5, 7.3, 8.0 | 6.8, 5.3, 5.5, 6.4 |
+| | Parquet 40 | 7.0, 6.5, 6.6, 7.4 | 5.2, 5.5, 7.0, 6.8 |

@@ -16,7 +16,6 @@ public final class ShortCodes {
       MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int LANE_COUNT = 4;
   private static final long LOW_BITS = 0x0001_0001_0001_0001L;
-  private static final long HIGH_BITS = LOW_BITS << 15;
   private static final long EVEN_LANES = 0x0000_FFFF_0000_FFFFL;
 
   private ShortCodes() {}

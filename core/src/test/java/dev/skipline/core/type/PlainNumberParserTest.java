@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 class PlainNumberParserTest {
   private static final TextFormat FORMAT = new TextFormat(ZoneOffset.UTC);
   private static final String NOISE = "0123456789.-+e /:,t\0\u00ae\u00b0";
-  private static final List<DataType> TYPES =
+  static final List<DataType> TYPES =
       List.of(
           DataType.BOOLEAN,
           DataType.SMALLINT,
