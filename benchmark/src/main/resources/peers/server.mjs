@@ -4,6 +4,7 @@
 // Each input line is {"id", "sql", "useCache"}. Each output line is the ID, a space, and either a
 // JSON array of rows or a JSON string with an error. At most SESSION_COUNT requests are in flight.
 // Each query runs on one thread, which gives the lowest CPU time per query.
+import { totalmem } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 
@@ -30,7 +31,12 @@ async function openDuckDb() {
   // That optimizer rule makes sorted searches five times as slow; see journal/peer-comparison.md.
   const instance = await DuckDBInstance.create(
     join(dataDirectory, "records.duckdb"),
-    { threads: "1", disabled_optimizers: "partitioned_execution", memory_limit: "12GB" },
+    {
+      threads: "1",
+      disabled_optimizers: "partitioned_execution",
+      // The default of 80% would evict the other engines' data from the page cache.
+      memory_limit: `${Math.floor(totalmem() / 4)}B`,
+    },
   );
   return async () => {
     const connection = await instance.connect();
