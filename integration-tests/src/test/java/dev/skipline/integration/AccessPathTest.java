@@ -119,6 +119,20 @@ class AccessPathTest {
   }
 
   @Test
+  void limitedLookupOfRareKeyReadsAllDaysInOneRound() throws Exception {
+    String lookup = " FROM events WHERE account = 7 ORDER BY ts DESC, amount LIMIT 100";
+    String covered = "SELECT ts, amount" + lookup;
+    String uncovered = "SELECT ts, amount, kind" + lookup;
+    assertThat(verifyAndCountRowsRead(covered)).isLessThan(ROW_COUNT / 15);
+    assertThat(verifyAndCountRowsRead(uncovered)).isLessThan(ROW_COUNT / 15);
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "SET skipline.cache = off");
+      assertThat(explainQuery(connection, covered).get("scans").asLong()).isEqualTo(1);
+      assertThat(explainQuery(connection, uncovered).get("scans").asLong()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void disjunctionOverTwoIndexesReturnsEachRowOnce() throws Exception {
     assertThat(
             verifyAndCountRowsRead(

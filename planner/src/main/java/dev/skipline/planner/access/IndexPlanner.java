@@ -13,10 +13,12 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.part.Part;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,6 +41,9 @@ record IndexPlanner(PartPruner pruner) {
   /** A hit costs about one page, so more hits than base pages gain nothing. */
   private static final int ROWS_PER_HIT = 512;
 
+  /** A rare key is in one chunk of a part, or at the boundary of two. */
+  private static final int MAX_RARE_KEY_ROWS = 2 * ColumnChunk.MAX_ROWS;
+
   private static final int MIN_HIT_LIMIT = 64;
   private static final int MAX_HIT_LIMIT = 500_000;
 
@@ -46,6 +51,9 @@ record IndexPlanner(PartPruner pruner) {
 
   /** The rows of {@code index} that match {@code filter}. */
   record Probe(Projection.Index index, Filter filter) {}
+
+  /** A filter that admits {@code hitCount} hits and few other rows. */
+  private record Locator(Filter filter, int hitCount) {}
 
   /**
    * Returns probes whose hits include every matching row; none if the base layout is the better
@@ -168,6 +176,22 @@ record IndexPlanner(PartPruner pruner) {
         && storedColumnIds.containsAll(Filters.collectColumns(filter));
   }
 
+  /** Returns the parts of a covering {@code index} that hold the rows matching {@code filter}. */
+  List<PartRead> selectCoveringReads(Projection.Index index, Filter filter) {
+    List<PartRead> reads = pruner.selectParts(index.id(), filter);
+    Domain keys = Filters.findDomain(filter, index.keyColumnIds().getFirst());
+    boolean isRareKey =
+        reads.size() > 1
+            && keys != null
+            && keys.isSingleValue()
+            && pruner.estimateRows(
+                    List.of(Collections.max(reads, Comparator.comparingLong(PartRead::expectedRowCount))))
+                <= MAX_RARE_KEY_ROWS;
+    return isRareKey
+        ? reads.stream().map(read -> new PartRead(read.part(), read.filter(), ROWS_PER_HIT)).toList()
+        : reads;
+  }
+
   /**
    * Runs {@code probes} and narrows {@code baseReads} to their hits, unless the hits are too many.
    */
@@ -187,8 +211,7 @@ record IndexPlanner(PartPruner pruner) {
     probes.forEach(probe -> pruner.context().getStatistics().addProjection(probe.index().name()));
 
     // One locator per hour of hits: within an hour the cluster key finds the pages, and across
-    // hours
-    // it must not combine with the times of other hits.
+    // hours it must not combine with the times of other hits.
     LongVector times = getSchema().timeColumnId() == null ? null : (LongVector) hits.getColumn(0);
     long bucketWidth =
         times == null || columns.getFirst().type().kind() == TypeKind.DATE ? 1 : MICROS_PER_HOUR;
@@ -200,14 +223,14 @@ record IndexPlanner(PartPruner pruner) {
               : Math.floorDiv(times.values()[row], bucketWidth);
       rowsByBucket.computeIfAbsent(bucket, _ -> new IntArrayList()).add(row);
     }
-    NavigableMap<Long, Filter> locators = new TreeMap<>();
+    NavigableMap<Long, Locator> locators = new TreeMap<>();
     rowsByBucket.forEach(
         (bucket, rows) -> locators.put(bucket, createLocator(columns, hits, rows)));
 
     List<PartRead> reads = new ArrayList<>();
     for (PartRead read : baseReads) {
       Part part = read.part();
-      Collection<Filter> partLocators =
+      Collection<Locator> partLocators =
           (part.day() == Part.NO_DAY
                   ? locators.headMap(Long.MIN_VALUE, true)
                   : locators.subMap(
@@ -217,10 +240,17 @@ record IndexPlanner(PartPruner pruner) {
                       true))
               .values();
       if (!partLocators.isEmpty()) {
+        List<Filter> filters = new ArrayList<>(partLocators.size());
+        long hitCount = 0;
+        for (Locator locator : partLocators) {
+          filters.add(locator.filter());
+          hitCount += locator.hitCount();
+        }
         reads.add(
             new PartRead(
                 part,
-                Filter.allOf(List.of(read.filter(), Filter.anyOf(List.copyOf(partLocators))))));
+                Filter.allOf(List.of(read.filter(), Filter.anyOf(filters))),
+                hitCount * ROWS_PER_HIT));
       }
     }
     return reads;
@@ -256,7 +286,7 @@ record IndexPlanner(PartPruner pruner) {
     return new Batch(hitCount, builders.stream().map(VectorBuilder::build).toList());
   }
 
-  private static Filter createLocator(List<Expression> columns, Batch hits, IntArrayList rows) {
+  private static Locator createLocator(List<Expression> columns, Batch hits, IntArrayList rows) {
     List<Filter> leaves = new ArrayList<>();
     for (int i = 0; i < columns.size(); i++) {
       Vector values = hits.getColumn(i);
@@ -266,6 +296,6 @@ record IndexPlanner(PartPruner pruner) {
               Domain.ofValues(
                   columns.get(i).type(), rows.intStream().mapToObj(values::getValue).toList())));
     }
-    return Filter.allOf(leaves);
+    return new Locator(Filter.allOf(leaves), rows.size());
   }
 }

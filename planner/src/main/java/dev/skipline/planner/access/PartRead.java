@@ -6,8 +6,16 @@ import dev.skipline.storage.part.Part;
 import java.util.Arrays;
 import java.util.List;
 
-/** A part that may hold matching rows, and what remains of the query's filter in it. */
-record PartRead(Part part, Filter filter) {
+/**
+ * A part that may hold matching rows, and what remains of the query's filter in it.
+ *
+ * @param expectedRowCount an estimate of the rows that a scan reads; all, unless an index tells
+ */
+record PartRead(Part part, Filter filter, long expectedRowCount) {
+  PartRead(Part part, Filter filter) {
+    this(part, filter, part.rowCount());
+  }
+
   static List<FileId> listIds(List<PartRead> reads) {
     FileId[] ids = new FileId[reads.size()];
     Arrays.setAll(ids, index -> reads.get(index).part.getId());

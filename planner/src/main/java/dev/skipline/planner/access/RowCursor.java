@@ -82,7 +82,7 @@ final class RowCursor implements BatchCursor {
           Filter.allOf(List.of(read.filter(), pruner.applyTimeBounds(threshold, read.part())));
       if (!filter.equals(Filter.NONE)) {
         reads.add(new PartRead(read.part(), filter));
-        rowCount += read.part().rowCount();
+        rowCount += read.expectedRowCount();
       }
     }
     scannedRows += rowCount;

@@ -121,7 +121,7 @@ public final class TableReader {
     }
     Projection.Index index = probes.getFirst().index();
     context.getStatistics().addProjection(index.name());
-    return pruner.selectParts(index.id(), rowFilter);
+    return timePlanning(() -> indexes.selectCoveringReads(index, rowFilter));
   }
 
   private boolean isCovering(List<IndexPlanner.Probe> probes, Filter rowFilter) {
