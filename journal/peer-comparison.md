@@ -74,3 +74,14 @@ Commit a3271f2 with batches of 2 KiB in the packed filter; 100.8 million rows of
 | Mix, caches on | 5.6, 8.1 | 106, 109 | 15.8 |
 
 An earlier rehearsal, at 6eb72a0, gave only 1.3 for the subscriber class. The checks of the page cache that came with cold reads were suspected, but they are still there. That run of the class lasted 0.2 s, less than one cycle of the broker's collector; since b439207 it has 30 times the queries.
+
+On 10.1 million rows of 250 columns, under the same conditions, the subscriber class was at 2.1 (1.4 and 1.7 ms against 3.2) and the cached mix at 10.3 (2.9 against 30). Both are decided by the fixed cost of a query.
+
+## The fixed cost of a lookup
+
+A profile of subscriber lookups on the wide table is flat. The broker takes 54% of the CPU, the storage node 33% and the catalog 12%. No Java method has over 3% of the broker's samples; thread wake-ups and socket calls have about a third. So the number of round trips is what can be saved. Each row is `bench compare --class subscriber` against the previous build, three alternating runs of 3,000 queries in each of two uncached passes; two identical builds differed by up to 5%.
+
+| Change | Before, CPU ms | After | Kept |
+|---|---|---|---|
+| Rounds of a LIMIT sized by index hits instead of part rows: four requests per three lookups instead of six | 1.55 (1.37–1.77), 1.45 (1.41–1.48) | 1.40 (1.24–1.53), 1.36 (1.23–1.47) | Yes |
+| One client event loop instead of four, for fewer wake-ups | 1.55 (1.51–1.58), 1.49 (1.26–1.65) | 1.52 (1.36–1.79), 1.33 (1.26–1.42) | No: within the noise, and one loop would limit a broker of 300 nodes |

@@ -185,10 +185,14 @@ record IndexPlanner(PartPruner pruner) {
             && keys != null
             && keys.isSingleValue()
             && pruner.estimateRows(
-                    List.of(Collections.max(reads, Comparator.comparingLong(PartRead::expectedRowCount))))
+                    List.of(
+                        Collections.max(
+                            reads, Comparator.comparingLong(PartRead::expectedRowCount))))
                 <= MAX_RARE_KEY_ROWS;
     return isRareKey
-        ? reads.stream().map(read -> new PartRead(read.part(), read.filter(), ROWS_PER_HIT)).toList()
+        ? reads.stream()
+            .map(read -> new PartRead(read.part(), read.filter(), ROWS_PER_HIT))
+            .toList()
         : reads;
   }
 
