@@ -20,8 +20,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The archived data directory of the first release, and the rows in it. Neither may change: a later
- * format adds its own archive. The columns are chosen so that every encoding occurs.
+ * The archived data directories, and the rows in each of them. Neither may change: a later format
+ * adds its own archive. The columns are chosen so that every encoding occurs.
  */
 final class CompatibilityData {
   static final int ROWS_PER_LOAD = 1500;
@@ -189,7 +189,7 @@ final class CompatibilityData {
             var_pop(retries), stddev(latency), sum(extreme) AS extreme_sum, sum(charge * 0.25) AS tax,
             approx_count_distinct(account), approx_percentile(latency, 0.5)
           FROM events GROUP BY 1, 2;
-        CREATE USER analyst PASSWORD 'analyst';
+        CREATE USER analyst PASSWORD 'replaced';
         GRANT READ TO analyst
         """);
     loadRows(cluster, 0);
@@ -199,12 +199,14 @@ final class CompatibilityData {
       }
     }
 
-    // These changes are in the log after the snapshot.
+    // These changes are in the log after the snapshot. The repeated removal must change nothing.
     loadRows(cluster, 1);
     loadRows(cluster, 2);
     cluster.executeSql(
         """
         ALTER TABLE events DROP LOAD 'load-2';
+        ALTER TABLE events DROP LOAD 'load-2';
+        ALTER USER analyst PASSWORD 'analyst';
         CREATE TABLE dropped (id integer);
         CREATE INDEX dropped_by_id ON dropped (id);
         DROP INDEX dropped_by_id;

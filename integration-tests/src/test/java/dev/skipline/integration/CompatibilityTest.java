@@ -15,15 +15,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every release must read, and continue to write, the data directories of earlier releases. */
 @Execution(ExecutionMode.SAME_THREAD)
 class CompatibilityTest {
   private static final String OUTPUT_PROPERTY = "skipline.compatibilityArchive";
 
-  @Test
-  void opensDataDirectoryOfFirstRelease() throws Exception {
-    try (TestCluster cluster = CompatibilityData.extractArchive("0.1.0.tar.zst")) {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0.tar.zst", "protocol-2.tar.zst"})
+  void opensArchivedDataDirectory(String archiveName) throws Exception {
+    try (TestCluster cluster = CompatibilityData.extractArchive(archiveName)) {
       cluster.startAllNodes();
       assertEvents(cluster, 0, 1);
       assertThat(
