@@ -39,6 +39,17 @@ Random literals are rarely a part's exact extreme, and the boundary tests used o
 which the broker's time pruning does not see. `theFirstAndLastTimeOfAPartAreInclusive` was added and
 catches the third fault.
 
+## Sliding windows
+
+A random query is rarely repeated, so the cached mode mostly tested a cold cache. `SlidingWindowDifferentialTest`
+repeats eight shapes over twelve windows each, on hours dense enough to be split at the window's edges, while a
+load is added and another removed. It found no difference in 384 queries (seed 1, scale 4). At scale 1:
+
+| Planted fault | Queries that differ, of 96 |
+|---|---|
+| `EdgeSplitter` omits a part's last microsecond | 4 |
+| Reread top-N candidates are accepted without comparing them with the omitted groups' bound | 5 |
+
 ## Running more cases
 
 ```sh

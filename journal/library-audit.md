@@ -63,3 +63,35 @@ index 0 of the first term. No fault run had shown it; an fsync on a tmpfs takes 
 
 A verified block is trusted until `mincore` finds it evicted. If it is evicted, damaged on the disk and read back
 between two checks, it is used unverified. That window was left open: closing it needs a checksum on every read.
+
+## Parquet
+
+The page reader is our own, so it was read against `Encodings.md` of apache/parquet-format. Hardwood 1.0.1 parses
+footers and decodes the delta encodings; its sources were not available, so the bytecode of `FileSchema` was read and
+the rest was tested.
+
+| Assumption | Source | Result |
+|---|---|---|
+| Runs are packed from the least significant bit, and the last may be padded | `Encodings.md` | Holds. |
+| A dictionary page comes first, and later pages may fall back to plain | `Encodings.md` | Holds. A column is read as codes only if all its pages use the dictionary. |
+| A file with only the legacy converted types has logical types too | `FileSchema.effectiveLogicalType` | Holds. Otherwise an old decimal would load unscaled. |
+| Other writers' files decode to what was written | 147 random files of pyarrow 25, DuckDB 1.5, Polars 1.44 and fastparquet 2026.9 | Holds for 5.9 million values. |
+
+The files had random types, extreme values, NULL patterns, codecs, encodings, page versions and page sizes. Four
+columns differed from their input, and pyarrow read the same first differing value as Skipline in each: DuckDB's
+dictionary takes 0 and -0 for one value, and fastparquet wrote a millisecond timestamp as nanoseconds.
+
+## PostgreSQL protocol
+
+2,000 random sequences of simple and extended messages were sent to a broker and to PostgreSQL 15. Unlike
+[the first comparison](client-protocol.md#checking-against-postgresql), they had COPY with bad rows and CopyFail,
+savepoints, suspended portals and read-only transactions, and the rows committed by each were compared too.
+
+No sequence committed other rows. An earlier pass had found two mismatches, both fixed: the lifetime of
+portals (`e7cc572`), and the SQLSTATE of a savepoint command outside a transaction (`3dc87b4`). These remain, all
+in a statement or transaction that has already failed:
+
+- The NoData before a failing command is omitted.
+- A dead portal gives another of `25P02`, `34000`, `42P03` and `55000`, or its name can be bound again.
+- An empty statement is accepted.
+- A setting is reported as restored at the ROLLBACK, not at the error.
