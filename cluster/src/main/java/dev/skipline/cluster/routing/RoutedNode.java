@@ -14,6 +14,11 @@ final class RoutedNode {
   /** Reports fade at this time constant, so that a node that gets no requests is tried again. */
   private static final double REPORT_DECAY_NANOS = 4e9;
 
+  private static final double SUSTAINED_LOAD_NANOS = 10e9;
+
+  /** Exceeds every preference of {@link ReplicaChooser}, but not the penalty of a slow node. */
+  private static final double MAX_EXCESS_PENALTY = 3;
+
   private static final double LATENCY_SMOOTHING = 0.05;
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
@@ -42,6 +47,8 @@ final class RoutedNode {
   private double logSlowdown;
 
   private volatile double slowdownPenalty;
+  private volatile double sustainedUtilization;
+  private volatile double excessPenalty = 1;
 
   RoutedNode(int id, NodeAddress address, RpcClient client) {
     this.id = id;
@@ -91,10 +98,33 @@ final class RoutedNode {
       return UNHEALTHY_COST;
     }
     ReadProtocol.NodeLoad reported = load;
-    double freshness = Math.exp((reportNanos - nowNanos) / REPORT_DECAY_NANOS);
+    double freshness = getFreshness(nowNanos);
     return (0.02 + reported.utilization() * freshness)
         * (1 + 0.5 * requestsInFlight.get() / reported.coreCount())
-        * (1 + slowdownPenalty * freshness);
+        * (1 + slowdownPenalty * freshness)
+        * excessPenalty;
+  }
+
+  private double getFreshness(long nowNanos) {
+    return Math.exp((reportNanos - nowNanos) / REPORT_DECAY_NANOS);
+  }
+
+  /** Advances the long moving average of the CPU use by {@code elapsedNanos} and returns it. */
+  double updateSustainedUtilization(long nowNanos, long elapsedNanos) {
+    double current = load.utilization() * getFreshness(nowNanos);
+    double average =
+        current + (sustainedUtilization - current) * Math.exp(-elapsedNanos / SUSTAINED_LOAD_NANOS);
+    sustainedUtilization = average;
+    return average;
+  }
+
+  /**
+   * Penalizes lasting CPU use above the cluster's mean: 1.8x at 10% above it. A cost proportional
+   * to the CPU use would let a node exceed its peers by the whole preference for a home replica.
+   */
+  void updateExcessPenalty(double meanUtilization) {
+    double ratio = (0.02 + sustainedUtilization) / (0.02 + meanUtilization);
+    excessPenalty = Math.clamp(Math.pow(ratio, 6), 1, MAX_EXCESS_PENALTY);
   }
 
   /** Opens the connection if necessary, and records whether the node answers. */

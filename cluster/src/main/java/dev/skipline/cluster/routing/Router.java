@@ -31,6 +31,8 @@ public final class Router {
 
   private static final double MAX_HEDGE_BURST = 100;
 
+  private static final long BALANCE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
   static final long MIN_WIDE_SCAN_ROWS = 1 << 23;
 
   private final RpcClient client;
@@ -52,6 +54,7 @@ public final class Router {
   private volatile Map<Integer, RoutedNode> nodes = Map.of();
   private double logTypicalLatencyNanos = Math.log(1e6);
   private double hedgeTokens;
+  private long balanceNanos = System.nanoTime();
 
   public Router(RpcClient client) {
     this.client = client;
@@ -179,6 +182,24 @@ public final class Router {
       hedgeTokens = Math.min(MAX_HEDGE_BURST, hedgeTokens + HEDGE_RATIO);
     }
     node.recordSlowdown(logRatio, nowNanos);
+    updateExcessPenalties(nowNanos);
+  }
+
+  /** Compares each node's sustained CPU use with the mean, at most once per interval. */
+  synchronized void updateExcessPenalties(long nowNanos) {
+    long elapsedNanos = nowNanos - balanceNanos;
+    if (elapsedNanos < BALANCE_INTERVAL_NANOS) {
+      return;
+    }
+    balanceNanos = nowNanos;
+    List<RoutedNode> liveNodes = nodes.values().stream().filter(node -> !node.isDown()).toList();
+    double utilizationSum = 0;
+    for (RoutedNode node : liveNodes) {
+      utilizationSum += node.updateSustainedUtilization(nowNanos, elapsedNanos);
+    }
+    for (RoutedNode node : liveNodes) {
+      node.updateExcessPenalty(utilizationSum / liveNodes.size());
+    }
   }
 
   synchronized boolean tryAcquireHedge() {
