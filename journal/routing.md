@@ -34,6 +34,23 @@ amount while a miss costs in proportion to the rows, so the last policy interpol
 
 The p99 column is noisy: each figure rests on about 37 queries.
 
+## Affinity made a hot spot on 300 nodes
+
+On 300 nodes the chosen policy left the busiest node at 1.27 to 1.32 times the mean, in each of ten intervals
+between 600 and 2,700 queries/s (1.0 billion rows). The arithmetic explains it: with a cost proportional to CPU
+use, a home replica keeps its work until it is 1.5 times as busy as the others, and among 300 nodes some node
+always gets near that. On 30 nodes each node holds ten times as many segments, which averages out.
+
+| Option | Verdict |
+|---|---|
+| Lower the preference to 1.1 again | Balanced, but it is the third policy above, with 13% more CPU. |
+| Raise the 2 s average to a power | Not built. That average jumps with each large scan, so affinity would be lost to noise. |
+| Multiply by a power of a 10 s average | Not built. A starved node reports little CPU, and would become cheaper by more than its latency penalty. |
+| **Penalize only a 10 s average above the cluster's mean: the ratio to the sixth power, at most 3** | 1.06 to 1.14 in four intervals of 400 to 1,000 queries/s; 1.13 to 1.31 in the worst 10 s. |
+
+The second measurement has 3.0 billion rows, so some of the gain may come from three times as many segments. Most
+queries read the last week, which is the same size in both.
+
 ## Planned rows are not rows read
 
 Membership filters are on the storage nodes, so to a broker an identifier lookup looked like a scan of its whole

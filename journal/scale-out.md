@@ -1,12 +1,6 @@
 # Routing, merging and caching on many machines
 
-The hardware and the final figures are in docs/capacity.md. Every run here is a single run, and several changes were deployed together because each restart cost minutes of JIT warm-up. Their separate gains are therefore not known. Round-robin routing was not measured on this cluster.
-
-## Routing
-
-A replica's cost is its reported CPU use, times a factor for requests in flight, times a penalty once its latency is twice the cluster's. The factors multiply so that the preference for a home replica is relative: an additive bonus would allow a large imbalance on a lightly loaded cluster. Latency is needed beside CPU because a node starved by another process reports little CPU use and would attract work. The busiest storage node stayed within 1.08 to 1.22 of the mean in every run of the reference mix.
-
-Brokers are less even (1.19 to 1.46) with equal numbers of connections. The VMs' speeds differ, which may explain it; it was not investigated.
+The hardware and the final figures are in docs/capacity.md. Every run here is a single run, and several changes were deployed together because each restart cost minutes of JIT warm-up. Their separate gains are therefore not known. Replica choice has its own file, routing.md.
 
 ## 30 nodes: the broker cannot merge large groupings
 
@@ -60,13 +54,51 @@ A quarter grouped by a column with 60,000 values was the worst query, at up to a
 - With two nodes paused, the fault harness saw one query stall for 5 s. The likely cause: the third replica had refused the task once and was never asked again. Stalled tasks are now hedged again every 200 ms, and a test covers that case.
 - A merge replaced one lost source per attempt and stopped after four. A zone outage loses dozens, and 57 queries failed. It now replaces the results of all unhealthy nodes at once, and after three losses sends everything through the broker. This is tested locally only.
 
-## Open
+## Sharing work among brokers
 
-- Months and quarters are three quarters of all rows read, and each broker warms its own cache. Sharing entries among brokers is the largest gain left.
-- Admission limits are constants. At 1,500 queries/s more queries timed out than were refused, while at 600 a burst was refused.
-- A paused source stalls a distributed merge for 15 s.
-- Unindexed identifier lookups contact about half the cluster.
-- Not run: 30 against 300 nodes on the same data, adding nodes under traffic, 1,000 real processes, and the 250-column and production-density data sets.
+After those changes, 600 queries/s cost 264 CPU ms each. Months and quarters were three quarters of all rows read,
+and each of eight brokers warmed a cache of its own, so every report was scanned eight times. Three changes
+followed, and were first measured together, on 30 nodes.
+
+- **A shared cache.** Partial aggregates are also stored on the storage nodes, by rendezvous hashing of the key.
+  Routing each query shape to one broker would have needed no new protocol, but clients choose their broker, and a
+  forwarded result crosses the network twice. A cache node that is down or silent is a miss, never a wait.
+- **Combiners.** When every node has the same groups, some nodes add up their peers' partials first. The broker
+  then receives a few results that it can cache, where a hash-partitioned merge had bypassed the cache.
+- **Hours of edge parts.** A sliding window rescanned its oldest part, up to a day, on every refresh. The whole
+  hours of such a part are now cache units. Applied to every part, this doubled the rows read on sparse tables,
+  where one page spans several hours, so it starts at 65,536 rows an hour.
+
+The largest single gain was elsewhere. A node with 6.3 GB of files and 2 GB of page cache spent 330 CPU ms per
+query, mostly on the kernel's read-ahead around mapped pages; reading only the needed ranges left 87
+(cold-reads.md).
+
+## Admission
+
+Fixed queue lengths refused a burst at 600 queries/s, yet let more queries time out than be refused at 1,500. A
+queue now refuses by expected wait, and only after it has not been empty for some seconds. The first version still
+allowed long waits: waiting statements held every connection of the client's pool, so at three times the capacity
+a refusal reached the application after 2.7 s at the median. With a target wait of 50 ms for short scans, 30 nodes
+that were offered 900 queries/s completed 497.
+
+## From 30 to 300 nodes
+
+Commit a3271f2, 1.0 billion rows, caches on, no loads; 25 s at each rate.
+
+| 300 nodes, 10 brokers: queries/s | Short p99, ms | Distinct counts and large groupings, p99, ms | CPU ms per query |
+|---|---|---|---|
+| 1,500 | 239 | 1,823 | 58 |
+| 1,800 | 409 | 1,998 | 58 |
+| 2,100 | 511 | 2,059 | 57 |
+| 2,400 | 617 | 2,554 | 52 |
+| 2,700, with a backfill starting in its last seconds | 1,055; 17 refused | 9,968 | 56 |
+
+Each cell is the worse of two drivers. One driver alone stalled at 944 queries/s with every class at the same 2 s
+median while the nodes were 22% busy, which first looked like a cluster limit. Equal latency in all classes pointed
+at the driver; its heap was growing by page faults, which are slow in these VMs.
+
+The limit is the brokers' network. At 2,700 queries/s a broker received 85 MB/s, or 310 KB per query, and its
+tunnels took a core of its four. Storage processes used about 40% of their core.
 
 ## Power loss
 

@@ -19,7 +19,7 @@ final class ReplicaChooser {
   /** A large task loses more by a page cache miss than by a request; see journal/routing.md. */
   private static final double LARGE_TASK_ROWS = 200_000;
 
-  private static final double LARGE_AWAY_FROM_HOME_FACTOR = 1.5;
+  static final double LARGE_AWAY_FROM_HOME_FACTOR = 1.5;
   private static final double LARGE_NEW_NODE_FACTOR = 1.2;
   private static final double AVOIDED_NODE_FACTOR = 1e4;
 

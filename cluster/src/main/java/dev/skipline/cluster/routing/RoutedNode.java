@@ -94,9 +94,11 @@ final class RoutedNode {
       }
       return 2 * UNHEALTHY_COST;
     }
-    if (down) {
-      return UNHEALTHY_COST;
-    }
+    return down ? UNHEALTHY_COST : estimateLoadCost(nowNanos);
+  }
+
+  /** Returns the cost of a healthy node. */
+  double estimateLoadCost(long nowNanos) {
     ReadProtocol.NodeLoad reported = load;
     double freshness = getFreshness(nowNanos);
     return (0.02 + reported.utilization() * freshness)
