@@ -63,6 +63,10 @@ class MemoryLimitTest {
               cluster.queryRows(
                   "SELECT id % 1999999, count(DISTINCT id) FROM t GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3"))
           .containsExactly("0|3", "1|3", "2|2");
+      assertThat(
+              cluster.queryRows(
+                  "SELECT id % 3999998, count(*), min(id), max(id), sum(id) FROM t GROUP BY 1 HAVING count(*) > 1 ORDER BY 1"))
+          .containsExactly("0|2|0|3999998|3999998", "1|2|1|3999999|4000000");
     }
   }
 

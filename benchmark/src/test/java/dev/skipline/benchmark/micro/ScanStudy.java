@@ -9,6 +9,7 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SegmentScan;
@@ -164,7 +165,9 @@ public final class ScanStudy {
       try (PartialMerger merger = new PartialMerger(groups, memory)) {
         partials.forEach(merger::addPartial);
         merger.buildFinalBatches(
-            List.of(new SortKey(groups.keys().size(), true, true)), 100, () -> {});
+            new GroupSelection(
+                List.of(), List.of(new SortKey(groups.keys().size(), true, true)), 100),
+            () -> {});
       }
     }
     return SYSTEM.getProcessCpuTime() - scannedNanos;

@@ -95,6 +95,13 @@ final class HeldResults {
    * Returns one partition. The result stays, so that the merge of that partition can be repeated.
    */
   ReadProtocol.Partition getPartition(ReadProtocol.PartitionRequest request) {
+    List<Batch> partials = selectPartials(request);
+    long byteCount = Batch.sumBytes(partials);
+    return new ReadProtocol.Partition(
+        byteCount > request.maxBytes() ? List.of() : partials, byteCount);
+  }
+
+  private List<Batch> selectPartials(ReadProtocol.PartitionRequest request) {
     Entry entry = entries.getIfPresent(request.resultId());
     if (entry == null) {
       throw createExpiryError(request);
@@ -104,7 +111,7 @@ final class HeldResults {
         if (entry.result == null) {
           throw createExpiryError(request);
         }
-        return new ReadProtocol.Partition(entry.result.partials().get(request.resultIndex()));
+        return entry.result.partials().get(request.resultIndex());
       }
       if (entry.result != null) {
         entry.partitions =
@@ -118,7 +125,7 @@ final class HeldResults {
       checkArgument(
           entry.partitions.size() == request.partitionCount(),
           "partition count of a held result changed");
-      return new ReadProtocol.Partition(entry.partitions.get(request.partitionIndex()));
+      return entry.partitions.get(request.partitionIndex());
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialMerger;
+import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.planner.database.QueryContext;
@@ -28,6 +29,10 @@ record PartitionMerge(
     RpcClient client,
     QueryContext context) {
   private static final int MAX_CONCURRENT_FETCHES = 16;
+
+  /** One large group can put any amount in a partition, so more needs a memory reservation. */
+  private static final long MAX_UNRESERVED_FETCH_BYTES = 4 << 20;
+
   private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(1);
 
   /** More runnable merges than cores would take CPU time from short scans and finish no sooner. */
@@ -49,7 +54,7 @@ record PartitionMerge(
       request.brokerPartials().forEach(merger::addPartial);
       while (!sources.isEmpty() || !fetches.isEmpty()) {
         while (!sources.isEmpty() && fetches.size() < MAX_CONCURRENT_FETCHES) {
-          fetches.add(startFetch(sources.removeLast()));
+          fetches.add(startFetch(sources.removeLast(), MAX_UNRESERVED_FETCH_BYTES));
         }
         Fetch fetch = fetches.removeFirst();
         try {
@@ -75,6 +80,18 @@ record PartitionMerge(
   }
 
   private List<Batch> awaitPartials(Fetch fetch) {
+    ReadProtocol.Partition partition = awaitPartition(fetch);
+    if (partition.byteCount() <= MAX_UNRESERVED_FETCH_BYTES) {
+      return partition.partials();
+    }
+    try (MemoryReservation memory = new MemoryReservation(context.getMemory())) {
+      // The frame and its decoded copy.
+      memory.addBytes(2 * partition.byteCount());
+      return awaitPartition(startFetch(fetch.source(), Long.MAX_VALUE)).partials();
+    }
+  }
+
+  private ReadProtocol.Partition awaitPartition(Fetch fetch) {
     while (!context.awaitResult(
         fetch
             .partition()
@@ -86,7 +103,7 @@ record PartitionMerge(
             SqlState.CLUSTER_UNAVAILABLE, "node %s is silent", fetch.source().address());
       }
     }
-    return fetch.partition().join().partials();
+    return fetch.partition().join();
   }
 
   private static void runOnCore(Runnable task) {
@@ -98,7 +115,7 @@ record PartitionMerge(
     }
   }
 
-  private Fetch startFetch(ReadProtocol.Source source) {
+  private Fetch startFetch(ReadProtocol.Source source, long maxBytes) {
     var fetch =
         new ReadProtocol.PartitionRequest(
             source.resultId(),
@@ -106,7 +123,8 @@ record PartitionMerge(
             request.query().groups(),
             request.partitionIndex(),
             request.partitionCount(),
-            request.splitsByValue());
+            request.splitsByValue(),
+            maxBytes);
     return new Fetch(
         source,
         results.renewResult(source.resultId())

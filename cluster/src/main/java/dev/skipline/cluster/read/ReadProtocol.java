@@ -87,9 +87,11 @@ public final class ReadProtocol {
       ScanOutput.Groups groups,
       int partitionIndex,
       int partitionCount,
-      boolean splitsByValue) {}
+      boolean splitsByValue,
+      long maxBytes) {}
 
-  record Partition(List<Batch> partials) {}
+  /** The {@code partials} are omitted if their {@code byteCount} exceeds the request's limit. */
+  record Partition(List<Batch> partials, long byteCount) {}
 
   /**
    * How busy a node is, as every reply reports it.

@@ -5,9 +5,10 @@ import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.aggregate.GroupFilter;
 import dev.skipline.engine.aggregate.PartialPartitioner;
 import dev.skipline.engine.memory.MemoryReservation;
-import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.planner.access.ScanStream;
 import dev.skipline.planner.access.ScanTask;
@@ -82,8 +83,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
     this.scan = scan;
     this.context = context;
     splitsByValue = scan.holdsLargeGroup() && PartialPartitioner.canSplitByValue(query.groups());
-    this.query =
-        splitsByValue ? new GroupQuery(query.groups(), List.of(), ScanOutput.NO_LIMIT) : query;
+    this.query = query;
     partitionCount =
         countPartitions(
             scan.getHeldBytes(),
@@ -131,8 +131,12 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
         mergePartitions(partials, memory);
       }
     }
-    return PartialPartitioner.combineResults(
-        query.groups(), results, splitsByValue, context.getMemory());
+    List<Batch> groups =
+        PartialPartitioner.combineResults(
+            query.groups(), results, splitsByValue, context.getMemory());
+    return splitsByValue
+        ? new GroupFilter(query.selection().conjuncts()).selectGroups(groups)
+        : groups;
   }
 
   /** Merges partitions until none is left or {@link #lostResultId} is set. */
@@ -219,7 +223,8 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
             address,
             ReadProtocol.MERGE,
             new ReadProtocol.MergeRequest(
-                query,
+                // A partition by value has only part of each count.
+                splitsByValue ? new GroupQuery(query.groups(), GroupSelection.ALL) : query,
                 false,
                 partition,
                 brokerPartitions.size(),

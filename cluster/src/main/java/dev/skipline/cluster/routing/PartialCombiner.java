@@ -6,6 +6,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.planner.access.ScanStream;
@@ -202,7 +203,7 @@ final class PartialCombiner implements Dispatcher.Protocol<PartialCombiner.Bundl
             address,
             ReadProtocol.MERGE,
             new ReadProtocol.MergeRequest(
-                new GroupQuery(groups, List.of(), ScanOutput.NO_LIMIT),
+                new GroupQuery(groups, GroupSelection.ALL),
                 true,
                 0,
                 1,

@@ -1,18 +1,22 @@
 package dev.skipline.cluster.routing;
 
 import dev.skipline.cluster.rpc.NodeAddress;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Forwards loopback connections to a port. Once paused, it keeps them open and drops all bytes. */
+/** Forwards loopback connections to a port. While paused, it keeps them open and silent. */
 final class PausableProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final Queue<Socket> clients = new ConcurrentLinkedQueue<>();
   private volatile boolean isPaused;
 
   PausableProxy(int targetPort) throws IOException {
@@ -21,6 +25,7 @@ final class PausableProxy implements AutoCloseable {
           while (true) {
             Socket client = listener.accept();
             Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+            clients.add(client);
             forwardBytes(client, server);
             forwardBytes(server, client);
           }
@@ -34,7 +39,10 @@ final class PausableProxy implements AutoCloseable {
               target) {
             byte[] buffer = new byte[1 << 16];
             for (int count = 0; count >= 0; count = source.getInputStream().read(buffer)) {
-              target.getOutputStream().write(buffer, 0, isPaused ? 0 : count);
+              while (isPaused) {
+                Thread.sleep(5);
+              }
+              target.getOutputStream().write(buffer, 0, count);
             }
           }
           return null;
@@ -49,13 +57,27 @@ final class PausableProxy implements AutoCloseable {
     isPaused = true;
   }
 
-  @Override
-  public void close() {
-    threads.shutdownNow();
+  void resumeTraffic() {
+    isPaused = false;
+  }
+
+  void resetConnections() {
+    for (Socket client = clients.poll(); client != null; client = clients.poll()) {
+      closeSocket(client);
+    }
+  }
+
+  private static void closeSocket(Closeable socket) {
     try {
-      listener.close();
+      socket.close();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    closeSocket(listener);
   }
 }

@@ -26,6 +26,7 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.planner.access.PartStorage;
@@ -55,6 +56,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -66,7 +68,7 @@ import java.util.stream.LongStream;
 final class ReadCluster implements AutoCloseable {
   static final int SERVER_COUNT = 6;
   static final Column VALUE = new Column(1, "value", DataType.BIGINT);
-  private static final int ROWS_PER_CHUNK = 65_536;
+  static final int ROWS_PER_CHUNK = 65_536;
   private static final ClusterSecret SECRET = new ClusterSecret("0123456789abcdef0123456789abcdef");
 
   final List<FileStore> stores = new ArrayList<>();
@@ -76,7 +78,8 @@ final class ReadCluster implements AutoCloseable {
   final RpcClient client = new RpcClient(SECRET);
   final Router router = new Router(client);
   private final List<StorageNodeInfo> nodes = new ArrayList<>();
-  private final int valueCount;
+  private final List<Column> columns;
+  private int valueCount;
   private final List<RpcServer> servers = new ArrayList<>();
   private final List<PausableProxy> proxies = new ArrayList<>();
   private final List<Runnable> closers = new ArrayList<>();
@@ -94,7 +97,26 @@ final class ReadCluster implements AutoCloseable {
       int valueCount,
       Duration heldResultTimeout)
       throws IOException {
+    this(
+        directory,
+        List.of(VALUE),
+        partCount,
+        segmentsPerPart,
+        _ -> generateCycle(rowsPerSegment, valueCount),
+        heldResultTimeout);
     this.valueCount = valueCount;
+  }
+
+  /** Creates a table with other rows; all segments of a part have the same chunks. */
+  ReadCluster(
+      Path directory,
+      List<Column> columns,
+      int partCount,
+      int segmentsPerPart,
+      IntFunction<List<Batch>> chunksByPart,
+      Duration heldResultTimeout)
+      throws IOException {
+    this.columns = columns;
     for (int nodeId = 0; nodeId < SERVER_COUNT; nodeId++) {
       int scanningNodeId = nodeId;
       FileStore store = new FileStore(directory.resolve("storage-" + nodeId));
@@ -118,17 +140,10 @@ final class ReadCluster implements AutoCloseable {
     router.updateNodes(nodes);
     storage = new RemotePartStorage(router, 1 << 20);
 
-    List<Batch> chunks = new ArrayList<>();
-    for (int start = 0; start < rowsPerSegment; start += ROWS_PER_CHUNK) {
-      long[] values =
-          LongStream.range(start, Math.min(rowsPerSegment, start + ROWS_PER_CHUNK))
-              .map(row -> row % valueCount)
-              .toArray();
-      chunks.add(new Batch(values.length, List.of(LongVector.of(values))));
-    }
-    Path segment = directory.resolve("segment");
-    SegmentSummary summary = SegmentWriter.writeSegment(segment, List.of(VALUE), chunks);
     for (int index = 0; index < partCount; index++) {
+      List<Batch> chunks = chunksByPart.apply(index);
+      Path segment = directory.resolve("segment-" + index);
+      SegmentSummary summary = SegmentWriter.writeSegment(segment, columns, chunks);
       List<StoredFile> segments = new ArrayList<>();
       for (int fileIndex = 1; fileIndex <= segmentsPerPart; fileIndex++) {
         segments.add(storeFile(new FileId(index, fileIndex), Files.readAllBytes(segment)));
@@ -139,7 +154,7 @@ final class ReadCluster implements AutoCloseable {
               Part.NO_DAY,
               0,
               0,
-              (long) segmentsPerPart * rowsPerSegment,
+              segmentsPerPart * chunks.stream().mapToLong(Batch::rowCount).sum(),
               segmentsPerPart * chunks.size(),
               List.of((long) index),
               storeFile(
@@ -147,6 +162,18 @@ final class ReadCluster implements AutoCloseable {
                   Manifest.build(Collections.nCopies(segmentsPerPart, summary))),
               segments));
     }
+  }
+
+  private static List<Batch> generateCycle(int rowCount, int valueCount) {
+    List<Batch> chunks = new ArrayList<>();
+    for (int start = 0; start < rowCount; start += ROWS_PER_CHUNK) {
+      long[] values =
+          LongStream.range(start, Math.min(rowCount, start + ROWS_PER_CHUNK))
+              .map(row -> row % valueCount)
+              .toArray();
+      chunks.add(new Batch(values.length, List.of(LongVector.of(values))));
+    }
+    return chunks;
   }
 
   private StoredFile storeFile(FileId id, byte[] content) throws IOException {
@@ -191,7 +218,7 @@ final class ReadCluster implements AutoCloseable {
 
   Table getTable() {
     return new Table(
-        new TableSchema(1, "numbers", 1, List.of(VALUE), null, List.of(), List.of(), 0),
+        new TableSchema(1, "numbers", 1, columns, null, List.of(), List.of(), 0),
         Map.of(Projection.BASE_ID, PartSet.EMPTY.replaceParts(List.of(), parts)));
   }
 
@@ -217,8 +244,12 @@ final class ReadCluster implements AutoCloseable {
             getTable(),
             Expression.TRUE,
             countByValue(),
-            List.of(new SortKey(0, false, false)),
-            groupLimit);
+            new GroupSelection(List.of(), List.of(new SortKey(0, false, false)), groupLimit));
+    return runQuery(query, partStorage, cache, context);
+  }
+
+  static List<Batch> runQuery(
+      TableQuery query, PartStorage partStorage, ResultCache cache, QueryContext context) {
     List<Batch> batches = new ArrayList<>();
     try (BatchCursor cursor = new TableReader(query, partStorage, cache, context).executeQuery()) {
       for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
@@ -270,6 +301,15 @@ final class ReadCluster implements AutoCloseable {
   /** Leaves the node's sockets open and silent, as those of a stopped process are. */
   void pauseNode(int nodeId) {
     proxies.get(nodeId).pauseTraffic();
+  }
+
+  void resumeNode(int nodeId) {
+    proxies.get(nodeId).resumeTraffic();
+  }
+
+  /** Closes the node's connections; it accepts new ones. */
+  void resetConnections(int nodeId) {
+    proxies.get(nodeId).resetConnections();
   }
 
   @Override

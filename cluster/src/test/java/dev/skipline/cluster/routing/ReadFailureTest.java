@@ -12,6 +12,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SortKey;
@@ -67,7 +68,7 @@ class ReadFailureTest {
 
   private static List<Batch> mergePartials(ScanStream scan) {
     return scan.mergeRemotely(
-        new GroupQuery(ReadCluster.countByValue(), List.of(), ScanOutput.NO_LIMIT), List.of());
+        new GroupQuery(ReadCluster.countByValue(), GroupSelection.ALL), List.of());
   }
 
   @Test
@@ -107,7 +108,7 @@ class ReadFailureTest {
       var source =
           new ReadProtocol.Source(
               requireNonNull(cluster.router.findNode(0)).address, UUID.randomUUID(), 0);
-      var query = new GroupQuery(ReadCluster.countByValue(), List.of(), ScanOutput.NO_LIMIT);
+      var query = new GroupQuery(ReadCluster.countByValue(), GroupSelection.ALL);
       long startNanos = System.nanoTime();
       ReadProtocol.Reply reply =
           cluster.client.callBlocking(
@@ -170,7 +171,9 @@ class ReadFailureTest {
       discardPartials(cluster, scan);
       List<Batch> groups =
           scan.mergeRemotely(
-              new GroupQuery(ReadCluster.countByValue(), List.of(new SortKey(0, false, false)), 3),
+              new GroupQuery(
+                  ReadCluster.countByValue(),
+                  new GroupSelection(List.of(), List.of(new SortKey(0, false, false)), 3)),
               List.of());
       assertThat(ReadCluster.streamColumn(groups, 0).sorted()).startsWith(0L, 1L, 2L);
       assertThat(ReadCluster.streamColumn(groups, 1)).containsOnly(24L);

@@ -11,11 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Keeps the first groups in an order of their final columns. Groups with small states are sorted as
- * states, so that the results that are not sort keys are computed only for the groups that remain.
+ * Keeps the first groups in an order of their final columns. Unfiltered groups with small states
+ * are sorted as states, so that the results that are not sort keys are computed only for the groups
+ * that remain.
  */
 final class GroupSorter implements AutoCloseable {
   private final ScanOutput.Groups output;
+  private final GroupFilter filter;
   private final MemoryBudget budget;
   private final boolean sortsStates;
 
@@ -24,10 +26,17 @@ final class GroupSorter implements AutoCloseable {
 
   private final Sorter sorter;
 
-  GroupSorter(ScanOutput.Groups output, List<SortKey> order, long limit, MemoryBudget budget) {
+  GroupSorter(
+      ScanOutput.Groups output,
+      GroupFilter filter,
+      List<SortKey> order,
+      long limit,
+      MemoryBudget budget) {
     this.output = output;
+    this.filter = filter;
     this.budget = budget;
-    sortsStates = output.aggregates().stream().allMatch(AggregateStates::isStorable);
+    sortsStates =
+        filter.acceptsAll() && output.aggregates().stream().allMatch(AggregateStates::isStorable);
     List<DataType> types =
         sortsStates ? AggregateStates.getPartialTypes(output) : Vectors.getTypes(output.keys());
     if (!sortsStates) {
@@ -52,7 +61,7 @@ final class GroupSorter implements AutoCloseable {
     List<Batch> batches =
         sortsStates
             ? groups.buildBatches(true, sortCalls, Vectors.MAX_OUTPUT_ROWS)
-            : groups.buildFinalBatches();
+            : filter.selectGroups(groups.buildFinalBatches());
     synchronized (this) {
       batches.forEach(sorter::addBatch);
     }

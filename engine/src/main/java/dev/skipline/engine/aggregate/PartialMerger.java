@@ -3,8 +3,8 @@ package dev.skipline.engine.aggregate;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.engine.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -88,23 +88,23 @@ public final class PartialMerger implements AutoCloseable {
   }
 
   public List<Batch> buildFinalBatches(Runnable checkCancellation) {
-    return buildFinalBatches(List.of(), ScanOutput.NO_LIMIT, checkCancellation);
+    return buildFinalBatches(GroupSelection.ALL, checkCancellation);
   }
 
   /**
-   * Returns final batches, in any order, that include the first {@code limit} groups in {@code
-   * order}.
+   * Returns final batches, in any order, that include the groups of {@code selection}.
    *
    * @param checkCancellation called from several threads; throws to abandon the merge
    */
-  public List<Batch> buildFinalBatches(
-      List<SortKey> order, long limit, Runnable checkCancellation) {
+  public List<Batch> buildFinalBatches(GroupSelection selection, Runnable checkCancellation) {
+    long limit = selection.limit();
+    GroupFilter filter = new GroupFilter(selection.conjuncts());
     boolean keepsAll = limit > MAX_UNPARTITIONED_GROUPS;
     if (partitions == null && (keepsAll || aggregator.getGroupCount() < 256 + 4 * limit)) {
-      return aggregator.buildFinalBatches();
+      return filter.selectGroups(aggregator.buildFinalBatches());
     }
     if (!keepsAll) {
-      try (GroupSorter sorter = new GroupSorter(output, order, limit, budget)) {
+      try (GroupSorter sorter = new GroupSorter(output, filter, selection.order(), limit, budget)) {
         forEachPartition(sorter::addGroups, checkCancellation);
         return sorter.buildFinalBatches();
       }
@@ -112,7 +112,7 @@ public final class PartialMerger implements AutoCloseable {
     List<Batch> results = new ArrayList<>();
     forEachPartition(
         merged -> {
-          List<Batch> batches = merged.buildFinalBatches();
+          List<Batch> batches = filter.selectGroups(merged.buildFinalBatches());
           synchronized (this) {
             resultMemory.addBytes(Batch.sumBytes(batches));
             results.addAll(batches);

@@ -30,6 +30,7 @@ import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.aggregate.PartialPartitioner;
 import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
@@ -183,7 +184,9 @@ class ScanExecutorTest {
         result.partials().getFirst().forEach(merger::addPartial);
         List<List<Object>> rows =
             TestRows.listRows(
-                merger.buildFinalBatches(List.of(new SortKey(2, true, true)), limit, () -> {}));
+                merger.buildFinalBatches(
+                    new GroupSelection(List.of(), List.of(new SortKey(2, true, true)), limit),
+                    () -> {}));
         assertThat(rows.stream().map(row -> row.get(1)).distinct()).containsExactly(20L);
         assertThat(rows.contains(List.of(end - 1, 20L, BigDecimal.valueOf(20 * (end - 1)))))
             .isTrue();

@@ -4,16 +4,13 @@ import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialMerger;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.engine.plan.SortKey;
 import dev.skipline.planner.database.QueryContext;
 import java.util.List;
 
-/**
- * An aggregation whose result needs only the first {@code limit} groups in {@code order}; more may
- * be returned.
- */
-public record GroupQuery(ScanOutput.Groups groups, List<SortKey> order, long limit) {
+/** An aggregation, and the groups of it that a statement needs. */
+public record GroupQuery(ScanOutput.Groups groups, GroupSelection selection) {
   /**
    * Returns what decides a partial's size: the arguments of DISTINCT aggregates, or else the keys.
    */
@@ -27,6 +24,6 @@ public record GroupQuery(ScanOutput.Groups groups, List<SortKey> order, long lim
   }
 
   public List<Batch> buildFinalBatches(PartialMerger merger, QueryContext context) {
-    return merger.buildFinalBatches(order, limit, context::checkCancellation);
+    return merger.buildFinalBatches(selection, context::checkCancellation);
   }
 }

@@ -10,8 +10,8 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.engine.plan.SortKey;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.TableQuery;
@@ -43,11 +43,7 @@ public final class ResultCache {
   }
 
   private record PlanDefinition(
-      Filter filter,
-      ScanOutput output,
-      boolean partial,
-      List<SortKey> groupOrder,
-      long groupLimit) {}
+      Filter filter, ScanOutput output, boolean partial, GroupSelection groupSelection) {}
 
   /** The SHA-256 digest of a serialized plan. */
   record Plan(HashCode digest) {}
@@ -112,12 +108,11 @@ public final class ResultCache {
   }
 
   Plan createPartialPlan(Filter filter, ScanOutput output) {
-    return digestPlan(new PlanDefinition(filter, output, true, List.of(), ScanOutput.NO_LIMIT));
+    return digestPlan(new PlanDefinition(filter, output, true, GroupSelection.ALL));
   }
 
   Plan createFinalPlan(Filter filter, TableQuery query) {
-    return digestPlan(
-        new PlanDefinition(filter, query.output(), false, query.groupOrder(), query.groupLimit()));
+    return digestPlan(new PlanDefinition(filter, query.output(), false, query.groupSelection()));
   }
 
   private static Plan digestPlan(PlanDefinition definition) {

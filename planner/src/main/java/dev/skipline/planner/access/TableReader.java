@@ -68,7 +68,7 @@ public final class TableReader {
     ScanOutput.Groups groups = (ScanOutput.Groups) query.output();
     RollupPlan plan = timePlanning(this::planRollups);
     plan.steps().forEach(step -> context.getStatistics().addProjection(step.rollup().name()));
-    GroupQuery groupQuery = new GroupQuery(groups, query.groupOrder(), query.groupLimit());
+    GroupQuery groupQuery = new GroupQuery(groups, query.groupSelection());
     List<PartRead> reads =
         selectReads(
             plan.remainingFilter(),
@@ -97,8 +97,7 @@ public final class TableReader {
   private List<Batch> readRestrictedGroups(Expression restriction) {
     Expression predicate = Expressions.combineConjuncts(List.of(query.predicate(), restriction));
     TableQuery restricted =
-        new TableQuery(
-            query.table(), predicate, query.output(), query.groupOrder(), query.groupLimit());
+        new TableQuery(query.table(), predicate, query.output(), query.groupSelection());
     TableReader reader = new TableReader(restricted, pruner.storage(), cache, context);
     return reader.readGroups(pruner.selectParts(Projection.BASE_ID, reader.filter), false);
   }

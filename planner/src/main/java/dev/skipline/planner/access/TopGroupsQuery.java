@@ -24,16 +24,17 @@ import org.jspecify.annotations.Nullable;
 record TopGroupsQuery(GroupQuery query, AggregateCall call) {
   private static final int MAX_LIMIT = 1000;
 
-  /** Returns null unless {@code query} has this form. */
+  /** Returns null unless {@code query} has this form, with no HAVING clause. */
   static @Nullable TopGroupsQuery matchQuery(GroupQuery query) {
     List<Expression> keys = query.groups().keys();
     if (keys.isEmpty()
-        || query.order().isEmpty()
-        || query.limit() < 1
-        || query.limit() > MAX_LIMIT) {
+        || !query.selection().conjuncts().isEmpty()
+        || query.selection().order().isEmpty()
+        || query.selection().limit() < 1
+        || query.selection().limit() > MAX_LIMIT) {
       return null;
     }
-    SortKey sortKey = query.order().getFirst();
+    SortKey sortKey = query.selection().order().getFirst();
     if (sortKey.column() < keys.size() || !sortKey.descending()) {
       return null;
     }
@@ -58,8 +59,8 @@ record TopGroupsQuery(GroupQuery query, AggregateCall call) {
     return new GroupRanking(
         AggregateStates.getPartialTypes(new ScanOutput.Groups(groups.keys(), preceding)).size(),
         call.function() == AggregateFunction.SUM,
-        query.order().getFirst().nullsFirst(),
-        (int) query.limit());
+        query.selection().order().getFirst().nullsFirst(),
+        (int) query.selection().limit());
   }
 
   /** Returns a LONG expression whose positive values add up to a bound on the aggregate. */
@@ -79,7 +80,7 @@ record TopGroupsQuery(GroupQuery query, AggregateCall call) {
    * is an infinity, and too few groups give the negative one.
    */
   double findLastWeight(List<Batch> groups) {
-    SortKey sortKey = query.order().getFirst();
+    SortKey sortKey = query.selection().order().getFirst();
     int scale = createWeight().type().scale();
     double[] weights =
         groups.stream()
@@ -94,8 +95,8 @@ record TopGroupsQuery(GroupQuery query, AggregateCall call) {
                 })
             .sorted()
             .toArray();
-    return weights.length < query.limit()
+    return weights.length < query.selection().limit()
         ? Double.NEGATIVE_INFINITY
-        : weights[weights.length - (int) query.limit()];
+        : weights[weights.length - (int) query.selection().limit()];
   }
 }

@@ -1,26 +1,24 @@
 package dev.skipline.planner.database;
 
 import dev.skipline.core.expression.Expression;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.engine.plan.SortKey;
 import dev.skipline.storage.part.Table;
-import java.util.List;
 
 /**
  * The part of a statement that reads one stored table. Expressions refer to column IDs.
  *
  * @param output {@code Rows}, returned in order and within the limit, or {@code Groups}, returned
  *     as final batches (exactly one row when there are no keys)
- * @param groupOrder with {@code groupLimit}, a hint that only the first groups in this order of the
- *     final batch's columns are needed; the scan may return any superset of them, in any order
+ * @param groupSelection applies to {@code Groups}, and has conjuncts only if they have keys
  */
 public record TableQuery(
-    Table table,
-    Expression predicate,
-    ScanOutput output,
-    List<SortKey> groupOrder,
-    long groupLimit) {
+    Table table, Expression predicate, ScanOutput output, GroupSelection groupSelection) {
   public TableQuery(Table table, Expression predicate, ScanOutput output) {
-    this(table, predicate, output, List.of(), ScanOutput.NO_LIMIT);
+    this(table, predicate, output, GroupSelection.ALL);
+  }
+
+  public TableQuery withGroupSelection(GroupSelection selection) {
+    return new TableQuery(table, predicate, output, selection);
   }
 }

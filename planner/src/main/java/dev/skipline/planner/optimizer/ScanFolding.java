@@ -3,6 +3,7 @@ package dev.skipline.planner.optimizer;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.planner.database.TableQuery;
@@ -13,6 +14,7 @@ import dev.skipline.planner.plan.PlanExpressions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates operators, folding each into the {@link TableQuery} below it where that is possible. */
@@ -60,7 +62,7 @@ final class ScanFolding {
   static Plan createSelection(Plan input, List<Expression> conjuncts, BitSet required) {
     RowScan scan = RowScan.matchUnlimited(input);
     if (scan == null) {
-      return new Plan.Selection(input, conjuncts);
+      return selectGroups(input, conjuncts);
     }
     Substitution substitution = scan.createSubstitution();
     List<Expression> pushed = new ArrayList<>(Expressions.splitConjuncts(scan.query.predicate()));
@@ -83,6 +85,31 @@ final class ScanFolding {
             new TableQuery(scan.query.table(), Expressions.combineConjuncts(pushed), rows),
             retainRequired(scan.outputs, scan.outputs, retained));
     return remaining.isEmpty() ? filtered : new Plan.Selection(filtered, remaining);
+  }
+
+  /** Lets a grouping scan discard groups where it merges them, which may be on storage nodes. */
+  private static Plan selectGroups(Plan input, List<Expression> conjuncts) {
+    if (input instanceof Plan.RemoteScan(TableQuery query, var outputs)
+        && query.output() instanceof ScanOutput.Groups groups
+        && !groups.keys().isEmpty()
+        && query.groupSelection().equals(GroupSelection.ALL)) {
+      Substitution byIndex =
+          new Substitution(
+              outputs,
+              IntStream.range(0, outputs.size())
+                  .mapToObj(index -> new ColumnReference(index, outputs.get(index).type()))
+                  .toList());
+      if (canFold(conjuncts, byIndex)) {
+        return new Plan.RemoteScan(
+            query.withGroupSelection(
+                new GroupSelection(
+                    PlanExpressions.mapExpressions(conjuncts, byIndex::rewriteExpression),
+                    List.of(),
+                    ScanOutput.NO_LIMIT)),
+            outputs);
+      }
+    }
+    return new Plan.Selection(input, conjuncts);
   }
 
   static Plan createProject(
@@ -128,7 +155,8 @@ final class ScanFolding {
     if (plan instanceof Plan.RemoteScan(TableQuery query, var outputs)
         && query.output() instanceof ScanOutput.Groups) {
       return new Plan.RemoteScan(
-          new TableQuery(query.table(), query.predicate(), query.output(), byIndex, limit),
+          query.withGroupSelection(
+              new GroupSelection(query.groupSelection().conjuncts(), byIndex, limit)),
           outputs);
     }
     if (!(plan instanceof Plan.Project project)) {

@@ -5,6 +5,7 @@ import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.planner.database.TableQuery;
@@ -98,10 +99,18 @@ public final class PlanFormatter {
     List<String> details = new ArrayList<>();
     if (query.output() instanceof ScanOutput.Groups groups) {
       details.add(describeGroups(groups, scan.outputs(), names));
-      if (!query.groupOrder().isEmpty()) {
+      GroupSelection selection = query.groupSelection();
+      if (!selection.conjuncts().isEmpty()) {
+        details.add(
+            "Having: "
+                + formatExpression(
+                    Expressions.combineConjuncts(selection.conjuncts()),
+                    index -> "$" + (index + 1)));
+      }
+      if (!selection.order().isEmpty()) {
         details.add(
             describeOrder(
-                query.groupOrder(), query.groupLimit(), index -> String.valueOf(index + 1)));
+                selection.order(), selection.limit(), index -> String.valueOf(index + 1)));
       }
     } else if (query.output() instanceof ScanOutput.Rows rows) {
       List<String> columns = formatExpressions(rows.columns(), names);

@@ -53,12 +53,12 @@ class PushdownTest extends SessionFixture {
   }
 
   @Test
-  void pushesGroupingDistinctAndHavingOnKeys() {
+  void pushesGroupingDistinctAndHaving() {
     assertThat(describeScan("SELECT DISTINCT tower FROM calls")).isEqualTo("Distinct: tower");
     assertThat(
             describeScan(
                 "SELECT load_version(), count(*) FROM calls GROUP BY tower HAVING tower > 1 AND count(*) > 1 LIMIT 1"))
-        .isEqualTo("Aggregate: count(*) by tower; Filter: (tower > 1)");
+        .isEqualTo("Aggregate: count(*) by tower; Having: ($2 > 1); Filter: (tower > 1)");
   }
 
   @Test
@@ -144,7 +144,9 @@ class PushdownTest extends SessionFixture {
         .endsWith("; Top 3: 2 DESC, 1");
     assertThat(describeScan(groups + "ORDER BY n, 2 LIMIT 2")).doesNotContain("Top");
     assertThat(describeScan(groups + "HAVING max(id) > 0 ORDER BY n LIMIT 2"))
-        .doesNotContain("Top");
+        .endsWith("; Having: ($3 > 0); Top 2: 2");
+    assertThat(describeScan(groups + "HAVING max(id) > random() ORDER BY n LIMIT 2"))
+        .doesNotContain("Having", "Top");
   }
 
   @Test

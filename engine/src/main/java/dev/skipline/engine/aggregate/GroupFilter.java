@@ -1,0 +1,52 @@
+package dev.skipline.engine.aggregate;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.engine.vector.Vectors;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Applies a HAVING clause to final batches. Thread-safe. */
+public final class GroupFilter {
+  private final List<ExpressionEvaluator> conjuncts;
+
+  /** Each of the {@code conjuncts} is evaluated only on the groups that pass the earlier ones. */
+  public GroupFilter(List<Expression> conjuncts) {
+    this.conjuncts = conjuncts.stream().map(ExpressionEvaluator::compile).toList();
+  }
+
+  boolean acceptsAll() {
+    return conjuncts.isEmpty();
+  }
+
+  /** Returns the matching groups, which retain no memory of the others. */
+  public List<Batch> selectGroups(List<Batch> batches) {
+    if (acceptsAll()) {
+      return batches;
+    }
+    List<Batch> results = new ArrayList<>();
+    for (Batch batch : batches) {
+      Batch matches = batch;
+      for (int index = 0; index < conjuncts.size() && matches.rowCount() > 0; index++) {
+        matches = selectMatches(matches, conjuncts.get(index));
+      }
+      if (matches.rowCount() > 0) {
+        results.add(Vectors.compactText(matches));
+      }
+    }
+    return results;
+  }
+
+  private static Batch selectMatches(Batch batch, ExpressionEvaluator predicate) {
+    LongVector matches = (LongVector) predicate.evaluate(batch::getColumn, batch.rowCount());
+    int[] rows = new int[batch.rowCount()];
+    int count = 0;
+    for (int row = 0; row < rows.length; row++) {
+      rows[count] = row;
+      count += matches.isNull(row) ? 0 : (int) matches.values()[row];
+    }
+    return batch.selectRows(rows, count);
+  }
+}
