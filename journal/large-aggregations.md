@@ -85,6 +85,35 @@ A set can be a buffer, a bitmap or runs, and reading it may convert it. That cau
 | `d8d62a4` | Only merging nodes reported silent sources. If they were paused or cut off too, the query waited 15 s or more. | The broker also watches the sources, and replaces one after 2 s of silence. |
 | `ed1f8a7` | After three lost sources all partials went through the broker, which turned a fault into a memory error. | They do so only if they fit. Finished partitions are kept, and the twelfth loss ends the query with a retryable error. |
 
+### The broker's network is the limit
+
+On 300 one-core nodes at 2,400 queries/s, the slowest queries were distinct counts over one day (36 million rows, about 100 nodes): 3.4 s for subscribers by 40 tariffs, and 1.5 to 2.6 s for callees. A broker received 85 MB/s and a node 30 MB/s. I had tuned for CPU, and three thresholds were wrong for that network:
+
+- Results under 1 MiB came inline, so 100 of them could still put 100 MB through one broker.
+- The combiner took 64 MiB per node and then sent the sets on to the broker anyway.
+- Partitions of 24 MiB used 5 of 300 nodes. They are now 4 MiB, unless a fetch would fall below 32 KiB.
+
+The broker now gives each request an inline limit. Distinct counts are merged by partition, bucket bounds are added up in bundles, and the candidate buckets are sent as gaps instead of a bitmap.
+
+To measure this on one machine, a temporary patch sent every four chunks as a request of their own, which gives a day about 200 sources. 12 storage processes shared 6 cores, with 100 million rows of 40 columns, one replica and caches off. Single runs after a short warm-up:
+
+| Query over one day | Broker's traffic before, MB | After | Storage CPU before, ms | After |
+|---|---|---|---|---|
+| Distinct callees | 136 | 0.9 | 1,230 | 2,810 |
+| Distinct subscribers by vendor | 65 | 0.2 | 1,500 | 3,960 |
+| Top 100 subscribers | 37 | 11 | 810 | 1,030 |
+| Top 100 callees | 82 | 29 | 4,490 | 4,900 |
+| Mean of 50 queries of the class, any window | 27 | 3.7 | 740 | 1,137 |
+
+The broker's mean CPU fell from 107 to 60 ms. Where the network is free, as here, this is a loss (mean latency 224 to 279 ms), so scans with fewer than 16 sources keep the old limits.
+
+### Tens of millions of groups
+
+On the same processes, with 900 MB heaps, no node died. 100 million groups of `call_id` and its distinct count succeeded; wide keys and a sketch per subscriber failed with 53200. Two defects showed:
+
+- `HAVING` ran above the scan, so finding duplicate call IDs exceeded the broker's memory. It is now applied to each merged partition.
+- An ungrouped median put 800 MB in one partition, and 16 unreserved fetches exhausted the merging node's heap. A fetch above 2 MiB now needs a reservation.
+
 ## Garbage collectors
 
 Side by side with a 2 GB heap:

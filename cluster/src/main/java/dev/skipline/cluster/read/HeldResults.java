@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * a distributed merge fetch them. Replies of many nodes thus cannot exhaust a broker. Thread-safe.
  */
 final class HeldResults {
-  private static final long MAX_INLINE_BYTES = 1 << 20;
 
   private static final class Entry {
     final MemoryBudget memory;
@@ -51,14 +50,14 @@ final class HeldResults {
   }
 
   /** Returns a reply body with {@code result} itself if it is small, otherwise with a reference. */
-  ReadProtocol.Body packResult(ScanResult result) {
+  ReadProtocol.Body packResult(ScanResult result, long maxInlineBytes) {
     long[] partialBytes = new long[result.partials().size()];
     long byteCount = 0;
     for (int i = 0; i < partialBytes.length; i++) {
       partialBytes[i] = Batch.sumBytes(result.partials().get(i));
       byteCount += partialBytes[i];
     }
-    if (byteCount <= MAX_INLINE_BYTES) {
+    if (byteCount <= maxInlineBytes) {
       return new ReadProtocol.Scanned(result);
     }
     MemoryBudget memory = budgets.get();
@@ -106,8 +105,9 @@ final class HeldResults {
     if (entry == null) {
       throw createExpiryError(request);
     }
+    ReadProtocol.Share share = request.share();
     synchronized (entry) {
-      if (request.resultIndex() != ReadProtocol.Source.ALL_RESULTS) {
+      if (share == null) {
         if (entry.result == null) {
           throw createExpiryError(request);
         }
@@ -116,16 +116,16 @@ final class HeldResults {
       if (entry.result != null) {
         entry.partitions =
             PartialPartitioner.partitionPartials(
-                request.groups(),
+                share.groups(),
                 entry.result.partials().stream().flatMap(List::stream).toList(),
-                request.partitionCount(),
-                request.splitsByValue());
+                share.partitionCount(),
+                share.splitsByValue());
         entry.result = null;
       }
       checkArgument(
-          entry.partitions.size() == request.partitionCount(),
+          entry.partitions.size() == share.partitionCount(),
           "partition count of a held result changed");
-      return entry.partitions.get(request.partitionIndex());
+      return entry.partitions.get(share.partitionIndex());
     }
   }
 }

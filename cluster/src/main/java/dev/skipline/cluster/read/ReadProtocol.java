@@ -4,11 +4,11 @@ import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcMethod;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
-import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.storage.part.FileId;
 import java.time.Duration;
 import java.util.Arrays;
@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The calls through which brokers read storage nodes. All are free of side effects on data. */
 public final class ReadProtocol {
@@ -31,6 +32,8 @@ public final class ReadProtocol {
       new RpcMethod<>("read.renew", UUID.class, Empty.class);
   public static final RpcMethod<MergeRequest, Reply> MERGE =
       new RpcMethod<>("read.merge", MergeRequest.class, Reply.class);
+  public static final RpcMethod<CombineRequest, Reply> COMBINE =
+      new RpcMethod<>("read.combine", CombineRequest.class, Reply.class);
   static final RpcMethod<PartitionRequest, Partition> FETCH_PARTITION =
       new RpcMethod<>("read.partition", PartitionRequest.class, Partition.class).asBulk();
 
@@ -45,11 +48,17 @@ public final class ReadProtocol {
   /** A merge source that sends nothing for this long, not even the answer to a ping, is lost. */
   public static final Duration MAX_SOURCE_SILENCE = Duration.ofSeconds(2);
 
+  /** No reply carries a larger result; the node holds it instead. */
+  public static final long MAX_INLINE_BYTES = 1 << 20;
+
   private ReadProtocol() {}
 
-  /** All of one query's chunks on one node. */
+  /** All of one query's chunks on one node. A result above {@code maxInlineBytes} is held. */
   public record ScanRequest(
-      List<List<SegmentScan>> resultGroups, ScanOutput output, boolean pruningEnabled) {}
+      List<List<SegmentScan>> resultGroups,
+      ScanOutput output,
+      boolean pruningEnabled,
+      long maxInlineBytes) {}
 
   public record ManifestRequest(List<FileId> manifests, Set<Integer> columnIds) {}
 
@@ -67,28 +76,19 @@ public final class ReadProtocol {
     public static final int ALL_RESULTS = -1;
   }
 
-  /**
-   * Asks for the merged groups of one partition of {@code sources} and {@code brokerPartials}.
-   *
-   * @param returnsPartials whether the reply has partial batches instead of final ones
-   */
-  public record MergeRequest(
-      GroupQuery query,
-      boolean returnsPartials,
-      int partitionIndex,
-      int partitionCount,
-      boolean splitsByValue,
-      List<Source> sources,
-      List<Batch> brokerPartials) {}
+  /** One hash partition of partial aggregates, by key or by distinct value. */
+  public record Share(
+      ScanOutput.Groups groups, int partitionIndex, int partitionCount, boolean splitsByValue) {}
 
-  record PartitionRequest(
-      UUID resultId,
-      int resultIndex,
-      ScanOutput.Groups groups,
-      int partitionIndex,
-      int partitionCount,
-      boolean splitsByValue,
-      long maxBytes) {}
+  /** Asks for the final groups of {@code brokerPartials} and a share of each source. */
+  public record MergeRequest(
+      Share share, GroupSelection selection, List<Source> sources, List<Batch> brokerPartials) {}
+
+  /** Asks for one partial in place of the sources; {@code layout} is Groups or GroupBounds. */
+  public record CombineRequest(ScanOutput layout, List<Source> sources) {}
+
+  /** Asks for a {@code share} of every result group, or if it is null for one whole group. */
+  record PartitionRequest(UUID resultId, int resultIndex, @Nullable Share share, long maxBytes) {}
 
   /** The {@code partials} are omitted if their {@code byteCount} exceeds the request's limit. */
   record Partition(List<Batch> partials, long byteCount) {}

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A storage node's side of {@link ReadProtocol}. */
 public final class ReadService implements AutoCloseable {
@@ -80,7 +81,11 @@ public final class ReadService implements AutoCloseable {
     server.register(ReadProtocol.SCAN, this::startScan);
     server.registerBlocking(
         ReadProtocol.READ_MANIFESTS, request -> createReply(readManifests(request)));
-    server.register(ReadProtocol.MERGE, request -> startMerge(request, client));
+    server.register(
+        ReadProtocol.MERGE, request -> startMerge(client, merge -> merge.mergePartition(request)));
+    server.register(
+        ReadProtocol.COMBINE,
+        request -> startMerge(client, merge -> merge.combinePartials(request)));
     server.registerBlocking(ReadProtocol.FETCH_PARTITION, heldResults::getPartition);
     server.registerBlocking(
         ReadProtocol.FETCH_RESULT, resultId -> createReply(heldResults.takeResult(resultId)));
@@ -115,7 +120,7 @@ public final class ReadService implements AutoCloseable {
         scan.whenComplete((_, _) -> memory.close())
             .handle((result, failure) -> {
               if (failure == null) {
-                return createReply(heldResults.packResult(result));
+                return createReply(heldResults.packResult(result, request.maxInlineBytes()));
               }
               SqlException error = SqlException.from(failure);
               if (error instanceof SegmentException segmentError) {
@@ -131,12 +136,11 @@ public final class ReadService implements AutoCloseable {
     return new MemoryBudget("query on a storage node", heapBytes * 3 / 10, nodeMemory);
   }
 
-  private CompletableFuture<Reply> startMerge(ReadProtocol.MergeRequest request, RpcClient client) {
+  private CompletableFuture<Reply> startMerge(RpcClient client, Function<NodeMerge, Body> step) {
     QueryContext context = new QueryContext(false, false, createQueryBudget());
     CompletableFuture<Reply> reply =
-        RpcServer.runBlocking(() ->
-            createReply(
-                new PartitionMerge(request, heldResults, client, context).mergePartition()));
+        RpcServer.runBlocking(
+            () -> createReply(step.apply(new NodeMerge(heldResults, client, context))));
     var _ =
         reply.whenComplete((_, _) -> {
           context.cancel(new SqlException(SqlState.QUERY_CANCELED, "merge was cancelled"));

@@ -40,7 +40,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
   private static final long MAX_PARTITION_BYTES = 24 << 20;
 
   /** Each partition takes a fetch from every source, and a smaller fetch is mostly overhead. */
-  private static final long MIN_FETCH_BYTES = 48 << 10;
+  private static final long MIN_FETCH_BYTES = 32 << 10;
 
   private static final int MAX_PARTITION_COUNT = 256;
 
@@ -223,12 +223,9 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
             address,
             ReadProtocol.MERGE,
             new ReadProtocol.MergeRequest(
+                new ReadProtocol.Share(query.groups(), partition, partitionCount, splitsByValue),
                 // A partition by value has only part of each count.
-                splitsByValue ? new GroupQuery(query.groups(), GroupSelection.ALL) : query,
-                false,
-                partition,
-                brokerPartitions.size(),
-                splitsByValue,
+                splitsByValue ? GroupSelection.ALL : query.selection(),
                 sources.stream()
                     .map(source -> source.toSource(ReadProtocol.Source.ALL_RESULTS))
                     .toList(),

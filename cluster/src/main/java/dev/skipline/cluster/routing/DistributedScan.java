@@ -6,6 +6,7 @@ import dev.skipline.cluster.read.ReadProtocol;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.aggregate.PartialPartitioner;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
@@ -52,6 +53,17 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
    */
   private static final long MIN_WIDE_PARTIAL_BYTES = 1 << 20;
 
+  /** With fewer sources, a broker receives their results about as fast as other nodes would. */
+  private static final int MIN_FAN_IN = 16;
+
+  /** The most bytes of distinct values or bucket bounds that so many sources send to a broker. */
+  private static final long MAX_FAN_IN_BYTES = 4 << 20;
+
+  /**
+   * Distinct values with fewer scanned rows per byte hardly repeat, so combining them is futile.
+   */
+  private static final int MIN_ROWS_PER_COMBINED_BYTE = 8;
+
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
 
   private final Map<UUID, RemoteResult> remoteResults = new ConcurrentHashMap<>();
@@ -65,10 +77,14 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   private final ReadShares.@Nullable Shape shape;
   private final double readShare;
   private long readRowCount;
+  private final int maxSourceCount;
   private boolean remoteMergeAllowed;
 
+  /** Whether nodes hold even small results, because merging them there leaves little to send. */
+  private boolean limitsFanIn;
+
   /** The layout of the partials, until the one attempt to combine the held ones. */
-  private ScanOutput.@Nullable Groups combinableGroups;
+  private @Nullable ScanOutput combinableLayout;
 
   private final Router router;
   private final ScanOutput output;
@@ -87,6 +103,12 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     rowCount = ScanTask.sumRows(tasks);
     shape = ReadShares.findShape(tasks);
     readShare = router.getReadShares().estimateShare(shape);
+    maxSourceCount = Math.min(tasks.size(), router.getNodeCount());
+    if (output instanceof ScanOutput.GroupBounds && maxSourceCount >= MIN_FAN_IN) {
+      combinableLayout = output;
+      remoteMergeAllowed = true;
+      limitsFanIn = true;
+    }
     this.output = output;
     this.context = context;
     remainingChunks = new long[tasks.isEmpty() ? 0 : tasks.getLast().resultGroup() + 1];
@@ -117,7 +139,13 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   @Override
   public boolean acceptsReference(List<ScanTask> tasks, ReadProtocol.Held held) {
     // The renewal starts with the first held result, and outlasts the loss of all.
-    return remoteMergeAllowed && (renewal != null || isWide(tasks, held));
+    return remoteMergeAllowed && (renewal != null || limitsFanIn || isWide(tasks, held));
+  }
+
+  private long getMaxInlineBytes() {
+    return remoteMergeAllowed && limitsFanIn
+        ? MAX_FAN_IN_BYTES / maxSourceCount
+        : ReadProtocol.MAX_INLINE_BYTES;
   }
 
   /** Whether a node's result for {@code tasks} predicts too many groups for a broker. */
@@ -152,7 +180,8 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
         .call(
             address,
             ReadProtocol.SCAN,
-            new ReadProtocol.ScanRequest(groups, output, context.isPruningEnabled()),
+            new ReadProtocol.ScanRequest(
+                groups, output, context.isPruningEnabled(), getMaxInlineBytes()),
             Dispatcher.REQUEST_TIMEOUT);
   }
 
@@ -204,15 +233,19 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     return partials.removeFirst();
   }
 
-  /** Returns whether it has replaced the held results by partials in this stream. */
+  /** Returns whether it has replaced the held results by partials or by new scans. */
   private boolean combineRemotePartials() {
-    ScanOutput.Groups groups = combinableGroups;
-    combinableGroups = null;
-    if (groups == null || !hasRemotePartials() || router.isWideGrouping(groups)) {
+    ScanOutput layout = combinableLayout;
+    combinableLayout = null;
+    if (layout == null || !hasRemotePartials() || needsPartitions(layout)) {
       return false;
     }
     List<Partial> combined =
-        new PartialCombiner(router, groups, remoteResults.values()).combinePartials(context);
+        new PartialCombiner(router, layout, remoteResults.values()).combinePartials(context);
+    if (combined == null && layout instanceof ScanOutput.GroupBounds) {
+      repeatLostScans(null, true);
+      return true;
+    }
     if (combined == null) {
       return false;
     }
@@ -220,6 +253,12 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     discardResults(_ -> true)
         .forEach(task -> remainingChunks[task.resultGroup()] -= task.chunks().length);
     return true;
+  }
+
+  private boolean needsPartitions(ScanOutput layout) {
+    return layout instanceof ScanOutput.Groups groups
+        && (router.isWideGrouping(groups)
+            || (limitsFanIn && MIN_ROWS_PER_COMBINED_BYTE * getHeldBytes() > readRowCount));
   }
 
   /** Discards the held results that match {@code selection}, and returns their tasks. */
@@ -238,7 +277,8 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
 
   @Override
   public void allowRemoteMerge(ScanOutput.Groups groups) {
-    combinableGroups = groups;
+    combinableLayout = groups;
+    limitsFanIn = maxSourceCount >= MIN_FAN_IN && PartialPartitioner.canSplitByValue(groups);
     remoteMergeAllowed = true;
   }
 

@@ -6,9 +6,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.memory.MemoryReservation;
-import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.planner.access.ScanStream;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
@@ -30,11 +28,16 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shrinks partial aggregates in which every node repeats the same groups. For each <i>bundle</i> of
- * held partials of one result group, one of their nodes fetches and merges the others. Unlike
- * {@link DistributedMerge}, this takes one fetch per partial, and its results can be cached.
+ * Shrinks partials in which every node repeats the same groups or hash buckets. For each
+ * <i>bundle</i> of held partials of one result group, one of their nodes fetches and merges the
+ * others. Unlike {@link DistributedMerge}, this takes one fetch per partial, and its results can be
+ * cached.
  */
 final class PartialCombiner implements Dispatcher.Protocol<PartialCombiner.Bundle> {
+  /** Balances the bytes that one node receives against those that the broker does. */
+  private static final int BUNDLE_SOURCE_COUNT = 12;
+
+  private static final long MIN_BUNDLE_BYTES = 2 << 20;
   private static final long MAX_BUNDLE_BYTES = 64 << 20;
 
   /** A larger combined partial shows that the groups are too many for a broker. */
@@ -57,17 +60,22 @@ final class PartialCombiner implements Dispatcher.Protocol<PartialCombiner.Bundl
     private Bundle(int resultGroup) {
       this.resultGroup = resultGroup;
     }
+
+    private boolean isFull() {
+      return inputBytes
+          >= Math.clamp(BUNDLE_SOURCE_COUNT * outputBytes, MIN_BUNDLE_BYTES, MAX_BUNDLE_BYTES);
+    }
   }
 
   private final Router router;
-  private final ScanOutput.Groups groups;
+  private final ScanOutput layout;
   private final Collection<RemoteResult> results;
   private final List<Bundle> bundles;
   private final long maxOutputBytes;
 
-  PartialCombiner(Router router, ScanOutput.Groups groups, Collection<RemoteResult> results) {
+  PartialCombiner(Router router, ScanOutput layout, Collection<RemoteResult> results) {
     this.router = router;
-    this.groups = groups;
+    this.layout = layout;
     this.results = results;
     Map<Integer, List<Bundle>> bundlesByGroup = new TreeMap<>();
     // Bundling neighbours limits each node to few peers, whose connections it then reuses.
@@ -87,7 +95,7 @@ final class PartialCombiner implements Dispatcher.Protocol<PartialCombiner.Bundl
     for (int index = 0; index < resultGroups.length; index++) {
       List<Bundle> bundles =
           bundlesByGroup.computeIfAbsent(resultGroups[index], _ -> new ArrayList<>());
-      if (bundles.isEmpty() || bundles.getLast().inputBytes >= MAX_BUNDLE_BYTES) {
+      if (bundles.isEmpty() || bundles.getLast().isFull()) {
         bundles.add(new Bundle(resultGroups[index]));
       }
       Bundle bundle = bundles.getLast();
@@ -150,7 +158,7 @@ final class PartialCombiner implements Dispatcher.Protocol<PartialCombiner.Bundl
   private boolean isOutputTooLarge() {
     LongSummaryStatistics sizes =
         bundles.stream().mapToLong(bundle -> bundle.outputBytes).summaryStatistics();
-    if (sizes.getMax() > MAX_COMBINED_BYTES) {
+    if (sizes.getMax() > MAX_COMBINED_BYTES && layout instanceof ScanOutput.Groups groups) {
       router.recordWideGrouping(groups);
       return true;
     }
@@ -201,15 +209,8 @@ final class PartialCombiner implements Dispatcher.Protocol<PartialCombiner.Bundl
         .getClient()
         .call(
             address,
-            ReadProtocol.MERGE,
-            new ReadProtocol.MergeRequest(
-                new GroupQuery(groups, GroupSelection.ALL),
-                true,
-                0,
-                1,
-                false,
-                tasks.getFirst().sources,
-                List.of()),
+            ReadProtocol.COMBINE,
+            new ReadProtocol.CombineRequest(layout, tasks.getFirst().sources),
             Dispatcher.REQUEST_TIMEOUT);
   }
 }

@@ -96,6 +96,10 @@ public final class Router {
     return rowsPerNode < 1 << 20 ? shortScans : rowsPerNode < 1 << 26 ? mediumScans : longScans;
   }
 
+  int getNodeCount() {
+    return nodes.size();
+  }
+
   AdmissionQueue getMergeQueue() {
     return wideScans;
   }

@@ -66,7 +66,11 @@ class GroupingUnderFaultsTest {
 
   private static final List<Counter> REQUIRED_COUNTERS =
       List.of(
-          Counter.BOUNDED_TOP_GROUPS, Counter.MERGE_PARTITIONS, Counter.HEDGES, Counter.RETRIES);
+          Counter.BOUNDED_TOP_GROUPS,
+          Counter.COMBINED_PARTIALS,
+          Counter.MERGE_PARTITIONS,
+          Counter.HEDGES,
+          Counter.RETRIES);
 
   @TempDir Path directory;
 
@@ -90,7 +94,7 @@ class GroupingUnderFaultsTest {
         long rank =
             switch (seed % 4) {
               case 0 -> (long) Math.pow(6, random.nextDouble());
-              case 1 -> (long) Math.pow(50_000, random.nextDouble());
+              case 1 -> (long) Math.pow(seed % 8 == 1 ? 50_000 : 400_000, random.nextDouble());
               case 2 -> random.nextInt(row % 20 == 0 ? 1 + random.nextInt(900) : 1 << 24);
               default -> random.nextInt(1 << 24);
             };
@@ -224,6 +228,7 @@ class GroupingUnderFaultsTest {
       try (ReadCluster cluster =
           new ReadCluster(
               seedDirectory,
+              seed % 3 == 1 ? ReadCluster.SERVER_COUNT : PART_COUNT,
               List.of(KEY, VALUE, WEIGHT),
               PART_COUNT,
               1,
@@ -233,10 +238,6 @@ class GroupingUnderFaultsTest {
       }
       MoreFiles.deleteRecursively(seedDirectory);
     }
-    System.out.println(
-        REQUIRED_COUNTERS.stream().map(totals::getCount).toList()
-            + " "
-            + totals.getCount(Counter.COMBINED_PARTIALS)); // DEBUG
     assertThat(REQUIRED_COUNTERS).allMatch(counter -> totals.getCount(counter) > 0);
   }
 
@@ -256,9 +257,6 @@ class GroupingUnderFaultsTest {
           .containsExactlyElementsOf(query.computeExpectedRows(groups));
       REQUIRED_COUNTERS.forEach(
           counter -> totals.addCount(counter, context.getStatistics().getCount(counter)));
-      totals.addCount(
-          Counter.COMBINED_PARTIALS,
-          context.getStatistics().getCount(Counter.COMBINED_PARTIALS)); // DEBUG
     }
   }
 
@@ -266,7 +264,7 @@ class GroupingUnderFaultsTest {
   private static List<Batch> runWithFaults(
       ReadCluster cluster, Query query, ResultCache cache, QueryContext context, Random random)
       throws Exception {
-    int[] nodeIds = random.ints(2, 0, ReadCluster.SERVER_COUNT).toArray();
+    int[] nodeIds = random.ints(2, 0, cluster.stores.size()).toArray();
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
       Future<List<Batch>> result =
           thread.submit(() ->

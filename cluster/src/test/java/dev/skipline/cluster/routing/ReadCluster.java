@@ -99,6 +99,7 @@ final class ReadCluster implements AutoCloseable {
       throws IOException {
     this(
         directory,
+        SERVER_COUNT,
         List.of(VALUE),
         partCount,
         segmentsPerPart,
@@ -110,6 +111,7 @@ final class ReadCluster implements AutoCloseable {
   /** Creates a table with other rows; all segments of a part have the same chunks. */
   ReadCluster(
       Path directory,
+      int serverCount,
       List<Column> columns,
       int partCount,
       int segmentsPerPart,
@@ -117,7 +119,7 @@ final class ReadCluster implements AutoCloseable {
       Duration heldResultTimeout)
       throws IOException {
     this.columns = columns;
-    for (int nodeId = 0; nodeId < SERVER_COUNT; nodeId++) {
+    for (int nodeId = 0; nodeId < serverCount; nodeId++) {
       int scanningNodeId = nodeId;
       FileStore store = new FileStore(directory.resolve("storage-" + nodeId));
       RpcServer server = new RpcServer(SECRET);
@@ -181,7 +183,7 @@ final class ReadCluster implements AutoCloseable {
     List<Integer> replicas =
         IntStream.range(0, 3)
             .mapToObj(offset ->
-                Math.floorMod(id.writeId() + Math.max(0, id.index() - 1) + offset, SERVER_COUNT))
+                Math.floorMod(id.writeId() + Math.max(0, id.index() - 1) + offset, stores.size()))
             .toList();
     for (int nodeId : replicas) {
       FileStore store = stores.get(nodeId);

@@ -108,13 +108,12 @@ class ReadFailureTest {
       var source =
           new ReadProtocol.Source(
               requireNonNull(cluster.router.findNode(0)).address, UUID.randomUUID(), 0);
-      var query = new GroupQuery(ReadCluster.countByValue(), GroupSelection.ALL);
       long startNanos = System.nanoTime();
       ReadProtocol.Reply reply =
           cluster.client.callBlocking(
               requireNonNull(cluster.router.findNode(1)).address,
-              ReadProtocol.MERGE,
-              new ReadProtocol.MergeRequest(query, true, 0, 1, false, List.of(source), List.of()),
+              ReadProtocol.COMBINE,
+              new ReadProtocol.CombineRequest(ReadCluster.countByValue(), List.of(source)),
               MAX_STALL);
       assertThat(reply.body()).isEqualTo(new ReadProtocol.SourceLost(source.resultId()));
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))

@@ -6,6 +6,7 @@ import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -80,12 +81,14 @@ public final class BucketBounds {
   }
 
   /**
-   * Returns one TEXT value: for every 64 buckets, a mask of the used ones, then their codes. The
-   * level follows an escape code.
+   * Returns one TEXT value: the flag {@code isPrecise}, and for every 64 buckets a mask of the used
+   * ones, then their codes. The level follows an escape code, or replaces the code if the flag is
+   * set.
    */
-  public Batch serialize() {
+  public Batch serialize(boolean isPrecise) {
     byte[] bytes = new byte[bounds.length / 2];
     int offset = 0;
+    bytes[offset++] = (byte) (isPrecise ? 1 : 0);
     for (int first = 0; first < bounds.length; first += Long.SIZE) {
       bytes = ByteArrays.grow(bytes, offset + Long.BYTES + 3 * Long.SIZE);
       long usedMask = findUsedBuckets(first);
@@ -94,8 +97,10 @@ public final class BucketBounds {
       for (long mask = usedMask; mask != 0; mask &= mask - 1) {
         int level = toLevel(bounds[first + Long.numberOfTrailingZeros(mask)]);
         int code = Math.min(Math.ceilDiv(level - MIN_LEVEL, LEVELS_PER_CODE), ESCAPE_CODE);
-        bytes[offset++] = (byte) code;
-        if (code == ESCAPE_CODE) {
+        if (!isPrecise) {
+          bytes[offset++] = (byte) code;
+        }
+        if (isPrecise || code == ESCAPE_CODE) {
           bytes[offset++] = (byte) level;
           bytes[offset++] = (byte) (level >> Byte.SIZE);
         }
@@ -119,11 +124,12 @@ public final class BucketBounds {
     TextVector value = (TextVector) serialized.getColumn(0);
     byte[] bytes = value.bytes();
     int offset = value.starts()[0];
+    boolean isPrecise = bytes[offset++] != 0;
     for (int first = 0; first < bounds.length; first += Long.SIZE) {
       long usedMask = LittleEndian.getLong(bytes, offset);
       offset += Long.BYTES;
       for (long mask = usedMask; mask != 0; mask &= mask - 1) {
-        int code = Byte.toUnsignedInt(bytes[offset++]);
+        int code = isPrecise ? ESCAPE_CODE : Byte.toUnsignedInt(bytes[offset++]);
         int level = MIN_LEVEL + code * LEVELS_PER_CODE;
         if (code == ESCAPE_CODE) {
           level = Byte.toUnsignedInt(bytes[offset]) | bytes[offset + 1] << Byte.SIZE;
@@ -155,19 +161,34 @@ public final class BucketBounds {
   }
 
   /**
-   * Returns a bitmap of the buckets whose bound is {@code threshold} or more, or null if they are
-   * none or more than {@code maxShare} of all.
+   * Returns the gaps between the buckets whose bound is {@code threshold} or more, starting at 0,
+   * or null if they are none or more than {@code maxShare} of all.
    */
-  public long @Nullable [] selectAtLeast(double threshold, double maxShare) {
-    long[] bitmap = new long[bounds.length / Long.SIZE];
-    int selectedCount = 0;
-    for (int bucket = 0; bucket < bounds.length; bucket++) {
+  public @Nullable LongVector selectAtLeast(double threshold, double maxShare) {
+    LongArrayList gaps = new LongArrayList();
+    for (int bucket = 0, previous = 0; bucket < bounds.length; bucket++) {
       if (bounds[bucket] >= threshold) {
-        bitmap[bucket >>> 6] |= 1L << bucket;
-        selectedCount++;
+        gaps.add(bucket - previous);
+        previous = bucket;
       }
     }
-    return selectedCount > 0 && selectedCount <= maxShare * bounds.length ? bitmap : null;
+    return !gaps.isEmpty() && gaps.size() <= maxShare * bounds.length
+        ? LongVector.of(gaps.toLongArray())
+        : null;
+  }
+
+  /** Converts the result of {@link #selectAtLeast}. */
+  public static long[] toBitmap(LongVector gaps, int bucketCount) {
+    long[] bitmap = new long[bucketCount / Long.SIZE];
+    for (int index = 0, bucket = 0; index < gaps.size(); index++) {
+      bucket += (int) gaps.values()[index];
+      bitmap[bucket >>> 6] |= 1L << bucket;
+    }
+    return bitmap;
+  }
+
+  public int getBucketCount() {
+    return bounds.length;
   }
 
   /** Whether so few buckets have a weight that more buckets would hardly lower their bounds. */

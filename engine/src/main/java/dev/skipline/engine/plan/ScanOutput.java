@@ -2,6 +2,7 @@ package dev.skipline.engine.plan;
 
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.vector.LongVector;
 import java.util.List;
 
 /** What a scan computes from its matching rows. Expressions refer to stored column IDs. */
@@ -43,8 +44,9 @@ public sealed interface ScanOutput {
   record GroupBounds(List<Expression> keys, Expression weight, boolean nullsFirst, int bucketCount)
       implements ScanOutput {}
 
-  /** The {@code groups} whose keys are in one of the hash {@code buckets}, a bitmap. */
-  record CandidateGroups(Groups groups, long[] buckets) implements ScanOutput {}
+  /** The {@code groups} whose keys are in the hash buckets that {@code BucketBounds} selected. */
+  record CandidateGroups(Groups groups, LongVector bucketGaps, int bucketCount)
+      implements ScanOutput {}
 
   /**
    * The stored states of {@code aggregate}, whose own arguments and filter are not evaluated.

@@ -12,13 +12,14 @@ record CandidateGroupsBuilder(ScanOutput.CandidateGroups output, ResultBuilder g
   @Override
   public Collector createCollector(ChunkReader reader) {
     Collector collector = groups.createCollector(reader);
+    long[] buckets = BucketBounds.toBitmap(output.bucketGaps(), output.bucketCount());
     KeyHasher keys = new KeyHasher(output.groups().keys(), reader);
     return new Collector() {
       @Override
       public void collectRows(FileId segmentId, RowSelection selection) {
         keys.prepareChunk(selection.countRows());
-        selection.retainRows(block ->
-            BucketBounds.testMembership(keys.hashRows(block), block.getCount(), output.buckets()));
+        selection.retainRows(
+            block -> BucketBounds.testMembership(keys.hashRows(block), block.getCount(), buckets));
         if (!selection.isEmpty()) {
           collector.collectRows(segmentId, selection);
         }

@@ -1,6 +1,5 @@
 package dev.skipline.engine.partition;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.vector.LongVector;
@@ -27,13 +26,17 @@ class BucketBoundsTest {
       }
       BucketBounds bounds = new BucketBounds(BUCKET_COUNT);
       bounds.addRows(hashes, LongVector.of(weights), 0);
-      total.addSerialized(bounds.serialize());
+      total.addSerialized(bounds.serialize(source % 4 == 0));
     }
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
       double sum = (double) sums[bucket];
-      assertThat(BitSet.valueOf(requireNonNull(total.selectAtLeast(sum, 1))).get(bucket)).isTrue();
-      long[] greater = total.selectAtLeast(1.13 * sum, 1);
-      assertThat(greater != null && BitSet.valueOf(greater).get(bucket)).isFalse();
+      assertThat(isSelected(total, sum, bucket)).isTrue();
+      assertThat(isSelected(total, 1.13 * sum, bucket)).isFalse();
     }
+  }
+
+  private static boolean isSelected(BucketBounds bounds, double threshold, int bucket) {
+    LongVector gaps = bounds.selectAtLeast(threshold, 1);
+    return gaps != null && BitSet.valueOf(BucketBounds.toBitmap(gaps, BUCKET_COUNT)).get(bucket);
   }
 }

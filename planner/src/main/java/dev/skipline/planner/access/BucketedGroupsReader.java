@@ -2,6 +2,7 @@ package dev.skipline.planner.access;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.partition.BucketBounds;
@@ -92,11 +93,11 @@ record BucketedGroupsReader(PartPruner pruner, List<PartRead> reads, TopGroupsQu
     // If the estimate is too high, the groups that it finds give a threshold that is not.
     double threshold = bounds.estimateThreshold(top.createRanking().limit());
     for (int attempt = 0; attempt < 2; attempt++) {
-      long[] buckets = bounds.selectAtLeast(threshold, maxShare);
-      if (buckets == null) {
+      LongVector bucketGaps = bounds.selectAtLeast(threshold, maxShare);
+      if (bucketGaps == null) {
         break;
       }
-      List<Batch> candidates = readCandidates(buckets);
+      List<Batch> candidates = readCandidates(bucketGaps, bounds.getBucketCount());
       double lastWeight = top.findLastWeight(candidates);
       if (lastWeight >= threshold) {
         return candidates;
@@ -106,12 +107,12 @@ record BucketedGroupsReader(PartPruner pruner, List<PartRead> reads, TopGroupsQu
     return null;
   }
 
-  private List<Batch> readCandidates(long[] buckets) {
+  private List<Batch> readCandidates(LongVector bucketGaps, int bucketCount) {
     ScanOutput.Groups groups = top.query().groups();
     try (PartialMerger merger = new PartialMerger(groups, pruner.context().getMemory())) {
       scanTasks(
           pruner.planTasks(reads, _ -> 0),
-          new ScanOutput.CandidateGroups(groups, buckets),
+          new ScanOutput.CandidateGroups(groups, bucketGaps, bucketCount),
           merger::addPartial);
       return top.query().buildFinalBatches(merger, pruner.context());
     }

@@ -4,10 +4,7 @@ import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.memory.MemoryReservation;
-import dev.skipline.engine.plan.ScanResult;
-import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.planner.database.QueryContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -16,50 +13,45 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A storage node's share of a merge: one hash partition of every held result, or some whole
- * partials.
- */
-record PartitionMerge(
-    ReadProtocol.MergeRequest request,
+/** Fetches the partials that other nodes hold for a merge on this node. */
+record SourceFetcher(
+    ReadProtocol.@Nullable Share share,
     HeldResults results,
     RpcClient client,
     QueryContext context) {
-  private static final int MAX_CONCURRENT_FETCHES = 16;
+  private static final int MAX_CONCURRENT_FETCHES = 32;
 
   /** One large group can put any amount in a partition, so more needs a memory reservation. */
-  private static final long MAX_UNRESERVED_FETCH_BYTES = 4 << 20;
+  private static final long MAX_UNRESERVED_FETCH_BYTES = 2 << 20;
 
   private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(1);
-
-  /** More runnable merges than cores would take CPU time from short scans and finish no sooner. */
-  private static final Semaphore CORES =
-      new Semaphore(Runtime.getRuntime().availableProcessors(), true);
-
   private static final long POLL_MILLIS = 100;
 
   private record Fetch(
       ReadProtocol.Source source, CompletableFuture<ReadProtocol.Partition> partition) {}
 
-  ReadProtocol.Body mergePartition() {
-    // Each node starts at another source, so that all sources send at once.
-    List<ReadProtocol.Source> sources = new ArrayList<>(request.sources());
-    Collections.rotate(
-        sources, request.partitionIndex() * sources.size() / request.partitionCount());
+  /** Passes each source's partials to {@code consumer}. Returns null, or the first lost source. */
+  ReadProtocol.@Nullable SourceLost fetchSources(
+      List<ReadProtocol.Source> sources, Consumer<List<Batch>> consumer) {
+    List<ReadProtocol.Source> unfetched = new ArrayList<>(sources);
+    if (share != null) {
+      // Each node starts at another source, so that all sources send at once.
+      Collections.rotate(
+          unfetched, share.partitionIndex() * sources.size() / share.partitionCount());
+    }
     Deque<Fetch> fetches = new ArrayDeque<>();
-    try (PartialMerger merger = new PartialMerger(request.query().groups(), context.getMemory())) {
-      request.brokerPartials().forEach(merger::addPartial);
-      while (!sources.isEmpty() || !fetches.isEmpty()) {
-        while (!sources.isEmpty() && fetches.size() < MAX_CONCURRENT_FETCHES) {
-          fetches.add(startFetch(sources.removeLast(), MAX_UNRESERVED_FETCH_BYTES));
+    try {
+      while (!unfetched.isEmpty() || !fetches.isEmpty()) {
+        while (!unfetched.isEmpty() && fetches.size() < MAX_CONCURRENT_FETCHES) {
+          fetches.add(startFetch(unfetched.removeLast(), MAX_UNRESERVED_FETCH_BYTES));
         }
         Fetch fetch = fetches.removeFirst();
         try {
-          List<Batch> partials = awaitPartials(fetch);
-          runOnCore(() -> partials.forEach(merger::addPartial));
+          consumer.accept(awaitPartials(fetch));
         } catch (SqlException failure) {
           if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE) {
             throw failure;
@@ -67,13 +59,7 @@ record PartitionMerge(
           return new ReadProtocol.SourceLost(fetch.source().resultId());
         }
       }
-      List<Batch> groups = new ArrayList<>();
-      runOnCore(() ->
-          groups.addAll(
-              request.returnsPartials()
-                  ? merger.buildMergedPartialBatches(context::checkCancellation)
-                  : request.query().buildFinalBatches(merger, context)));
-      return results.packResult(new ScanResult(List.of(groups), 0, ScanStatistics.ZERO));
+      return null;
     } finally {
       fetches.forEach(fetch -> fetch.partition().cancel(false));
     }
@@ -106,29 +92,13 @@ record PartitionMerge(
     return fetch.partition().join();
   }
 
-  private static void runOnCore(Runnable task) {
-    CORES.acquireUninterruptibly();
-    try {
-      task.run();
-    } finally {
-      CORES.release();
-    }
-  }
-
   private Fetch startFetch(ReadProtocol.Source source, long maxBytes) {
-    var fetch =
-        new ReadProtocol.PartitionRequest(
-            source.resultId(),
-            source.resultIndex(),
-            request.query().groups(),
-            request.partitionIndex(),
-            request.partitionCount(),
-            request.splitsByValue(),
-            maxBytes);
+    var request =
+        new ReadProtocol.PartitionRequest(source.resultId(), source.resultIndex(), share, maxBytes);
     return new Fetch(
         source,
         results.renewResult(source.resultId())
-            ? CompletableFuture.completedFuture(results.getPartition(fetch))
-            : client.call(source.address(), ReadProtocol.FETCH_PARTITION, fetch, FETCH_TIMEOUT));
+            ? CompletableFuture.completedFuture(results.getPartition(request))
+            : client.call(source.address(), ReadProtocol.FETCH_PARTITION, request, FETCH_TIMEOUT));
   }
 }
