@@ -36,7 +36,7 @@ The p99 column is noisy: each figure rests on about 37 queries.
 
 ## Affinity made a hot spot on 300 nodes
 
-On 300 nodes the chosen policy left the busiest node at 1.27 to 1.32 times the mean, in each of ten intervals
+On 300 nodes the chosen policy left the busiest node at 1.27 to 1.32 times the mean, in each of nine intervals
 between 600 and 2,700 queries/s (1.0 billion rows). The arithmetic explains it: with a cost proportional to CPU
 use, a home replica keeps its work until it is 1.5 times as busy as the others, and among 300 nodes some node
 always gets near that. On 30 nodes each node holds ten times as many segments, which averages out.

@@ -93,7 +93,17 @@ Commit a3271f2, 1.0 billion rows, caches on, no loads; 25 s at each rate.
 | 2,400 | 617 | 2,554 | 52 |
 | 2,700, with a backfill starting in its last seconds | 1,055; 17 refused | 9,968 | 56 |
 
-Each cell is the worse of two drivers. One driver alone stalled at 944 queries/s with every class at the same 2 s
+| 30 nodes, 1 broker: queries/s | Short p99, ms | Distinct counts and large groupings, p99, ms | CPU ms per query |
+|---|---|---|---|
+| 240 | 270 | 3,098 | 70 |
+| 280 | 279 | 2,710 | 67 |
+| 320 | 438; identifiers 1,010; 2 refused | 3,369 | 69 |
+| 360 | 448; identifiers 1,062; 1 refused | 2,314 | 63 |
+| 400 | 734; 134 refused | Refused | 55 |
+
+The 30 nodes hold three times their page cache, and the 300 a third of theirs, which favours the larger cluster.
+
+On 300 nodes, each cell is the worse of two drivers. One driver alone stalled at 944 queries/s with every class at the same 2 s
 median while the nodes were 22% busy, which first looked like a cluster limit. Equal latency in all classes pointed
 at the driver; its heap was growing by page faults, which are slow in these VMs.
 
