@@ -74,5 +74,5 @@ broker take turns on each batch of 10,000 rows; it also accepts `COPY … TO STD
 and to PostgreSQL 15, and the replies compared. That found two faults, now in `ProtocolTest`:
 `DEALLOCATE ALL` dropped the unnamed statement, and re-executing a finished portal gave the wrong
 SQLSTATE. Commits e7cc572 and 3dc87b4 later corrected the lifetime of portals and two error
-cases. These differences remain: there is no warning for a redundant BEGIN, COMMIT or ROLLBACK, and the
-NoData before a failing command is omitted.
+cases. A redundant BEGIN, COMMIT or ROLLBACK still gives no warning. The
+[library audit](library-audit.md#postgresql-protocol) lists the other differences that remain.

@@ -86,12 +86,30 @@ Counts are from seeds 5 to 7.
 
 ## Not covered
 
-- Collection of a failed load's leftover files, draining, adding nodes, and catalog backup and restore.
 - Clock skew beyond the retention period. The skew is at most 30 days and the retention 100; retention deletes by the leader's clock.
-- `DROP LOAD` is not idempotent: a retry after a lost reply gets `42704`. The recording client treats that as a failure, so at seed 7 one of two writers retried one removal for the last 190 s. The check stays valid, with fewer writes.
+- At seed 7, a retried `DROP LOAD` got `42704`, so one of two writers repeated it for the last 190 s. It is now idempotent.
 
 ## After the last fixes
 
 Seed 3, which had shown the 5 s stall, ran eight rounds of the three two-node scenarios at 25d29b4: 40 faults, 36,961 checked queries, none failed, and the longest took 522 ms. The stall did not recur, but it was rare, so this does not show that it is gone.
 
 Seed 10 ran every scenario once at 1df67cb with nothing else on the machine: 38 faults, 23,960 checked queries, no violation. `skew_clocks` now peaked at 41 ms, which supports the guess that waits for a core caused most of the earlier stalls. Scenarios that cut off a broker or the catalog quorum still held queries for 3.4 to 9.2 s.
+
+## With merges, shared caches and rebalancing
+
+The runs above never left a partial aggregate on a storage node, shared one between brokers, or added a node. The
+table now has five loads of 500,000 rows, and the clients send groupings with millions of groups, sliding windows
+and skewed top-N queries. New scenarios add and drain nodes and restore the catalog, and a run ends by waiting until
+the disks hold only live files. `--require-all-features` fails a run in which one of 19 mechanisms was never used.
+
+One round each. From `a3271f2` on, the eleven nodes and the clients shared five cores, so latencies mean little.
+
+| Commit | Seed | Faults | Checked queries | Result |
+|---|---|---|---|---|
+| `6eb72a0` | Not recorded | 54 | 28,064 | No violation. |
+| Before `ed1f8a7` | 21 | Not recorded | 18,590 | After three silent sources, a merge moved to the broker and failed with `53200`, which is not retryable. `ed1f8a7` keeps it on the nodes. |
+| `a3271f2` | 21 | 52 | 53,999 | No violation. |
+| `a3271f2` | 31 | 54 | 41,130 | No violation. |
+
+At seed 21, a draining node that was killed together with the leader stayed listed for 100 s after its last
+segment was seen to move; at seed 31 the whole episode took 49 s. The cause was not found.
