@@ -57,9 +57,10 @@ index 0 of the first term. No fault run had shown it; an fsync on a tmpfs takes 
 |---|---|---|
 | `ATOMIC_MOVE` replaces an existing target, and never copies | `UnixFileSystem.move`, rename(2) | Holds on Linux. It is one `rename`, and an error across file systems. |
 | A rename is durable once the directory is synced | fsync(2) | Holds. `DurableFiles.moveFile` syncs the file before and the directory after. |
-| A file that is listed at startup is durable | fsync(2) | **Not if the process died between the rename and the directory's sync.** `MarkerStore` syncs at startup since `2d0ce79`. |
+| A file that is listed at startup is durable | fsync(2) | **Not if the process died between the rename and the directory's sync.** `MarkerStore` and `FileStore` now sync it at startup. A repaired file could otherwise count as a replica too early. |
 | An fsync through a new descriptor reports earlier write errors | fsync(2) | The page promises it, since Linux 4.13, only to descriptors that might have written the data. The code relies on the behavior of 4.17, as the guarantees state. Not tested with a failing device. |
 | `mincore` reports evictions | mincore(2), `can_do_mincore` in `mm/mincore.c` | Only for a file that the process owns or may write; otherwise every page is reported as cached. Nodes create their files. The answer may also be stale, which costs a page fault. |
+| Pieces of an upload arrive in order, although a peer has up to eight connections | `FileClient.uploadPieces` | Holds. Each waits for the previous reply, and the whole file's checksum is verified before the rename. |
 
 A verified block is trusted until `mincore` finds it evicted. If it is evicted, damaged on the disk and read back
 between two checks, it is used unverified. That window was left open: closing it needs a checksum on every read.

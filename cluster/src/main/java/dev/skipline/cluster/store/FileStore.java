@@ -54,6 +54,8 @@ public final class FileStore {
     DurableFiles.createDirectories(fileDirectory);
     DurableFiles.createDirectories(temporaryDirectory);
     MoreFiles.deleteDirectoryContents(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    // A listed file counts as a replica, even if the process died right after its rename.
+    DurableFiles.syncPath(fileDirectory);
     for (Path path : MoreFiles.listFiles(fileDirectory)) {
       LocalFile file = LocalFile.fromPath(path);
       if (file != null) {
