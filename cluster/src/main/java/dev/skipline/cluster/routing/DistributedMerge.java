@@ -60,7 +60,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
 
   private final Router router;
   private final DistributedScan scan;
-  private final GroupQuery query;
+  private final RemoteResults remoteResults; private final GroupQuery query;
   private final QueryContext context;
   private final boolean splitsByValue;
   private final int partitionCount;
@@ -80,16 +80,16 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
 
   DistributedMerge(Router router, DistributedScan scan, GroupQuery query, QueryContext context) {
     this.router = router;
-    this.scan = scan;
+    this.scan = scan; remoteResults = scan.getRemoteResults();
     this.context = context;
-    splitsByValue = scan.holdsLargeGroup() && PartialPartitioner.canSplitByValue(query.groups());
+    splitsByValue = remoteResults.hasLargeGroup() && PartialPartitioner.canSplitByValue(query.groups());
     this.query = query;
     partitionCount =
         countPartitions(
-            scan.getHeldBytes(),
-            scan.listRemoteResults().size(),
+            remoteResults.sumBytes(),
+            remoteResults.listResults().size(),
             router.listHealthyNodeIds().size());
-    partitionBytes = scan.getHeldBytes() / partitionCount;
+    partitionBytes = remoteResults.sumBytes() / partitionCount;
     unmergedPartitions.set(0, partitionCount);
   }
 
@@ -110,7 +110,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
   List<Batch> mergeResults(List<Batch> localPartials) {
     List<Batch> partials = new ArrayList<>(localPartials);
     boolean fitsBroker =
-        BROKER_BYTES_PER_PARTIAL_BYTE * scan.getHeldBytes()
+        BROKER_BYTES_PER_PARTIAL_BYTE * remoteResults.sumBytes()
             < context.getMemory().getUnreservedBytes();
     context.getStatistics().addCount(QueryStatistics.Counter.MERGE_PARTITIONS, partitionCount);
     try (MemoryReservation memory = new MemoryReservation(context.getMemory())) {
@@ -141,7 +141,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
 
   /** Merges partitions until none is left or {@link #lostResultId} is set. */
   private void mergePartitions(List<Batch> brokerPartials, MemoryReservation memory) {
-    sources = scan.listRemoteResults();
+    sources = remoteResults.listResults();
     brokerPartitions =
         PartialPartitioner.partitionPartials(
             query.groups(), brokerPartials, partitionCount, splitsByValue);

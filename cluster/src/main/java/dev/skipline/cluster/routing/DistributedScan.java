@@ -45,46 +45,17 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   /** One client consumes an export, so more requests would only fill the nodes' memory. */
   private static final int EXPORT_REQUEST_COUNT = 4;
 
-  /** Partial aggregates expected to exceed this size in all are merged on storage nodes. */
-  static final long MAX_LOCAL_MERGE_BYTES = 48 << 20;
-
-  /**
-   * Smaller partials have few groups, which every node repeats and a broker can merge and cache.
-   */
-  private static final long MIN_WIDE_PARTIAL_BYTES = 1 << 20;
-
-  /** With fewer sources, a broker receives their results about as fast as other nodes would. */
-  private static final int MIN_FAN_IN = 16;
-
-  /** The most bytes of distinct values or bucket bounds that so many sources send to a broker. */
-  private static final long MAX_FAN_IN_BYTES = 4 << 20;
-
-  /**
-   * Distinct values with fewer scanned rows per byte hardly repeat, so combining them is futile.
-   */
-  private static final int MIN_ROWS_PER_COMBINED_BYTE = 8;
-
-  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
-
-  private final Map<UUID, RemoteResult> remoteResults = new ConcurrentHashMap<>();
-
-  /**
-   * Keeps the remote results from expiring while slower nodes scan or the merge awaits a permit.
-   */
-  private @Nullable Future<?> renewal;
-
+  private final RemoteResults remoteResults;
   private final long rowCount;
   private final ReadShares.@Nullable Shape shape;
   private final double readShare;
   private long readRowCount;
   private final int maxSourceCount;
-  private boolean remoteMergeAllowed;
 
-  /** Whether nodes hold even small results, because merging them there leaves little to send. */
-  private boolean limitsFanIn;
+  /** Null if all results must come to the broker. */
+  private @Nullable MergePolicy mergePolicy;
 
-  /** The layout of the partials, until the one attempt to combine the held ones. */
-  private @Nullable ScanOutput combinableLayout;
+  private boolean hasTriedCombiner;
 
   private final Router router;
   private final ScanOutput output;
@@ -104,10 +75,9 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     shape = ReadShares.findShape(tasks);
     readShare = router.getReadShares().estimateShare(shape);
     maxSourceCount = Math.min(tasks.size(), router.getNodeCount());
-    if (output instanceof ScanOutput.GroupBounds && maxSourceCount >= MIN_FAN_IN) {
-      combinableLayout = output;
-      remoteMergeAllowed = true;
-      limitsFanIn = true;
+    remoteResults = new RemoteResults(router);
+    if (output instanceof ScanOutput.GroupBounds) {
+      mergePolicy = new MergePolicy(output, output, maxSourceCount, rowCount);
     }
     this.output = output;
     this.context = context;
@@ -138,20 +108,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
 
   @Override
   public boolean acceptsReference(List<ScanTask> tasks, ReadProtocol.Held held) {
-    // The renewal starts with the first held result, and outlasts the loss of all.
-    return remoteMergeAllowed && (renewal != null || limitsFanIn || isWide(tasks, held));
-  }
-
-  private long getMaxInlineBytes() {
-    return remoteMergeAllowed && limitsFanIn
-        ? MAX_FAN_IN_BYTES / maxSourceCount
-        : ReadProtocol.MAX_INLINE_BYTES;
-  }
-
-  /** Whether a node's result for {@code tasks} predicts too many groups for a broker. */
-  private boolean isWide(List<ScanTask> tasks, ReadProtocol.Held held) {
-    return held.sumBytes() / held.partialBytes().length > MIN_WIDE_PARTIAL_BYTES
-        && (double) held.sumBytes() * rowCount / ScanTask.sumRows(tasks) > MAX_LOCAL_MERGE_BYTES;
+    return mergePolicy != null && (remoteResults.wasUsed() || mergePolicy.prefersRemoteMerge(tasks, held));
   }
 
   @Override
@@ -181,7 +138,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
             address,
             ReadProtocol.SCAN,
             new ReadProtocol.ScanRequest(
-                groups, output, context.isPruningEnabled(), getMaxInlineBytes()),
+                groups, output, context.isPruningEnabled(), mergePolicy == null ? ReadProtocol.MAX_INLINE_BYTES : mergePolicy.getMaxInlineBytes()),
             Dispatcher.REQUEST_TIMEOUT);
   }
 
@@ -197,31 +154,12 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
         if (shape != null) {
           router.getReadShares().recordShare(shape, (double) readRowCount / rowCount);
         }
-        long[] remoteChunks = new long[remainingChunks.length];
-        remoteResults
-            .values()
-            .forEach(result ->
-                result
-                    .tasks()
-                    .forEach(task -> remoteChunks[task.resultGroup()] += task.chunks().length));
-        checkState(
-            Arrays.equals(remainingChunks, remoteChunks),
-            "replies do not cover every planned chunk exactly once");
+        checkCoverage();
         return null;
       }
       if (accepted.body() instanceof ReadProtocol.Held held) {
         addStatistics(held.statistics());
-        if (renewal == null) {
-          renewal =
-              ForkJoinPool.commonPool()
-                  .scheduleWithFixedDelay(
-                      this::renewRemoteResults,
-                      RENEWAL_INTERVAL.toMillis(),
-                      RENEWAL_INTERVAL.toMillis(),
-                      TimeUnit.MILLISECONDS);
-        }
-        remoteResults.put(
-            held.resultId(), new RemoteResult(accepted.node(), held, accepted.tasks()));
+        remoteResults.addResult(new RemoteResult(accepted.node(), held, accepted.tasks()));
       } else {
         acceptResult(accepted.tasks(), ((ReadProtocol.Scanned) accepted.body()).result());
       }
@@ -233,15 +171,26 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     return partials.removeFirst();
   }
 
+  private void checkCoverage() {
+    long[] remoteChunks = new long[remainingChunks.length];
+    for (RemoteResult result : remoteResults.listResults()) {
+      result.tasks().forEach(task -> remoteChunks[task.resultGroup()] += task.chunks().length);
+    }
+    checkState(Arrays.equals(remainingChunks, remoteChunks), "replies do not cover every planned chunk exactly once");
+  }
+
   /** Returns whether it has replaced the held results by partials or by new scans. */
   private boolean combineRemotePartials() {
-    ScanOutput layout = combinableLayout;
-    combinableLayout = null;
-    if (layout == null || !hasRemotePartials() || needsPartitions(layout)) {
+    if (mergePolicy == null || hasTriedCombiner || remoteResults.isEmpty()) {
       return false;
     }
-    List<Partial> combined =
-        new PartialCombiner(router, layout, remoteResults.values()).combinePartials(context);
+    hasTriedCombiner = true;
+    ScanOutput layout = mergePolicy.layout();
+    if (mergePolicy.needsPartitions(remoteResults.sumBytes(), readRowCount)
+        || (layout instanceof ScanOutput.Groups groups && router.isWideGrouping(groups))) {
+      return false;
+    }
+    List<Partial> combined = new PartialCombiner(router, layout, remoteResults.listResults()).combinePartials(context);
     if (combined == null && layout instanceof ScanOutput.GroupBounds) {
       repeatLostScans(null, true);
       return true;
@@ -250,36 +199,14 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
       return false;
     }
     partials.addAll(combined);
-    discardResults(_ -> true)
+    remoteResults.discardResults(_ -> true)
         .forEach(task -> remainingChunks[task.resultGroup()] -= task.chunks().length);
     return true;
   }
 
-  private boolean needsPartitions(ScanOutput layout) {
-    return layout instanceof ScanOutput.Groups groups
-        && (router.isWideGrouping(groups)
-            || (limitsFanIn && MIN_ROWS_PER_COMBINED_BYTE * getHeldBytes() > readRowCount));
-  }
-
-  /** Discards the held results that match {@code selection}, and returns their tasks. */
-  private List<ScanTask> discardResults(Predicate<RemoteResult> selection) {
-    List<ScanTask> tasks = new ArrayList<>();
-    for (RemoteResult result : List.copyOf(remoteResults.values())) {
-      if (selection.test(result)) {
-        remoteResults.remove(result.held().resultId());
-        router.discardResult(result.node().address, result.held().resultId());
-        tasks.addAll(result.tasks());
-      }
-    }
-    tasks.sort(Comparator.comparingInt(ScanTask::resultGroup));
-    return tasks;
-  }
-
   @Override
   public void allowRemoteMerge(ScanOutput.Groups groups) {
-    combinableLayout = groups;
-    limitsFanIn = maxSourceCount >= MIN_FAN_IN && PartialPartitioner.canSplitByValue(groups);
-    remoteMergeAllowed = true;
+    mergePolicy = new MergePolicy(output, groups, maxSourceCount, rowCount);
   }
 
   @Override
@@ -293,30 +220,8 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     return new DistributedMerge(router, this, query, context).mergeResults(localPartials);
   }
 
-  private void renewRemoteResults() {
-    remoteResults.forEach((resultId, result) -> {
-      var _ =
-          router
-              .getClient()
-              .call(
-                  result.node().address,
-                  ReadProtocol.RENEW_RESULT,
-                  resultId,
-                  ReadProtocol.HELD_RESULT_TIMEOUT);
-    });
-  }
-
-  boolean holdsLargeGroup() {
-    return remoteResults.values().stream().anyMatch(result -> result.held().hasLargeGroup());
-  }
-
-  long getHeldBytes() {
-    return remoteResults.values().stream().mapToLong(result -> result.held().sumBytes()).sum();
-  }
-
-  List<RemoteResult> listRemoteResults() {
-    return List.copyOf(remoteResults.values());
-  }
+  RemoteResults getRemoteResults() {
+ return remoteResults; }
 
   /**
    * Scans again the chunks of the held result {@code lostResultId} and of those on unresponsive
@@ -324,9 +229,9 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
    * them and no result is held any more.
    */
   void repeatLostScans(@Nullable UUID lostResultId, boolean throughBroker) {
-    remoteMergeAllowed = !throughBroker;
+    if (throughBroker) { mergePolicy = null; }
     dispatcher.addTasks(
-        discardResults(result ->
+        remoteResults.discardResults(result ->
             throughBroker
                 || !result.node().isReachable()
                 || result.held().resultId().equals(lostResultId)));
@@ -389,9 +294,6 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   public void close() {
     releasePermit();
     dispatcher.close();
-    if (renewal != null) {
-      renewal.cancel(false);
-    }
-    discardResults(_ -> true);
+    remoteResults.close();
   }
 }

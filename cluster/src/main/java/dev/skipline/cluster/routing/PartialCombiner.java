@@ -86,7 +86,7 @@ final class PartialCombiner implements Dispatcher.Protocol<PartialCombiner.Bundl
     maxOutputBytes =
         Math.clamp(
             bundles.stream().mapToLong(bundle -> bundle.inputBytes).sum() / MIN_REDUCTION,
-            DistributedScan.MAX_LOCAL_MERGE_BYTES,
+            MergePolicy.MAX_LOCAL_MERGE_BYTES,
             MAX_TOTAL_BYTES);
   }
 
@@ -158,8 +158,7 @@ final class PartialCombiner implements Dispatcher.Protocol<PartialCombiner.Bundl
   private boolean isOutputTooLarge() {
     LongSummaryStatistics sizes =
         bundles.stream().mapToLong(bundle -> bundle.outputBytes).summaryStatistics();
-    if (sizes.getMax() > MAX_COMBINED_BYTES && layout instanceof ScanOutput.Groups groups) {
-      router.recordWideGrouping(groups);
+    if (sizes.getMax() > MAX_COMBINED_BYTES) { recordWideGrouping();
       return true;
     }
     return sizes.getSum() > maxOutputBytes;
@@ -177,8 +176,12 @@ final class PartialCombiner implements Dispatcher.Protocol<PartialCombiner.Bundl
   /** Accepting a reference ends the attempt. */
   @Override
   public boolean acceptsReference(List<Bundle> tasks, ReadProtocol.Held held) {
-    tasks.getFirst().outputBytes = held.sumBytes();
-    return isOutputTooLarge();
+    Bundle bundle = tasks.getFirst(); bundle.outputBytes = held.sumBytes();
+boolean isTooLarge = isOutputTooLarge();
+if (isTooLarge && 2 * bundle.outputBytes > bundle.inputBytes) { recordWideGrouping(); }
+return isTooLarge; }
+
+private void recordWideGrouping() { if (layout instanceof ScanOutput.Groups groups) { router.recordWideGrouping(groups); }
   }
 
   /** The candidate nodes stand in for the replicas of a file. */

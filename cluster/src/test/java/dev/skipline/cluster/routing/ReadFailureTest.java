@@ -152,7 +152,7 @@ class ReadFailureTest {
   }
 
   private static void discardPartials(ReadCluster cluster, ScanStream scan) {
-    for (RemoteResult result : ((DistributedScan) scan).listRemoteResults()) {
+    for (RemoteResult result : ((DistributedScan) scan).getRemoteResults().listResults()) {
       cluster.client.callBlocking(
           result.node().address,
           ReadProtocol.DISCARD_RESULT,

@@ -1,0 +1,100 @@
+package dev.skipline.cluster.routing;
+
+import dev.skipline.cluster.read.ReadProtocol;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.ScanResult;
+import dev.skipline.engine.plan.ScanStatistics;
+import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.planner.access.GroupQuery;
+import dev.skipline.planner.access.ScanStream;
+import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.QueryStatistics.Counter;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which of a scan's partials stay on the storage nodes to be merged there.
+ *
+ * @param layout the {@code Groups} or {@code GroupBounds} under which partials of {@code output} merge
+ * @param maxSourceCount the most nodes that may reply
+ * @param rowCount the rows of all tasks
+ */
+record MergePolicy(ScanOutput output, ScanOutput layout, int maxSourceCount, long rowCount) {
+  /** Partial aggregates expected to exceed this size in all are merged on storage nodes. */
+  static final long MAX_LOCAL_MERGE_BYTES = 48 << 20;
+
+  /** The same limit at high fan-in, if a merge on the nodes leaves little to send. */
+  private static final long MAX_REDUCIBLE_BYTES = 4 << 20;
+
+  /** With fewer sources, a broker receives their results about as fast as other nodes would. */
+  private static final int MIN_FAN_IN = 16;
+
+  /** Smaller partials mostly have few groups, which every node repeats and a broker can cache. */
+  private static final long MIN_WIDE_PARTIAL_BYTES = 1 << 20;
+
+  /** Above these bytes per scanned row, groups or values repeat too little to be combined. */
+  private static final double MAX_GROUP_BYTES_PER_ROW = 2;
+
+  private static final double MAX_VALUE_BYTES_PER_ROW = 0.125;
+
+  /** Returns the size above which a node must hold its result. */
+  long getMaxInlineBytes() {
+    return limitsFanIn()
+        ? Math.min(
+            ReadProtocol.MAX_INLINE_BYTES,
+            (isReducible() ? MAX_REDUCIBLE_BYTES : MAX_LOCAL_MERGE_BYTES) / maxSourceCount)
+        : ReadProtocol.MAX_INLINE_BYTES;
+  }
+
+  /** Whether a node's result for {@code tasks} predicts too many bytes for a broker. */
+  boolean prefersRemoteMerge(List<ScanTask> tasks, ReadProtocol.Held held) {
+    if (limitsFanIn() && isReducible()) {
+      return true;
+    }
+    long taskRowCount = ScanTask.sumRows(tasks);
+    return (double) held.sumBytes() * rowCount / taskRowCount > MAX_LOCAL_MERGE_BYTES
+        && (held.sumBytes() / held.partialBytes().length > MIN_WIDE_PARTIAL_BYTES
+            || needsPartitions(held.sumBytes(), taskRowCount));
+  }
+
+  /** Whether a {@link PartialCombiner} would hardly shrink the partials of so many rows. */
+  boolean needsPartitions(long byteCount, long scannedRowCount) {
+    return limitsFanIn()
+        && layout instanceof ScanOutput.Groups
+        && byteCount
+            > scannedRowCount * (isReducible() ? MAX_VALUE_BYTES_PER_ROW : MAX_GROUP_BYTES_PER_ROW);
+  }
+
+  /** Truncated partials are small already, and a partitioned merge cannot use them. */
+  private boolean limitsFanIn() {
+    return maxSourceCount >= MIN_FAN_IN && !(output instanceof ScanOutput.LeadingGroups);
+  }
+
+  /** Whether the partials are bucket bounds or the values of distinct counts. */
+  private boolean isReducible() {
+    return !(layout instanceof ScanOutput.Groups groups) || PartialPartitioner.canSplitByValue(groups);
+  }
+}
