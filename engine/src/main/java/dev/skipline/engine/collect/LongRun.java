@@ -1,5 +1,6 @@
 package dev.skipline.engine.collect;
 
+import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.storage.io.LittleEndian;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +42,10 @@ final class LongRun {
     seekHeader(section.start() + PREFIX_BYTES);
   }
 
-  /** Returns a run of {@code values[0..count)}, which are from {@code min} to {@code max}. */
-  static ByteRange writeRun(long[] values, int count, long min, long max) {
+  /** Returns a run of {@code values[0..count)}, at least one. */
+  static ByteRange writeRun(long[] values, int count) {
+    long min = DenseKernels.findGreatest(values, count, -1);
+    long max = DenseKernels.findGreatest(values, count, 0);
     int width = getWidth(min, max);
     int[] counts = countPartitions(values, count);
     int[] offsets = new int[PARTITION_COUNT];

@@ -4,19 +4,19 @@ import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.DenseKernels;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A set of longs that removes duplicates in bulk. New values are appended to a buffer. A full
- * buffer moves to a bitmap if the set is dense, and otherwise, once it is large, becomes a {@link
- * LongRun}. A set never has both a bitmap and runs.
+ * buffer moves to a {@link LongBitmap} if the set is dense, and otherwise, once it is large, to
+ * {@link LongRuns}. A set never has both a bitmap and runs.
  */
 final class LongSet {
-  private static final int MAX_BUFFER_VALUES = 1 << 16;
+  private static final int MAX_BUFFER_VALUES = LongRuns.RUN_VALUE_COUNT;
 
   /** A smaller buffer just grows. */
   private static final int MIN_COMPACTED_VALUES = 256;
@@ -28,10 +28,9 @@ final class LongSet {
   private static final int MAX_SPARSE_WORDS = 1 << 13;
 
   /** The state that only sets beyond a small buffer need. */
-  private static final class Overflow {
-    List<ByteRange> runs = new ArrayList<>();
-    long runValueCount;
-    long nextSampleValueCount = 4 * MAX_BUFFER_VALUES;
+  private final class Overflow {
+    final LongBitmap bitmap = new LongBitmap(memory);
+    final LongRuns runs = new LongRuns(memory, deduplicator);
     long maxBitmapWords;
 
     /** Bounds of the values outside the buffer. */
@@ -44,11 +43,6 @@ final class LongSet {
   private final LongDeduplicator deduplicator;
   private long[] buffer = LongArrays.EMPTY_ARRAY;
   private int bufferSize;
-  private long[] words = LongArrays.EMPTY_ARRAY;
-
-  /** The value of the first bit of {@link #words}, divided by 64. */
-  private long firstWord;
-
   private @Nullable Overflow overflow;
 
   LongSet(MemoryReservation memory, LongDeduplicator deduplicator) {
@@ -60,13 +54,12 @@ final class LongSet {
   void addValues(long[] values, int count) {
     int index = 0;
     while (index < count) {
-      index = setBits(values, index, count);
+      index = overflow == null ? index : overflow.bitmap.addValues(values, index, count);
       if (index < count) {
         if (bufferSize == buffer.length) {
           freeBuffer();
         }
-        int copiedCount =
-            words.length > 0 ? 1 : Math.min(count - index, buffer.length - bufferSize);
+        int copiedCount = hasBitmap() ? 1 : Math.min(count - index, buffer.length - bufferSize);
         System.arraycopy(values, index, buffer, bufferSize, copiedCount);
         bufferSize += copiedCount;
         index += copiedCount;
@@ -90,7 +83,7 @@ final class LongSet {
     if (kind == LongSection.RUN) {
       addRun(section);
       if (!moveToBitmap(0)) {
-        compactIfGrown();
+        getOverflow().runs.compactIfGrown();
       }
       return;
     }
@@ -104,17 +97,21 @@ final class LongSet {
   }
 
   private boolean addBitmap(ByteRange section) {
-    long addedFirstWord = LongSection.getLong(section, 0);
+    long firstWord = LongSection.getLong(section, 0);
     int wordCount = LongSection.countLongs(section) - 1;
-    extendBounds(addedFirstWord << 6, (addedFirstWord + wordCount - 1) << 6);
+    extendBounds(firstWord << 6, (firstWord + wordCount - 1) << 6);
     // A sparser bitmap would have been sent as values.
     if (!moveToBitmap(2L * wordCount)) {
       return false;
     }
-    for (int i = 0, shift = (int) (addedFirstWord - firstWord); i < wordCount; i++) {
-      words[shift + i] |= LongSection.getLong(section, i + 1);
-    }
+    getOverflow().bitmap.addSection(section);
     return true;
+  }
+
+  private void addRun(ByteRange section) {
+    LongRun run = new LongRun(section);
+    extendBounds(run.getMin(), run.getMax());
+    getOverflow().runs.addRun(section);
   }
 
   private Overflow getOverflow() {
@@ -122,6 +119,14 @@ final class LongSet {
       overflow = new Overflow();
     }
     return overflow;
+  }
+
+  private int countBitmapWords() {
+    return overflow == null ? 0 : overflow.bitmap.getWordCount();
+  }
+
+  private boolean hasBitmap() {
+    return countBitmapWords() > 0;
   }
 
   private boolean hasRuns() {
@@ -147,38 +152,22 @@ final class LongSet {
     }
     // A buffer should have several values for each cache line of the bitmap.
     if (3 * bufferSize < buffer.length
-        && buffer.length >= Math.min(MAX_BUFFER_VALUES, words.length / 4)) {
+        && buffer.length >= Math.min(MAX_BUFFER_VALUES, countBitmapWords() / 4)) {
       return;
     }
     if (buffer.length < MAX_BUFFER_VALUES) {
       buffer = memory.growArray(buffer, Math.max(4, 4L * buffer.length));
     } else {
       moveBufferToRun();
-      compactIfGrown();
+      getOverflow().runs.compactIfGrown();
     }
   }
 
   private void moveBufferToRun() {
     if (bufferSize > 0) {
-      addRun(writeRun(buffer, bufferSize));
+      addRun(LongRun.writeRun(buffer, bufferSize));
       bufferSize = 0;
     }
-  }
-
-  private static ByteRange writeRun(long[] values, int count) {
-    return LongRun.writeRun(
-        values,
-        count,
-        DenseKernels.findGreatest(values, count, -1),
-        DenseKernels.findGreatest(values, count, 0));
-  }
-
-  private void addRun(ByteRange section) {
-    LongRun run = new LongRun(section);
-    memory.addBytes(section.getLength());
-    extendBounds(run.getMin(), run.getMax());
-    getOverflow().runs.add(section);
-    getOverflow().runValueCount += run.estimateValueCount();
   }
 
   /**
@@ -186,165 +175,55 @@ final class LongSet {
    * otherwise out of it. Returns whether they are.
    */
   private boolean moveToBitmap(long pendingCount) {
-    if (setBits(buffer, 0, bufferSize) == bufferSize) {
+    Overflow state = getOverflow();
+    LongBitmap bitmap = state.bitmap;
+    if (bitmap.addValues(buffer, 0, bufferSize) == bufferSize) {
       bufferSize = 0;
     } else {
       extendBoundsToBuffer();
     }
-    Overflow state = getOverflow();
-    long first = state.min >> 6;
-    long wordCount = (state.max >> 6) - first + 1;
-    if (first < firstWord || first + wordCount > firstWord + words.length) {
-      long count = countBits() + state.runValueCount + bufferSize + pendingCount;
+    long firstWord = state.min >> 6;
+    long wordCount = (state.max >> 6) - firstWord + 1;
+    if (!bitmap.coversWords(firstWord, wordCount)) {
+      long count =
+          bitmap.countValues() + state.runs.getEstimatedValueCount() + bufferSize + pendingCount;
       state.maxBitmapWords =
           Math.max(state.maxBitmapWords, Math.clamp(MAX_SPARSE_WORDS, count, 8 * count));
       if (wordCount > state.maxBitmapWords) {
         moveBitmapToRuns();
         return false;
       }
-      growBitmap(first, wordCount);
+      bitmap.growRange(firstWord, wordCount);
     }
-    setBits(buffer, 0, bufferSize);
+    bitmap.addValues(buffer, 0, bufferSize);
     bufferSize = 0;
     if (hasRuns()) {
-      readRuns(removeRuns(), (values, count) -> setBits(values, 0, count));
+      state.runs.readValues((values, count) -> bitmap.addValues(values, 0, count));
+      state.runs.clearRuns();
     }
     return true;
   }
 
-  /** The margins make room for the rare extremes, and amortize the copies for ascending values. */
-  private void growBitmap(long first, long wordCount) {
-    long newFirstWord = first - wordCount / 32;
-    long[] grown = memory.growArray(LongArrays.EMPTY_ARRAY, wordCount + wordCount / 32 * 2);
-    if (words.length > 0) {
-      System.arraycopy(words, 0, grown, (int) (firstWord - newFirstWord), words.length);
-    }
-    replaceBitmap(grown, newFirstWord);
-  }
-
-  private void replaceBitmap(long[] newWords, long newFirstWord) {
-    memory.addBytes((long) -Long.BYTES * words.length);
-    words = newWords;
-    firstWord = newFirstWord;
-  }
-
   private void moveBitmapToRuns() {
-    long[] values = listBits();
-    replaceBitmap(LongArrays.EMPTY_ARRAY, 0);
-    if (values.length > 0) {
-      addRun(writeRun(values, values.length));
-    }
-  }
-
-  /** Adds values from index {@code from} until one is outside the bitmap, and returns its index. */
-  private int setBits(long[] values, int from, int to) {
-    long[] bits = words;
-    long first = firstWord;
-    for (int i = from; i < to; i++) {
-      long word = (values[i] >> 6) - first;
-      if (Long.compareUnsigned(word, bits.length) >= 0) {
-        return i;
-      }
-      bits[(int) word] |= 1L << values[i];
-    }
-    return to;
-  }
-
-  private long countBits() {
-    long count = 0;
-    for (long word : words) {
-      count += Long.bitCount(word);
-    }
-    return count;
-  }
-
-  private long[] listBits() {
-    LongArrayList values = allocateList(countBits());
-    readBits((block, count) -> values.addElements(values.size(), block, 0, count));
-    return values.elements();
-  }
-
-  private void readBits(ObjIntConsumer<long[]> consumer) {
-    // The shared block may hold the values that are being added.
-    BitLister lister = new BitLister(new long[LongSection.BLOCK_VALUES], consumer);
-    for (int word = 0; word < words.length; word++) {
-      lister.addWord((firstWord + word) << 6, words[word]);
-    }
-    lister.flushValues();
-  }
-
-  private static void readRuns(List<LongRun> runs, ObjIntConsumer<long[]> consumer) {
-    long[] values = {};
-    for (LongRun run : runs) {
-      for (int count = run.countNextValues(); count > 0; count = run.countNextValues()) {
-        values = LongArrays.grow(values, count, 0);
-        run.readPartition(values, 0);
-        consumer.accept(values, count);
+    if (hasBitmap()) {
+      long[] values = listBitmapValues();
+      getOverflow().bitmap.clearRange();
+      if (values.length > 0) {
+        addRun(LongRun.writeRun(values, values.length));
       }
     }
   }
 
-  private LongArrayList allocateList(long count) {
+  private long[] listBitmapValues() {
+    LongBitmap bitmap = getOverflow().bitmap;
+    return collectValues(bitmap.countValues(), bitmap::readValues);
+  }
+
+  private long[] collectValues(long count, Consumer<ObjIntConsumer<long[]>> source) {
     memory.checkAvailable(2L * ByteRange.checkSize(count * Long.BYTES));
-    return LongArrayList.wrap(new long[(int) count], 0);
-  }
-
-  private List<LongRun> openRuns() {
-    return getOverflow().runs.stream().map(LongRun::new).toList();
-  }
-
-  private List<LongRun> removeRuns() {
-    Overflow state = getOverflow();
-    List<LongRun> runs = openRuns();
-    memory.addBytes(-ByteRange.sumLengths(state.runs));
-    state.runs = new ArrayList<>();
-    state.runValueCount = 0;
-    return runs;
-  }
-
-  /** Passes the distinct values of each partition and their count, and returns the total count. */
-  private long mergeRuns(List<LongRun> runs, ObjIntConsumer<long[]> consumer) {
-    long totalCount = 0;
-    for (int partition = 0; partition < LongRun.PARTITION_COUNT; partition++) {
-      int count = deduplicator.mergePartition(runs, partition);
-      consumer.accept(deduplicator.getDistinctValues(), count);
-      totalCount += count;
-    }
-    return totalCount;
-  }
-
-  /** Keeps memory proportional to the distinct values and not to the input. */
-  private void compactIfGrown() {
-    Overflow state = getOverflow();
-    if (state.runValueCount >= state.nextSampleValueCount) {
-      compactIfRepeated(6);
-      state.nextSampleValueCount = 2 * state.runValueCount;
-    }
-  }
-
-  /**
-   * Removes the duplicates in the runs if a sample has each value more than {@code minRepeats}
-   * times.
-   */
-  private void compactIfRepeated(int minRepeats) {
-    List<LongRun> runs = openRuns();
-    int first = runs.stream().mapToInt(LongRun::getNextPartition).min().orElseThrow();
-    int end = runs.stream().mapToInt(LongRun::getEndPartition).max().orElseThrow();
-    long sampleCount = deduplicator.mergePartition(runs, first);
-    if (getOverflow().runValueCount <= minRepeats * sampleCount * (end - first)) {
-      return;
-    }
-    LongArrayList pending = new LongArrayList();
-    mergeRuns(
-        removeRuns(),
-        (values, count) -> {
-          if (pending.size() >= MAX_BUFFER_VALUES && count > 0) {
-            addRun(writeRun(pending.elements(), pending.size()));
-            pending.clear();
-          }
-          pending.addElements(pending.size(), values, 0, count);
-        });
-    addRun(writeRun(pending.elements(), pending.size()));
+    LongArrayList values = LongArrayList.wrap(new long[(int) count], 0);
+    source.accept((block, blockCount) -> values.addElements(values.size(), block, 0, blockCount));
+    return values.elements();
   }
 
   /**
@@ -352,7 +231,7 @@ final class LongSet {
    * A second call may move them to another of the three.
    */
   private void consolidateValues() {
-    if ((words.length > 0 || hasRuns()) && !moveToBitmap(0)) {
+    if ((hasBitmap() || hasRuns()) && !moveToBitmap(0)) {
       moveBufferToRun();
     } else if (bufferSize > 1) {
       bufferSize = deduplicator.removeDuplicates(buffer, bufferSize);
@@ -361,39 +240,17 @@ final class LongSet {
 
   /** Returns the {@link LongSection}s of this set. */
   List<ByteRange> serialize(BitmapSorter sorter) {
-    ByteRange gaps = words.length > 0 && moveToBitmap(0) ? null : sortValues(sorter);
+    ByteRange gaps = hasBitmap() && moveToBitmap(0) ? null : sortValues(sorter);
     if (gaps != null) {
       return List.of(gaps);
     }
     consolidateValues();
     if (hasRuns()) {
-      compactIfRepeated(3);
-      return getOverflow().runs;
+      return getOverflow().runs.serialize();
     }
-    if (words.length == 0) {
-      return serializeValues(buffer, bufferSize);
-    }
-    long bitCount = countBits();
-    if (bitCount < (long) Long.BYTES * words.length) {
-      LongGaps writer = new LongGaps(bitCount, (long) Long.SIZE * words.length);
-      readBits(writer::appendValues);
-      return List.of(writer.buildSection());
-    }
-    // An unused margin may lie beyond the range of long.
-    int start = 0;
-    int end = words.length;
-    while (words[start] == 0) {
-      start++;
-    }
-    while (words[end - 1] == 0) {
-      end--;
-    }
-    ByteRange section = LongSection.BITMAP.allocate((end - start + 1L) * Long.BYTES);
-    LongSection.putLong(section, 0, firstWord + start);
-    for (int word = start; word < end; word++) {
-      LongSection.putLong(section, word - start + 1, words[word]);
-    }
-    return List.of(section);
+    return hasBitmap()
+        ? List.of(getOverflow().bitmap.serialize())
+        : serializeValues(buffer, bufferSize);
   }
 
   /** Returns the buffer and the runs as {@link LongGaps}, or null if they are too sparse. */
@@ -403,12 +260,12 @@ final class LongSet {
     }
     extendBoundsToBuffer();
     Overflow state = getOverflow();
-    long count = state.runValueCount + bufferSize;
+    long count = state.runs.getEstimatedValueCount() + bufferSize;
     if (!sorter.beginValues(count, state.min, state.max)) {
       return null;
     }
     sorter.addValues(buffer, bufferSize);
-    readRuns(openRuns(), sorter::addValues);
+    state.runs.readValues(sorter::addValues);
     return sorter.drainValues(count, deduplicator.getBlock());
   }
 
@@ -417,26 +274,25 @@ final class LongSet {
       return List.of();
     }
     return List.of(
-        count < MIN_RUN_VALUES ? LongSection.writeValues(values, count) : writeRun(values, count));
+        count < MIN_RUN_VALUES
+            ? LongSection.writeValues(values, count)
+            : LongRun.writeRun(values, count));
   }
 
   long countValues() {
     consolidateValues();
-    return hasRuns() ? countRunValues() : countBits() + bufferSize;
-  }
-
-  private long countRunValues() {
-    return mergeRuns(openRuns(), (_, _) -> {});
+    if (hasRuns()) {
+      return getOverflow().runs.countDistinctValues();
+    }
+    return hasBitmap() ? getOverflow().bitmap.countValues() : bufferSize;
   }
 
   long[] listValues() {
     consolidateValues();
-    if (!hasRuns()) {
-      return words.length > 0 ? listBits() : Arrays.copyOf(buffer, bufferSize);
+    if (hasRuns()) {
+      LongRuns runs = getOverflow().runs;
+      return collectValues(runs.countDistinctValues(), runs::readDistinctValues);
     }
-    LongArrayList values = allocateList(countRunValues());
-    mergeRuns(
-        openRuns(), (distinct, count) -> values.addElements(values.size(), distinct, 0, count));
-    return values.elements();
+    return hasBitmap() ? listBitmapValues() : Arrays.copyOf(buffer, bufferSize);
   }
 }
