@@ -37,7 +37,7 @@ record NodeMerge(HeldResults results, RpcClient client, QueryContext context) {
       context.getMemory().reserveBytes((long) Float.BYTES * layout.bucketCount());
       BucketBounds bounds = new BucketBounds(layout.bucketCount());
       return mergeSources(
-          request.sources(), null, bounds::addSerialized, () -> List.of(bounds.serialize(true)));
+          request.sources(), null, bounds::addSerialized, () -> List.of(bounds.serializeSums()));
     }
     try (PartialMerger merger =
         new PartialMerger((ScanOutput.Groups) request.layout(), context.getMemory())) {

@@ -60,7 +60,8 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
 
   private final Router router;
   private final DistributedScan scan;
-  private final RemoteResults remoteResults; private final GroupQuery query;
+  private final RemoteResults remoteResults;
+  private final GroupQuery query;
   private final QueryContext context;
   private final boolean splitsByValue;
   private final int partitionCount;
@@ -80,9 +81,11 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
 
   DistributedMerge(Router router, DistributedScan scan, GroupQuery query, QueryContext context) {
     this.router = router;
-    this.scan = scan; remoteResults = scan.getRemoteResults();
+    this.scan = scan;
+    remoteResults = scan.getRemoteResults();
     this.context = context;
-    splitsByValue = remoteResults.hasLargeGroup() && PartialPartitioner.canSplitByValue(query.groups());
+    splitsByValue =
+        remoteResults.hasLargeGroup() && PartialPartitioner.canSplitByValue(query.groups());
     this.query = query;
     partitionCount =
         countPartitions(

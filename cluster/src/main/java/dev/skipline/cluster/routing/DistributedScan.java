@@ -6,7 +6,6 @@ import dev.skipline.cluster.read.ReadProtocol;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.engine.aggregate.PartialPartitioner;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
@@ -19,21 +18,13 @@ import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +99,8 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
 
   @Override
   public boolean acceptsReference(List<ScanTask> tasks, ReadProtocol.Held held) {
-    return mergePolicy != null && (remoteResults.wasUsed() || mergePolicy.prefersRemoteMerge(tasks, held));
+    return mergePolicy != null
+        && (remoteResults.wasUsed() || mergePolicy.prefersRemoteMerge(tasks, held));
   }
 
   @Override
@@ -138,7 +130,12 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
             address,
             ReadProtocol.SCAN,
             new ReadProtocol.ScanRequest(
-                groups, output, context.isPruningEnabled(), mergePolicy == null ? ReadProtocol.MAX_INLINE_BYTES : mergePolicy.getMaxInlineBytes()),
+                groups,
+                output,
+                context.isPruningEnabled(),
+                mergePolicy == null
+                    ? ReadProtocol.MAX_INLINE_BYTES
+                    : mergePolicy.getMaxInlineBytes()),
             Dispatcher.REQUEST_TIMEOUT);
   }
 
@@ -176,7 +173,9 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     for (RemoteResult result : remoteResults.listResults()) {
       result.tasks().forEach(task -> remoteChunks[task.resultGroup()] += task.chunks().length);
     }
-    checkState(Arrays.equals(remainingChunks, remoteChunks), "replies do not cover every planned chunk exactly once");
+    checkState(
+        Arrays.equals(remainingChunks, remoteChunks),
+        "replies do not cover every planned chunk exactly once");
   }
 
   /** Returns whether it has replaced the held results by partials or by new scans. */
@@ -190,7 +189,8 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
         || (layout instanceof ScanOutput.Groups groups && router.isWideGrouping(groups))) {
       return false;
     }
-    List<Partial> combined = new PartialCombiner(router, layout, remoteResults.listResults()).combinePartials(context);
+    List<Partial> combined =
+        new PartialCombiner(router, layout, remoteResults.listResults()).combinePartials(context);
     if (combined == null && layout instanceof ScanOutput.GroupBounds) {
       repeatLostScans(null, true);
       return true;
@@ -199,7 +199,8 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
       return false;
     }
     partials.addAll(combined);
-    remoteResults.discardResults(_ -> true)
+    remoteResults
+        .discardResults(_ -> true)
         .forEach(task -> remainingChunks[task.resultGroup()] -= task.chunks().length);
     return true;
   }
@@ -221,7 +222,8 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   }
 
   RemoteResults getRemoteResults() {
- return remoteResults; }
+    return remoteResults;
+  }
 
   /**
    * Scans again the chunks of the held result {@code lostResultId} and of those on unresponsive
@@ -229,7 +231,9 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
    * them and no result is held any more.
    */
   void repeatLostScans(@Nullable UUID lostResultId, boolean throughBroker) {
-    if (throughBroker) { mergePolicy = null; }
+    if (throughBroker) {
+      mergePolicy = null;
+    }
     dispatcher.addTasks(
         remoteResults.discardResults(result ->
             throughBroker

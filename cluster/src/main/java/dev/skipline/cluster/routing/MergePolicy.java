@@ -1,44 +1,16 @@
 package dev.skipline.cluster.routing;
 
 import dev.skipline.cluster.read.ReadProtocol;
-import dev.skipline.cluster.rpc.NodeAddress;
-import dev.skipline.core.filter.Filter;
-import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialPartitioner;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.engine.plan.ScanResult;
-import dev.skipline.engine.plan.ScanStatistics;
-import dev.skipline.engine.plan.SegmentScan;
-import dev.skipline.planner.access.GroupQuery;
-import dev.skipline.planner.access.ScanStream;
 import dev.skipline.planner.access.ScanTask;
-import dev.skipline.planner.database.QueryContext;
-import dev.skipline.planner.database.QueryStatistics;
-import dev.skipline.planner.database.QueryStatistics.Counter;
-import dev.skipline.storage.part.Part;
-import dev.skipline.storage.part.StoredFile;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of a scan's partials stay on the storage nodes to be merged there.
  *
- * @param layout the {@code Groups} or {@code GroupBounds} under which partials of {@code output} merge
+ * @param layout the {@code Groups} or {@code GroupBounds} under which partials of {@code output}
+ *     merge
  * @param maxSourceCount the most nodes that may reply
  * @param rowCount the rows of all tasks
  */
@@ -95,6 +67,7 @@ record MergePolicy(ScanOutput output, ScanOutput layout, int maxSourceCount, lon
 
   /** Whether the partials are bucket bounds or the values of distinct counts. */
   private boolean isReducible() {
-    return !(layout instanceof ScanOutput.Groups groups) || PartialPartitioner.canSplitByValue(groups);
+    return !(layout instanceof ScanOutput.Groups groups)
+        || PartialPartitioner.canSplitByValue(groups);
   }
 }

@@ -158,7 +158,8 @@ final class PartialCombiner implements Dispatcher.Protocol<PartialCombiner.Bundl
   private boolean isOutputTooLarge() {
     LongSummaryStatistics sizes =
         bundles.stream().mapToLong(bundle -> bundle.outputBytes).summaryStatistics();
-    if (sizes.getMax() > MAX_COMBINED_BYTES) { recordWideGrouping();
+    if (sizes.getMax() > MAX_COMBINED_BYTES) {
+      recordWideGrouping();
       return true;
     }
     return sizes.getSum() > maxOutputBytes;
@@ -176,12 +177,19 @@ final class PartialCombiner implements Dispatcher.Protocol<PartialCombiner.Bundl
   /** Accepting a reference ends the attempt. */
   @Override
   public boolean acceptsReference(List<Bundle> tasks, ReadProtocol.Held held) {
-    Bundle bundle = tasks.getFirst(); bundle.outputBytes = held.sumBytes();
-boolean isTooLarge = isOutputTooLarge();
-if (isTooLarge && 2 * bundle.outputBytes > bundle.inputBytes) { recordWideGrouping(); }
-return isTooLarge; }
+    Bundle bundle = tasks.getFirst();
+    bundle.outputBytes = held.sumBytes();
+    boolean isTooLarge = isOutputTooLarge();
+    if (isTooLarge && 2 * bundle.outputBytes > bundle.inputBytes) {
+      recordWideGrouping();
+    }
+    return isTooLarge;
+  }
 
-private void recordWideGrouping() { if (layout instanceof ScanOutput.Groups groups) { router.recordWideGrouping(groups); }
+  private void recordWideGrouping() {
+    if (layout instanceof ScanOutput.Groups groups) {
+      router.recordWideGrouping(groups);
+    }
   }
 
   /** The candidate nodes stand in for the replicas of a file. */

@@ -1,38 +1,18 @@
 package dev.skipline.cluster.routing;
 
 import dev.skipline.cluster.read.ReadProtocol;
-import dev.skipline.cluster.rpc.NodeAddress;
-import dev.skipline.core.filter.Filter;
-import dev.skipline.core.vector.Batch;
-import dev.skipline.engine.aggregate.PartialPartitioner;
-import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.engine.plan.ScanResult;
-import dev.skipline.engine.plan.ScanStatistics;
-import dev.skipline.engine.plan.SegmentScan;
-import dev.skipline.planner.access.GroupQuery;
-import dev.skipline.planner.access.ScanStream;
 import dev.skipline.planner.access.ScanTask;
-import dev.skipline.planner.database.QueryContext;
-import dev.skipline.planner.database.QueryStatistics;
-import dev.skipline.planner.database.QueryStatistics.Counter;
-import dev.skipline.storage.part.Part;
-import dev.skipline.storage.part.StoredFile;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**

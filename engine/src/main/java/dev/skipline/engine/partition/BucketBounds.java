@@ -26,8 +26,15 @@ public final class BucketBounds {
   /** Weights are integers, so no used bucket has a lower level. */
   private static final int MIN_LEVEL = toLevel(1);
 
-  /** A one-byte <i>code</i> rounds a bound below 2^31 up by at most an eighth. */
-  private static final int LEVELS_PER_CODE = 16;
+  private static final int MAX_LEVEL = toLevel(Float.POSITIVE_INFINITY);
+
+  /** A one-byte <i>code</i> with this step rounds a bound below 2^31 up by at most an eighth. */
+  private static final int COARSE_STEP_BITS = 4;
+
+  /** Rounds by at most 1/32, but spans only a factor of 2^8. */
+  private static final int FINE_STEP_BITS = 2;
+
+  private static final int LEVELS_PER_DOUBLING = toLevel(2) - MIN_LEVEL;
 
   private static final int ESCAPE_CODE = 255;
 
@@ -80,15 +87,35 @@ public final class BucketBounds {
     }
   }
 
+  /** Serializes the bounds of one scan, which differ widely. */
+  public Batch serialize() {
+    return serializeLevels(MIN_LEVEL, COARSE_STEP_BITS);
+  }
+
   /**
-   * Returns one TEXT value: the flag {@code isPrecise}, and for every 64 buckets a mask of the used
-   * ones, then their codes. The level follows an escape code, or replaces the code if the flag is
-   * set.
+   * Serializes sums of serialized bounds, which are rounded already but vary less. Those below an
+   * eighth of the geometric mean are raised to it.
    */
-  public Batch serialize(boolean isPrecise) {
+  public Batch serializeSums() {
+    long levelSum = 0;
+    int usedCount = 0;
+    for (float bound : bounds) {
+      levelSum += toLevel(bound);
+      usedCount += bound > 0 ? 1 : 0;
+    }
+    int meanLevel = (int) (levelSum / Math.max(1, usedCount));
+    return serializeLevels(
+        Math.max(MIN_LEVEL, meanLevel - 3 * LEVELS_PER_DOUBLING), FINE_STEP_BITS);
+  }
+
+  /**
+   * Returns one TEXT value: a long with the level of code 0 and the step, and for every 64 buckets
+   * a mask of the used ones, then their codes. The level follows an escape code.
+   */
+  private Batch serializeLevels(int baseLevel, int stepBits) {
     byte[] bytes = new byte[bounds.length / 2];
-    int offset = 0;
-    bytes[offset++] = (byte) (isPrecise ? 1 : 0);
+    LittleEndian.putLong(bytes, 0, (long) stepBits << Integer.SIZE | baseLevel);
+    int offset = Long.BYTES;
     for (int first = 0; first < bounds.length; first += Long.SIZE) {
       bytes = ByteArrays.grow(bytes, offset + Long.BYTES + 3 * Long.SIZE);
       long usedMask = findUsedBuckets(first);
@@ -96,11 +123,9 @@ public final class BucketBounds {
       offset += Long.BYTES;
       for (long mask = usedMask; mask != 0; mask &= mask - 1) {
         int level = toLevel(bounds[first + Long.numberOfTrailingZeros(mask)]);
-        int code = Math.min(Math.ceilDiv(level - MIN_LEVEL, LEVELS_PER_CODE), ESCAPE_CODE);
-        if (!isPrecise) {
-          bytes[offset++] = (byte) code;
-        }
-        if (isPrecise || code == ESCAPE_CODE) {
+        int code = Math.clamp(-((baseLevel - level) >> stepBits), 0, ESCAPE_CODE);
+        bytes[offset++] = (byte) code;
+        if (code == ESCAPE_CODE) {
           bytes[offset++] = (byte) level;
           bytes[offset++] = (byte) (level >> Byte.SIZE);
         }
@@ -124,13 +149,16 @@ public final class BucketBounds {
     TextVector value = (TextVector) serialized.getColumn(0);
     byte[] bytes = value.bytes();
     int offset = value.starts()[0];
-    boolean isPrecise = bytes[offset++] != 0;
+    long header = LittleEndian.getLong(bytes, offset);
+    offset += Long.BYTES;
+    int baseLevel = (int) header;
+    int stepBits = (int) (header >>> Integer.SIZE);
     for (int first = 0; first < bounds.length; first += Long.SIZE) {
       long usedMask = LittleEndian.getLong(bytes, offset);
       offset += Long.BYTES;
       for (long mask = usedMask; mask != 0; mask &= mask - 1) {
-        int code = isPrecise ? ESCAPE_CODE : Byte.toUnsignedInt(bytes[offset++]);
-        int level = MIN_LEVEL + code * LEVELS_PER_CODE;
+        int code = Byte.toUnsignedInt(bytes[offset++]);
+        int level = Math.min(baseLevel + (code << stepBits), MAX_LEVEL);
         if (code == ESCAPE_CODE) {
           level = Byte.toUnsignedInt(bytes[offset]) | bytes[offset + 1] << Byte.SIZE;
           offset += Short.BYTES;
@@ -142,7 +170,7 @@ public final class BucketBounds {
 
   /** Returns a weight that the group of the given {@code rank} probably exceeds. */
   public double estimateThreshold(int rank) {
-    int[] countsByLevel = new int[toLevel(Float.POSITIVE_INFINITY) + 1];
+    int[] countsByLevel = new int[MAX_LEVEL + 1];
     for (float bound : bounds) {
       countsByLevel[toLevel(bound)]++;
     }

@@ -55,6 +55,6 @@ final class BucketBoundsBuilder implements ResultBuilder {
 
   @Override
   public synchronized List<Batch> buildResult(ChunkReader reader, SegmentSource segments) {
-    return total == null ? List.of() : List.of(total.serialize(false));
+    return total == null ? List.of() : List.of(total.serialize());
   }
 }

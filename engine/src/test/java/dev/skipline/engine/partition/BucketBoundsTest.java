@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skipline.core.vector.LongVector;
 import java.util.BitSet;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class BucketBoundsTest {
@@ -26,12 +27,33 @@ class BucketBoundsTest {
       }
       BucketBounds bounds = new BucketBounds(BUCKET_COUNT);
       bounds.addRows(hashes, LongVector.of(weights), 0);
-      total.addSerialized(bounds.serialize(source % 4 == 0));
+      total.addSerialized(bounds.serialize());
     }
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
       double sum = (double) sums[bucket];
       assertThat(isSelected(total, sum, bucket)).isTrue();
       assertThat(isSelected(total, 1.13 * sum, bucket)).isFalse();
+    }
+  }
+
+  @Test
+  void serializedSumsAreUpperBoundsAndTightNearTheMean() {
+    Random random = new Random(1);
+    long[] hashes = LongStream.range(0, BUCKET_COUNT).map(bucket -> bucket << 44).toArray();
+    long[] weights = random.longs(BUCKET_COUNT, 5000, 20_000).toArray();
+    weights[0] = 1;
+    weights[1] = Long.MAX_VALUE;
+    BucketBounds bounds = new BucketBounds(BUCKET_COUNT);
+    boolean[] nulls = new boolean[BUCKET_COUNT];
+    nulls[2] = true;
+    bounds.addRows(hashes, new LongVector(BUCKET_COUNT, weights, nulls), Float.POSITIVE_INFINITY);
+    BucketBounds total = new BucketBounds(BUCKET_COUNT);
+    total.addSerialized(bounds.serializeSums());
+    assertThat(isSelected(total, Double.POSITIVE_INFINITY, 2)).isTrue();
+    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+      assertThat(isSelected(total, (double) weights[bucket], bucket)).isTrue();
+      assertThat(isSelected(total, 1.04 * (double) weights[bucket], bucket))
+          .isEqualTo(bucket == 0 || bucket == 2);
     }
   }
 
