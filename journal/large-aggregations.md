@@ -107,12 +107,19 @@ To measure this on one machine, a temporary patch sent every four chunks as a re
 
 The broker's mean CPU fell from 107 to 60 ms. Where the network is free, as here, this is a loss (mean latency 224 to 279 ms), so scans with fewer than 16 sources keep the old limits.
 
+Two later steps, measured the same way:
+
+- Combined bounds were sent in two bytes, so as not to be rounded twice. One byte on a finer scale around their geometric mean cut the top callees from 29 to 17 MB and the top subscribers from 11 to 7 MB.
+- Other groupings are held too if they exceed 48 MiB in all and 2 bytes per scanned row. That is the full plan after a failed top-N, as when every sum is 0, which sent 41 MB. The class's mean fell from 3.7 to 2.8 MB, and with the first step to 2.1 MB.
+
+Dashboards' partials still go straight to the broker. Combining them would cut its traffic but add a round trip to short queries, and I could not measure that trade-off on one machine.
+
 ### Tens of millions of groups
 
 On the same processes, with 900 MB heaps, no node died. 100 million groups of `call_id` and its distinct count succeeded; wide keys and a sketch per subscriber failed with 53200. Two defects showed:
 
-- `HAVING` ran above the scan, so finding duplicate call IDs exceeded the broker's memory. It is now applied to each merged partition.
-- An ungrouped median put 800 MB in one partition, and 16 unreserved fetches exhausted the merging node's heap. A fetch above 2 MiB now needs a reservation.
+- `HAVING` ran above the scan, so finding duplicate call IDs exceeded the broker's memory. It is now applied to each merged partition: that query over 100 million groups takes 4.5 s and sends the broker 0.2 MB.
+- An ungrouped median put 800 MB in one partition, and 16 unreserved fetches exhausted the merging node's heap. A fetch above 2 MiB now needs a reservation, and the query fails with 53200 before it allocates.
 
 ## Garbage collectors
 
