@@ -113,3 +113,30 @@ tunnels took a core of its four. Storage processes used about 40% of their core.
 ## Power loss
 
 On 36 machines, all nodes lost power, and with it their unsynced writes, about a second after the last of four loads was acknowledged. They restarted unattended with all 37,532 rows.
+
+## 3 billion rows with the shared cache
+
+600 queries/s for 10 minutes (storage nodes a3271f2, brokers with the excess penalty of routing.md): no error, 90
+CPU ms per query instead of 264, short p99 142 ms instead of 354, months and quarters 261 ms instead of 7.3 s. One
+target was missed: the busiest broker was at 1.71 times the mean in the worst 10 s (1.32 in the median window),
+at half a core. Distinct counts were then merged on the broker, and a few of them fill a window.
+
+All nodes were then killed and restarted together at b23e026, where storage nodes merge distinct values
+(large-aggregations.md). The first 30 s at 200 queries/s were very slow: 12 s at the median and 66 timeouts on one
+of two drivers, with a cold JIT, an empty shared cache and TLS handshakes between all pairs of one-core nodes. The
+next 30 s had no error.
+
+| Queries/s, 25 s each | Short p99, ms | Distinct counts and large groupings, p99, ms | Busiest broker: run; worst 10 s |
+|---|---|---|---|
+| 1,500 | 275 | 2,230 | 1.14; 1.23 |
+| 1,800 | 261 | 1,804 | 1.17; 1.24 |
+| 2,100 | 334 | 1,981 | 1.15; 1.22 |
+| 2,400 | 464 | 2,838 | 1.17; 1.26 |
+| 6,300 | 3,450 a second completed, the rest refused after 121 ms at p50 and 1.4 s at p99 | | 1.06; 1.10 |
+| 600, directly after | 155 | 776 | 1.17; 1.21 |
+| 3,000, for 15 s, with a load | 2,760 a second completed, 6% refused | | 1.11 |
+
+A run at 9,000 queries/s is void: a driver waits for its load before it changes the rate, so the two drivers were
+in different intervals. The load itself took 37 s under overload, and committed. The same offset mixed the rates
+with caches off: 600 alone met every limit (230 CPU ms per query), about 750 did too, and at about 1,050 some 0.2%
+were refused.
