@@ -53,20 +53,34 @@ Binding and optimizing took 13%, too little to justify a plan cache and its inva
 
 ## Export
 
-A million rows of 40 columns (260 MB as CSV), at load average 90 to 115, three runs each:
+A million rows of 40 columns first cost the broker about 80 ns per value. Half was text formatting, mostly of
+integers, and a fifth was walking 40 column arrays row by row; the socket took 5%. `skipline sql` was slowest,
+because every value became a string, and in a table went through a regular expression.
 
-| Path | Broker CPU, s | Elapsed, s |
-|---|---|---|
-| `SELECT`, text format, read by pgbench | 3.3, 3.6, 3.0 | 8.2, 9.3, 6.1 |
-| `COPY … TO STDOUT CSV`, psql | 4.5, 4.2, 4.2 | 6.2, 5.6, 5.5 |
-| HTTP JSON, curl | 4.7, 4.4, 4.3 | 6.1, 5.7, 5.9 |
-| `skipline sql --format csv` | 3.5, 3.4, 3.1 | 12.5, 19.8, 11.1 |
+- The broker now formats a cache-sized block column by column, in one loop per type, and assembles rows from that
+  text (48b9b94).
+- `skipline sql` prints the bytes that it receives (48b9b94 for CSV, 7c5ce44 for tables and JSON).
 
-That is about 80 ns per value, on one thread. Half is text formatting, mostly of integers, and a fifth
-is walking 40 column arrays row by row; the socket takes 5%. Only floating-point values and unconstrained
-numerics allocate. Formatting batches on several threads would shorten one export but save no CPU, and
-was not tried. `skipline sql` is slowest because pgjdbc creates a string per value and the client and
-broker take turns on each batch of 10,000 rows; it also accepts `COPY … TO STDOUT`.
+Commit 681ed83 against b4df2e5, alternately, by the method in [performance.md](../docs/performance.md#export). The
+middle column is a separate series of three runs with the old client and the new broker.
+
+| Seconds | Before | Broker's change alone | Both | Broker CPU s, before and after |
+|---|---|---|---|---|
+| `COPY TO`, psql | 4.4, 4.1, 4.5 | | 2.2, 2.4, 1.7 | 4.1–4.9; 1.4–2.2 |
+| HTTP | 5.2, 6.4, 5.3 | | 3.2, 2.3, 2.8 | 5.4–6.6; 2.0–2.8 |
+| pgjdbc | 5.4, 5.8, 6.3 | | 4.1, 3.8, 4.0 | 3.5–4.5; 1.7 |
+| pgbench | 5.2, 5.7, 4.8 | | 4.9, 6.3, 4.0 | 3.1–3.4; 1.5–4.1 |
+| psycopg | 6.1, 5.4, 7.0 | | 5.3, 5.8, 4.9 | 3.8–5.2; 1.6–1.7 |
+| `skipline sql`, CSV | 7.7, 8.6, 7.9 | 7.9, 8.1, 7.0 | 4.5, 4.5, 4.7 | 3.1–4.2; 1.7–1.8 |
+| `skipline sql`, JSON | 8.1, 9.1, 8.9 | 7.9, 7.3, 7.1 | 5.8, 5.3, 5.6 | 3.6–4.2; 1.6–1.9 |
+| `skipline sql`, table | 9.8, 11.5, 12.1 | 10.7, 9.6, 9.9 | 5.8, 5.4, 5.7 | 3.2–4.0; 1.6–1.8 |
+
+pgbench was the first to ask each broker for DataRow messages, so its runs include compilation. With a warm broker
+it took 4.1, 4.0 and 4.2 s.
+
+Every driver is now limited by its own CPU. pgjdbc takes 60% of the samples of `skipline sql --format csv`, which
+is about as fast as pgbench, a client that discards the values. Formatting on several threads would shorten a
+`COPY` but save no CPU, and was not tried.
 
 ## Checking against PostgreSQL
 

@@ -22,7 +22,7 @@ Segments are memory-mapped, yet no damaged byte may reach an answer and no damag
 | The same through per-chunk filters | 34,845 | 2,374 | 119 |
 | 81 towers, 8 columns | 5,971 | 1,677 | 34 |
 
-Latency followed only in the third case (55 to 16 ms). The others varied between 5 and 19 ms with the load on the shared disk. The reads of a lookup are serial, about two per column; issuing them in parallel has not been tried.
+Latency followed only in the third case (55 to 16 ms). The others varied between 5 and 19 ms with the load on the shared disk. These reads were serial, about two per column. [cold-reads.md](cold-reads.md) has the later design, which also replaced the sampling of evictions above.
 
 ## A bug that the property tests found
 
