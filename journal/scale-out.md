@@ -140,3 +140,7 @@ A run at 9,000 queries/s is void: a driver waits for its load before it changes 
 in different intervals. The load itself took 37 s under overload, and committed. The same offset mixed the rates
 with caches off: 600 alone met every limit (230 CPU ms per query), about 750 did too, and at about 1,050 some 0.2%
 were refused.
+
+The faults of docs/capacity.md then ran in one 350 s run at 600 queries/s: 210,285 queries, and the only 220
+errors were the 220 connections of the killed broker. The zone outage, which had failed 50 queries before, failed
+none. A load that was running when the zone was cut off took 61 s and committed only after the outage.
