@@ -51,14 +51,14 @@ wasted much less; that was not measured. This disk is also fast, so latency gain
 | p99 beside the scans, ms | 20, 19, 22 | 25, 17, 18 |
 | Scans completed | 61, 53, 56 | 85, 89, 102 |
 
-Short queries were expected to suffer under the old code, and did not: the scheduler already had spare threads for
-them, and a fault on this disk takes only milliseconds. They are as fast as before beside 60% more scans.
+Short queries were expected to suffer under the old code, and did not, probably because the scheduler already had
+spare threads for them and this disk reads 8 MiB in 4 ms. They are as fast as before beside 60% more scans.
 
 ## A leak that came with it
 
 The first direct reads went into a heap buffer. For those the JDK takes a temporary aligned buffer, and discards
 its cached one without freeing it unless that happens to be aligned. The scrubber runs continuously, and the leak
-killed about 45 of 300 storage nodes in a scale test. No local test had run long enough. Commit 0e7f78e supplies
+killed about 45 of 300 storage nodes in a scale test. Commit 0e7f78e supplies
 an aligned buffer, and `DirectReadMemoryTest` checks native memory.
 
 ## Limits

@@ -71,6 +71,9 @@ ZGC has by far the shortest pauses at the same CPU. It has no compressed referen
 fewer entries, and it was not measured on one core, where the JVM selects Serial and collection took
 under 2% of the CPU in the first two tables.
 
+Brokers have used ZGC since 0d335cd. In a later run, G1 paused a broker for 70 to 110 ms at a time and
+once for 551 ms, which alone exceeds the p99 target of 100 ms. The other roles keep the JVM's default.
+
 `G1HeapRegionSize=8m` came earlier: with the 1 MB regions of a 1.6 GB heap, a chunk's 512 KB column
 array is humongous, and concurrent marking took about 28% of a storage node's CPU during loads.
 
