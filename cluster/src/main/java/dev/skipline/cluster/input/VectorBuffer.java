@@ -64,9 +64,7 @@ public final class VectorBuffer {
     return codes;
   }
 
-  /**
-   * Returns {@link ShortCodes} for the values of one page or slice, before its NULLs are inserted.
-   */
+  /** Returns {@link ShortCodes} for the values of one page or slice. */
   public byte[] getValueCodes(int count) {
     valueCodes = ByteArrays.grow(valueCodes, ShortCodes.computeCapacity(count));
     return valueCodes;
@@ -109,29 +107,20 @@ public final class VectorBuffer {
     };
   }
 
-  /** Returns the rows {@code rows[from..from + count)} of {@code source}, backed by this buffer. */
-  public Vector selectRows(Vector source, int[] rows, int from, int count) {
-    boolean[] sourceNulls = source.nulls();
-    boolean[] selectedNulls =
-        sourceNulls == null ? null : selectNulls(sourceNulls, rows, from, count);
-    return selectValues(source, rows, from, count, selectedNulls);
-  }
-
-  /** Does the same with {@code selectedNulls} in place of the source's NULL flags. */
-  public Vector selectValues(
-      Vector source, int[] rows, int from, int count, boolean @Nullable [] selectedNulls) {
+  /** Returns {@code rows[from..from + count)} of {@code source}, none of which may be NULL. */
+  Vector selectValues(Vector source, int[] rows, int from, int count) {
     return switch (source) {
       case LongVector vector ->
-          new LongVector(count, selectLongs(vector.values(), rows, from, count), selectedNulls);
+          new LongVector(count, selectLongs(vector.values(), rows, from, count), null);
       case DoubleVector vector ->
-          new DoubleVector(count, selectDoubles(vector.values(), rows, from, count), selectedNulls);
+          new DoubleVector(count, selectDoubles(vector.values(), rows, from, count), null);
       case TextVector vector ->
           new TextVector(
               count,
               vector.bytes(),
               selectInts(vector.starts(), rows, from, count, getStarts(count)),
               selectInts(vector.ends(), rows, from, count, getEnds(count)),
-              selectedNulls);
+              null);
       case ObjectVector _ -> throw new IllegalArgumentException("object vectors are not stored");
     };
   }
@@ -153,14 +142,6 @@ public final class VectorBuffer {
   }
 
   private static int[] selectInts(int[] source, int[] rows, int from, int count, int[] selected) {
-    for (int i = 0; i < count; i++) {
-      selected[i] = source[rows[from + i]];
-    }
-    return selected;
-  }
-
-  private boolean[] selectNulls(boolean[] source, int[] rows, int from, int count) {
-    boolean[] selected = getNulls(count);
     for (int i = 0; i < count; i++) {
       selected[i] = source[rows[from + i]];
     }

@@ -1,5 +1,6 @@
 package dev.skipline.cluster.write;
 
+import dev.skipline.cluster.input.DenseColumn;
 import dev.skipline.cluster.input.CodedColumn;
 import dev.skipline.cluster.input.ColumnSource;
 import dev.skipline.cluster.input.PackedBits;
@@ -38,9 +39,20 @@ final class PackedSource implements ColumnSource {
 
   @Override
   public @Nullable Vector readColumn(Column column, VectorBuffer buffer) {
+    return indexesByColumnId.containsKey(column.id()) ? unpackValues(column, null, buffer) : null;
+  }
+
+  @Override
+  public DenseColumn readDense(Column column, VectorBuffer buffer) {
     if (!indexesByColumnId.containsKey(column.id())) {
-      return null;
+      return ColumnSource.super.readDense(column, buffer);
     }
+    Validity validity = new Validity(rowCount);
+    return new DenseColumn(validity, unpackValues(column, validity, buffer));
+  }
+
+  /** Leaves the NULLs out of the result, and in {@code validity}, unless that is null. */
+  private Vector unpackValues(Column column, @Nullable Validity validity, VectorBuffer buffer) {
     Representation representation = column.type().getRepresentation();
     long[] words = buffer.getLongs(rowCount);
     boolean[] nulls = buffer.getNulls(rowCount);
@@ -50,29 +62,28 @@ final class PackedSource implements ColumnSource {
             parts.stream().mapToLong(part -> part.header().textLength()).sum()
                 + PackedBits.PADDING_BYTES);
     boolean hasNulls = false;
-    int firstRow = 0;
+    int count = 0;
     int textLength = 0;
     for (SliceColumn part : parts) {
       int valueCount = part.header().valueCount();
-      part.unpackNumbers(words, firstRow);
+      part.unpackNumbers(words, count);
       if (representation == Representation.TEXT) {
-        part.resolveRanges(text, textLength, words, firstRow);
+        part.resolveRanges(text, textLength, words, count);
         textLength += part.header().textLength();
       } else if (representation == Representation.DOUBLE) {
-        part.decodeDoubles(words, firstRow);
+        part.decodeDoubles(words, count);
       }
-      hasNulls |= valueCount < part.rowCount();
-      PackedBits.insertNulls(
-          words,
-          valueCount,
-          part.bytes(),
-          part.getValidityOffset(),
-          nulls,
-          firstRow,
-          part.rowCount());
-      firstRow += part.rowCount();
+      if (validity != null) {
+        part.appendValidity(validity);
+        count += valueCount;
+      } else {
+        hasNulls |= valueCount < part.rowCount();
+        PackedBits.insertNulls(
+            words, valueCount, part.bytes(), part.getValidityOffset(), nulls, count, part.rowCount());
+        count += part.rowCount();
+      }
     }
-    return buffer.convertWords(representation, words, rowCount, hasNulls ? nulls : null);
+    return buffer.convertWords(representation, words, count, hasNulls ? nulls : null);
   }
 
   @Override

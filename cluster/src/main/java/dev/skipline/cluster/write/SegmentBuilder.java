@@ -1,10 +1,11 @@
 package dev.skipline.cluster.write;
 
+import dev.skipline.cluster.input.DenseColumn;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import dev.skipline.cluster.catalog.state.StorageNodeInfo;
-import dev.skipline.cluster.input.CodeSelection;
+import dev.skipline.cluster.input.RowPermutation;
 import dev.skipline.cluster.input.CodedColumn;
 import dev.skipline.cluster.input.ColumnSource;
 import dev.skipline.cluster.input.ShortCodes;
@@ -37,7 +38,6 @@ final class SegmentBuilder {
   private final ProjectionLayout layout;
   private final ColumnSource source;
   private final VectorBuffer columnBuffer = new VectorBuffer();
-  private final VectorBuffer chunkBuffer = new VectorBuffer();
 
   SegmentBuilder(WorkerSession session, BuildRequest request, List<PackedRows> slices) {
     this.session = session;
@@ -68,10 +68,10 @@ final class SegmentBuilder {
         closer.register(writer::close);
         writers.add(writer);
       }
-      CodeSelection selection = new CodeSelection(order);
+      RowPermutation permutation = new RowPermutation(order);
       for (int column = 0; column < layout.columns().size(); column++) {
         session.checkOpen();
-        writeColumn(column, writers, days, selection);
+        writeColumn(column, writers, days, permutation);
       }
       return finishSegments(writers, days, order);
     }
@@ -81,26 +81,23 @@ final class SegmentBuilder {
       int columnIndex,
       List<SegmentWriter> writers,
       List<TimeBuckets.Day> days,
-      CodeSelection selection)
+      RowPermutation permutation)
       throws IOException {
     Column column = layout.columns().get(columnIndex);
     CodedColumn codes = readCodes(column);
-    Vector vector = codes == null ? readColumn(column) : codes.entries();
+    DenseColumn values = codes == null ? source.readDense(column, columnBuffer) : null;
     for (int i = 0; i < days.size(); i++) {
       int[] rowCounts = days.get(i).chunkRowCounts();
       SegmentWriter writer = writers.get(i);
       for (int chunk = 0, start = days.get(i).firstRow();
           chunk < rowCounts.length;
           start += rowCounts[chunk++]) {
-        if (codes == null) {
-          writer.writeColumnChunk(
-              columnIndex,
-              chunk,
-              chunkBuffer.selectRows(vector, selection.getRows(), start, rowCounts[chunk]));
-        } else {
-          writer.writeColumnChunk(
-              columnIndex, chunk, selection.decodeValues(codes, start, rowCounts[chunk]));
-        }
+        writer.writeColumnChunk(
+            columnIndex,
+            chunk,
+            values != null
+                ? permutation.selectChunk(values, start, rowCounts[chunk])
+                : permutation.selectChunk(requireNonNull(codes), start, rowCounts[chunk]));
       }
     }
   }
@@ -122,7 +119,7 @@ final class SegmentBuilder {
 
   private long[] readTimes() {
     Column column = request.schema().getColumn(requireNonNull(request.schema().timeColumnId()));
-    return ((LongVector) readColumn(column)).values();
+    return ((LongVector) requireNonNull(source.readColumn(column, columnBuffer))).values();
   }
 
   private @Nullable CodedColumn readCodes(Column column) {
@@ -131,13 +128,7 @@ final class SegmentBuilder {
     }
     byte[] codes = columnBuffer.getCodes(source.getRowCount());
     ShortCodes.fillCodes(codes, 0, source.getRowCount(), 1);
-    Validity validity = new Validity(source.getRowCount());
-    validity.appendRows(source.getRowCount(), source.getRowCount(), new byte[0], 0);
-    return new CodedColumn(validity, codes, LongVector.of(request.writeId()));
-  }
-
-  private Vector readColumn(Column column) {
-    return requireNonNull(source.readColumn(column, columnBuffer));
+    return new CodedColumn(Validity.ofValues(source.getRowCount()), codes, LongVector.of(request.writeId()));
   }
 
   private List<BuiltSegment> finishSegments(
