@@ -21,16 +21,6 @@ public interface ColumnSource {
     return null;
   }
 
-  /** Does the same, but without the NULLs, and also for a column that the source lacks. */
-  default DenseColumn readDense(Column column, VectorBuffer buffer) {
-    Vector vector = readColumn(column, buffer);
-    return vector != null
-        ? DenseColumn.removeNulls(vector)
-        : new DenseColumn(
-            Validity.ofValueRows(getRowCount(), new int[0], 0),
-            new VectorBuffer().convertWords(column.type().getRepresentation(), new long[0], 0, null));
-  }
-
   /** Returns all rows of {@code column} in arrays of their own. */
   default Vector copyColumn(Column column) {
     Vector vector = readColumn(column, new VectorBuffer());

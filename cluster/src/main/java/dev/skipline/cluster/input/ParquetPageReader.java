@@ -72,32 +72,6 @@ final class ParquetPageReader {
     return createValues(rowCount, buffer.getLongs(rowCount));
   }
 
-  /** Decodes all rows of {@code chunks} into {@code validity}, and returns those not NULL. */
-  Values readDense(List<List<ParquetPage>> chunks, Validity validity) throws IOException {
-    long[] words = buffer.getLongs(rowCount);
-    for (List<ParquetPage> pages : chunks) {
-      decoder.clearDictionary();
-      for (ParquetPage page : pages) {
-        if (page.isDictionary()) {
-          readDictionary(page);
-        } else {
-          int valueCount = readPageValues(page, words, validity.getValueCount());
-          validity.appendRows(page.rowCount(), valueCount, decoder.getValidity(), 0);
-        }
-      }
-    }
-    return createValues(validity.getValueCount(), words);
-  }
-
-  /** Stores the page's values, without NULLs, at {@code words[from..)} and returns their count. */
-  private int readPageValues(ParquetPage page, long[] words, int from) throws IOException {
-    int valueCount = openDataPage(page);
-    if (valueCount > 0) {
-      decoder.readValues(page.getEncoding(), words, from, valueCount);
-    }
-    return valueCount;
-  }
-
   private Values createValues(int count, long[] words) {
     return new Values(
         count,
@@ -208,7 +182,10 @@ final class ParquetPageReader {
     int pageRowCount = page.rowCount();
     int capacity = Math.max(rowCount, decodedCount + pageRowCount);
     long[] words = buffer.getLongs(capacity);
-    int valueCount = readPageValues(page, words, decodedCount);
+    int valueCount = openDataPage(page);
+    if (valueCount > 0) {
+      decoder.readValues(page.getEncoding(), words, decodedCount, valueCount);
+    }
     hasNulls |= valueCount < pageRowCount;
     PackedBits.insertNulls(
         words,

@@ -61,11 +61,6 @@ public record ParquetPiece(
     return sources;
   }
 
-  private interface ChunkRead {
-    ParquetPageReader.@Nullable Values readChunks(
-        ParquetPageReader reader, List<List<ParquetPage>> chunks) throws IOException;
-  }
-
   private record RowRange(
       ParquetPiece piece,
       MemorySegment data,
@@ -103,24 +98,6 @@ public record ParquetPiece(
 
     @Override
     public @Nullable CodedColumn readCodes(Column column, VectorBuffer buffer) {
-      Validity validity = new Validity(rowCount);
-      Vector entries =
-          tryReadPiece(column, buffer, (reader, chunks) -> reader.readCodes(chunks, validity));
-      return entries == null ? null : new CodedColumn(validity, buffer.getCodes(rowCount), entries);
-    }
-
-    @Override
-    public DenseColumn readDense(Column column, VectorBuffer buffer) {
-      Validity validity = new Validity(rowCount);
-      Vector values =
-          tryReadPiece(column, buffer, (reader, chunks) -> reader.readDense(chunks, validity));
-      return values == null
-          ? ColumnSource.super.readDense(column, buffer)
-          : new DenseColumn(validity, values);
-    }
-
-    /** Returns null if this range is not the whole piece, or if {@code read} does or fails. */
-    private @Nullable Vector tryReadPiece(Column column, VectorBuffer buffer, ChunkRead read) {
       Integer index = fieldIndexes.get(column.id());
       if (index == null || rowCount < piece.countRows()) {
         return null;
@@ -128,10 +105,14 @@ public record ParquetPiece(
       try {
         List<List<ParquetPage>> chunks = new ArrayList<>();
         listChunks(index, chunks);
-        ParquetPageReader.Values values =
-            read.readChunks(
-                new ParquetPageReader(piece.fields.get(index), 0, rowCount, buffer), chunks);
-        return values == null ? null : convertValues(index, values, buffer);
+        Validity validity = new Validity(rowCount);
+        ParquetPageReader.Values entries =
+            new ParquetPageReader(piece.fields.get(index), 0, rowCount, buffer)
+                .readCodes(chunks, validity);
+        return entries == null
+            ? null
+            : new CodedColumn(
+                validity, buffer.getCodes(rowCount), convertValues(index, entries, buffer));
       } catch (IOException | RuntimeException _) {
         // readColumn reports the error with its row, or succeeds if no row uses a bad entry.
         return null;

@@ -12,24 +12,6 @@ public final class Validity {
     words = new long[rowCapacity / Long.SIZE + 2];
   }
 
-  /** Returns the validity of {@code rowCount} rows that all have a value. */
-  public static Validity ofValues(int rowCount) {
-    Validity validity = new Validity(rowCount);
-    validity.appendRows(rowCount, rowCount, new byte[0], 0);
-    return validity;
-  }
-
-  /** Returns the validity of {@code rowCount} rows of which {@code rows[0..count)} have a value. */
-  static Validity ofValueRows(int rowCount, int[] rows, int count) {
-    Validity validity = new Validity(rowCount);
-    for (int i = 0; i < count; i++) {
-      validity.words[rows[i] >>> 6] |= 1L << rows[i];
-    }
-    validity.rowCount = rowCount;
-    validity.valueCount = count;
-    return validity;
-  }
-
   /** Appends rows. The padded {@code bitmap} is not read if none or all of them have a value. */
   public void appendRows(int addedRowCount, int addedValueCount, byte[] bitmap, int bitmapOffset) {
     for (int first = 0; addedValueCount > 0 && first < addedRowCount; first += Long.SIZE) {

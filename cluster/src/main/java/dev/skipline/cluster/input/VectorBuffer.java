@@ -64,7 +64,9 @@ public final class VectorBuffer {
     return codes;
   }
 
-  /** Returns {@link ShortCodes} for the values of one page or slice. */
+  /**
+   * Returns {@link ShortCodes} for the values of one page or slice, before its NULLs are inserted.
+   */
   public byte[] getValueCodes(int count) {
     valueCodes = ByteArrays.grow(valueCodes, ShortCodes.computeCapacity(count));
     return valueCodes;
@@ -107,20 +109,29 @@ public final class VectorBuffer {
     };
   }
 
-  /** Returns {@code rows[from..from + count)} of {@code source}, none of which may be NULL. */
-  Vector selectValues(Vector source, int[] rows, int from, int count) {
+  /** Returns the rows {@code rows[from..from + count)} of {@code source}, backed by this buffer. */
+  public Vector selectRows(Vector source, int[] rows, int from, int count) {
+    boolean[] sourceNulls = source.nulls();
+    boolean[] selectedNulls =
+        sourceNulls == null ? null : selectNulls(sourceNulls, rows, from, count);
+    return selectValues(source, rows, from, count, selectedNulls);
+  }
+
+  /** Does the same with {@code selectedNulls} in place of the source's NULL flags. */
+  public Vector selectValues(
+      Vector source, int[] rows, int from, int count, boolean @Nullable [] selectedNulls) {
     return switch (source) {
       case LongVector vector ->
-          new LongVector(count, selectLongs(vector.values(), rows, from, count), null);
+          new LongVector(count, selectLongs(vector.values(), rows, from, count), selectedNulls);
       case DoubleVector vector ->
-          new DoubleVector(count, selectDoubles(vector.values(), rows, from, count), null);
+          new DoubleVector(count, selectDoubles(vector.values(), rows, from, count), selectedNulls);
       case TextVector vector ->
           new TextVector(
               count,
               vector.bytes(),
               selectInts(vector.starts(), rows, from, count, getStarts(count)),
               selectInts(vector.ends(), rows, from, count, getEnds(count)),
-              null);
+              selectedNulls);
       case ObjectVector _ -> throw new IllegalArgumentException("object vectors are not stored");
     };
   }
@@ -142,6 +153,14 @@ public final class VectorBuffer {
   }
 
   private static int[] selectInts(int[] source, int[] rows, int from, int count, int[] selected) {
+    for (int i = 0; i < count; i++) {
+      selected[i] = source[rows[from + i]];
+    }
+    return selected;
+  }
+
+  private boolean[] selectNulls(boolean[] source, int[] rows, int from, int count) {
+    boolean[] selected = getNulls(count);
     for (int i = 0; i < count; i++) {
       selected[i] = source[rows[from + i]];
     }

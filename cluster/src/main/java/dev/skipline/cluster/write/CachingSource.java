@@ -1,6 +1,5 @@
 package dev.skipline.cluster.write;
 
-import dev.skipline.cluster.input.DenseColumn;
 import dev.skipline.cluster.input.CodedColumn;
 import dev.skipline.cluster.input.ColumnSource;
 import dev.skipline.cluster.input.VectorBuffer;
@@ -44,12 +43,6 @@ final class CachingSource implements ColumnSource {
     return cached != null || vectorsByColumnId.containsKey(column.id())
         ? cached
         : source.readCodes(column, buffer);
-  }
-
-  @Override
-  public DenseColumn readDense(Column column, VectorBuffer buffer) {
-    Vector cached = vectorsByColumnId.get(column.id());
-    return cached != null ? DenseColumn.removeNulls(cached) : source.readDense(column, buffer);
   }
 
   /** Returns the coded form, if the source has one, in arrays of its own. */

@@ -1,8 +1,6 @@
 package dev.skipline.cluster.write;
 
-import dev.skipline.cluster.input.Validity;
-import dev.skipline.cluster.input.DenseColumn;
-import dev.skipline.cluster.input.RowPermutation;
+import dev.skipline.cluster.input.CodeSelection;
 import dev.skipline.cluster.input.CodedColumn;
 import dev.skipline.cluster.input.ColumnSink;
 import dev.skipline.cluster.input.ColumnSource;
@@ -31,22 +29,26 @@ import org.jspecify.annotations.Nullable;
 final class ColumnPacker {
 
   private static final int SHORT_TEXT_BYTES = 2 * Long.BYTES;
+  private static final int PROBE_COUNT = 2048;
 
   private final VectorBuffer columnBuffer = new VectorBuffer();
   private final VectorBuffer scratch = new VectorBuffer();
   private final BitOutput batchOutput = new BitOutput();
   private final TextDictionary dictionary = new TextDictionary();
+  private long[] validity = {};
+  private int[] valueRows = {};
+
   private char[] entryIds = {};
 
   PackedRows packBatch(Batch batch) {
-    RowPermutation identity = new RowPermutation(Vectors.createSequence(0, batch.rowCount()));
+    int[] rows = Vectors.createSequence(0, batch.rowCount());
     int[] offsets = new int[batch.columns().size()];
     batchOutput.clear();
     for (int column = 0; column < offsets.length; column++) {
       offsets[column] = batchOutput.alignToByte();
-      packDense(DenseColumn.removeNulls(batch.getColumn(column)), identity, batchOutput);
+      packVector(batch.getColumn(column), rows, batchOutput);
     }
-    return new PackedRows(batch.rowCount(), offsets, batchOutput.toPaddedArray());
+    return new PackedRows(rows.length, offsets, batchOutput.toPaddedArray());
   }
 
   /** Packs one column that is given as in {@link ColumnSink}, without a dictionary. */
@@ -82,46 +84,41 @@ final class ColumnPacker {
     };
   }
 
-  /** Appends one column of {@code source} in the order of {@code permutation}. */
-  void packColumn(ColumnSource source, Column column, RowPermutation permutation, BitOutput output) {
+  /** Appends one column of {@code source} in the order of {@code selection}. */
+  void packColumn(ColumnSource source, Column column, CodeSelection selection, BitOutput output) {
     CodedColumn codes = source.readCodes(column, columnBuffer);
     if (codes != null) {
-      packCodes(codes, permutation, output);
+      packCodes(codes, selection, output);
     } else {
-      packDense(source.readDense(column, columnBuffer), permutation, output);
+      packVector(source.readColumn(column, columnBuffer), selection.getRows(), output);
     }
   }
 
-  private void packDense(DenseColumn source, RowPermutation permutation, BitOutput output) {
-    int headerOffset = startColumn(source.validity(), permutation, output);
-    int count = source.values().size();
-    PackedColumn header;
-    // IDs are assigned in source order, so that the random reads of the sort touch 2 bytes per row.
-    if (count > 0 && source.values() instanceof TextVector text && assignEntryIds(text)) {
-      long[] numbers = scratch.getLongs(count);
-      gatherIds(entryIds, permutation.selectValueIndexes(source.validity()), count, numbers);
-      header = writeEntries(packNumbers(numbers, count, output), output);
-    } else {
-      header = packPlainValues(permutation.selectValues(source), output);
-    }
+  /** Appends the given rows of {@code source}, or only NULLs if it is null. */
+  private void packVector(@Nullable Vector source, int[] rows, BitOutput output) {
+    int headerOffset = output.allocateBytes(PackedColumn.HEADER_BYTES);
+    boolean[] nulls = source == null ? null : source.nulls();
+    int count = nulls == null ? rows.length : packValidity(nulls, rows, output);
+    int[] selected = nulls == null ? rows : valueRows;
+    long[] numbers = scratch.getLongs(count);
+    PackedColumn header =
+        switch (source) {
+          case null -> packNumbers(numbers, 0, output);
+          case TextVector vector -> packText(vector, selected, count, numbers, output);
+          default ->
+              packPlainValues(scratch.selectValues(source, selected, 0, count, null), output);
+        };
     header.write(output.getBytes(), headerOffset);
   }
 
-  /** Appends space for a header, whose offset it returns, and the permuted {@code validity}. */
-  private static int startColumn(Validity validity, RowPermutation permutation, BitOutput output) {
+  /** Appends the given rows of {@code source} without decoding them. */
+  private void packCodes(CodedColumn source, CodeSelection selection, BitOutput output) {
     int headerOffset = output.allocateBytes(PackedColumn.HEADER_BYTES);
-    int rowCount = permutation.getRowCount();
-    if (validity.getValueCount() < rowCount) {
-      writeValidity(permutation.selectValidity(validity), validity.getValueCount(), rowCount, output);
-    }
-    return headerOffset;
-  }
-
-  /** Appends {@code source} without decoding it. */
-  private void packCodes(CodedColumn source, RowPermutation permutation, BitOutput output) {
-    int headerOffset = startColumn(source.validity(), permutation, output);
     int count = source.validity().getValueCount();
-    byte[] codes = permutation.selectCodes(source);
+    byte[] codes = selection.selectCodes(source);
+    if (count < selection.getRows().length) {
+      writeValidity(selection.selectValidity(source), count, selection.getRows().length, output);
+    }
     PackedColumn header =
         switch (source.entries()) {
           case LongVector entries -> packNumberCodes(entries, codes, count, output);
@@ -171,6 +168,26 @@ final class ColumnPacker {
     return writeEntries(header, output);
   }
 
+  /** Leaves the rows that are not NULL in {@code valueRows}, and returns their count. */
+  private int packValidity(boolean[] nulls, int[] rows, BitOutput output) {
+    valueRows = IntArrays.grow(valueRows, rows.length, 0);
+    validity = LongArrays.grow(validity, rows.length / Long.SIZE + 1, 0);
+    int[] presentRows = valueRows;
+    int count = 0;
+    for (int first = 0; first < rows.length; first += Long.SIZE) {
+      long bits = 0;
+      for (int i = first, end = Math.min(rows.length, first + Long.SIZE); i < end; i++) {
+        int bit = nulls[rows[i]] ? 0 : 1;
+        bits |= (long) bit << i;
+        presentRows[count] = rows[i];
+        count += bit;
+      }
+      validity[first >>> 6] = bits;
+    }
+    writeValidity(validity, count, rows.length, output);
+    return count;
+  }
+
   private static void writeValidity(long[] words, int valueCount, int rowCount, BitOutput output) {
     if (valueCount > 0 && valueCount < rowCount) {
       int offset = output.allocateBytes(PackedBits.computeLength(rowCount, 1));
@@ -192,14 +209,33 @@ final class ColumnPacker {
     return header;
   }
 
-  /** Returns false if too many of {@code strings} are distinct. */
-  private boolean assignEntryIds(TextVector strings) {
-    entryIds = entryIds.length < strings.size() ? new char[strings.size()] : entryIds;
+  private PackedColumn packText(
+      TextVector vector, int[] rows, int count, long[] numbers, BitOutput output) {
+    entryIds = entryIds.length < vector.size() ? new char[vector.size()] : entryIds;
+    TextVector strings =
+        new TextVector(vector.size(), vector.bytes(), vector.starts(), vector.ends(), null);
+    // NULL rows would hide from the limit that nearly all values are distinct, so values are
+    // probed.
+    boolean mayRepeat =
+        count == rows.length
+            || count < 4 * PROBE_COUNT
+            || assignEntryIds(
+                (TextVector) scratch.selectRows(strings, rows, 0, PROBE_COUNT), count);
+    // IDs are assigned in source order, so that the random reads of the sort touch 2 bytes per row.
+    if (count == 0 || !mayRepeat || !assignEntryIds(strings, count)) {
+      return packPlainValues(scratch.selectRows(strings, rows, 0, count), output);
+    }
+    gatherIds(entryIds, rows, count, numbers);
+    return writeEntries(packNumbers(numbers, count, output), output);
+  }
+
+  /** Returns false if too many of a column's {@code valueCount} values are distinct. */
+  private boolean assignEntryIds(TextVector strings, int valueCount) {
     dictionary.clear();
     return dictionary.addStrings(
         strings,
         entryIds,
-        new DistinctLimit(Math.min(strings.size(), 2 * CodedColumn.MAX_ENTRY_COUNT)));
+        new DistinctLimit(Math.min(valueCount, 2 * CodedColumn.MAX_ENTRY_COUNT)));
   }
 
   private PackedColumn writeEntries(PackedColumn header, BitOutput output) {

@@ -1,6 +1,5 @@
 package dev.skipline.cluster.write;
 
-import dev.skipline.cluster.input.DenseColumn;
 import dev.skipline.cluster.input.CodedColumn;
 import dev.skipline.cluster.input.ColumnSource;
 import dev.skipline.cluster.input.PackedBits;
@@ -39,20 +38,9 @@ final class PackedSource implements ColumnSource {
 
   @Override
   public @Nullable Vector readColumn(Column column, VectorBuffer buffer) {
-    return indexesByColumnId.containsKey(column.id()) ? unpackValues(column, null, buffer) : null;
-  }
-
-  @Override
-  public DenseColumn readDense(Column column, VectorBuffer buffer) {
     if (!indexesByColumnId.containsKey(column.id())) {
-      return ColumnSource.super.readDense(column, buffer);
+      return null;
     }
-    Validity validity = new Validity(rowCount);
-    return new DenseColumn(validity, unpackValues(column, validity, buffer));
-  }
-
-  /** Leaves the NULLs out of the result, and in {@code validity}, unless that is null. */
-  private Vector unpackValues(Column column, @Nullable Validity validity, VectorBuffer buffer) {
     Representation representation = column.type().getRepresentation();
     long[] words = buffer.getLongs(rowCount);
     boolean[] nulls = buffer.getNulls(rowCount);
@@ -62,28 +50,29 @@ final class PackedSource implements ColumnSource {
             parts.stream().mapToLong(part -> part.header().textLength()).sum()
                 + PackedBits.PADDING_BYTES);
     boolean hasNulls = false;
-    int count = 0;
+    int firstRow = 0;
     int textLength = 0;
     for (SliceColumn part : parts) {
       int valueCount = part.header().valueCount();
-      part.unpackNumbers(words, count);
+      part.unpackNumbers(words, firstRow);
       if (representation == Representation.TEXT) {
-        part.resolveRanges(text, textLength, words, count);
+        part.resolveRanges(text, textLength, words, firstRow);
         textLength += part.header().textLength();
       } else if (representation == Representation.DOUBLE) {
-        part.decodeDoubles(words, count);
+        part.decodeDoubles(words, firstRow);
       }
-      if (validity != null) {
-        part.appendValidity(validity);
-        count += valueCount;
-      } else {
-        hasNulls |= valueCount < part.rowCount();
-        PackedBits.insertNulls(
-            words, valueCount, part.bytes(), part.getValidityOffset(), nulls, count, part.rowCount());
-        count += part.rowCount();
-      }
+      hasNulls |= valueCount < part.rowCount();
+      PackedBits.insertNulls(
+          words,
+          valueCount,
+          part.bytes(),
+          part.getValidityOffset(),
+          nulls,
+          firstRow,
+          part.rowCount());
+      firstRow += part.rowCount();
     }
-    return buffer.convertWords(representation, words, count, hasNulls ? nulls : null);
+    return buffer.convertWords(representation, words, rowCount, hasNulls ? nulls : null);
   }
 
   @Override

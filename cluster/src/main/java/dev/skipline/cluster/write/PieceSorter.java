@@ -1,6 +1,6 @@
 package dev.skipline.cluster.write;
 
-import dev.skipline.cluster.input.RowPermutation;
+import dev.skipline.cluster.input.CodeSelection;
 import dev.skipline.cluster.input.ColumnSource;
 import dev.skipline.cluster.input.PackedBits;
 import dev.skipline.cluster.input.ParquetPiece;
@@ -171,7 +171,7 @@ final class PieceSorter {
 
   private void writeRun(ProjectionLayout layout, ColumnSource source, List<DayRange> days) {
     int[] order = layout.sortRows(source.copyColumn(TimeSlots.COLUMN), source);
-    RowPermutation permutation = new RowPermutation(order);
+    CodeSelection selection = new CodeSelection(order);
     long runId = ((long) request.pieceId() << Integer.SIZE) | runs.size();
     List<Column> columns = layout.listRunColumns();
     List<CheckedRange> ranges = new ArrayList<>();
@@ -186,7 +186,7 @@ final class PieceSorter {
       for (Column column : columns) {
         session.checkOpen();
         output.clear();
-        packer.packColumn(source, column, permutation, output);
+        packer.packColumn(source, column, selection, output);
         RunColumn.appendCheckpoints(output, order.length);
         int length = output.alignToByte();
         file.write(output.getBytes(), 0, length);

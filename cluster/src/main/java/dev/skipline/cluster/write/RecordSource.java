@@ -1,6 +1,5 @@
 package dev.skipline.cluster.write;
 
-import dev.skipline.cluster.input.DenseColumn;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.cluster.input.CodedColumn;
@@ -57,14 +56,6 @@ public final class RecordSource implements ColumnSource {
   public @Nullable CodedColumn readCodes(Column column, VectorBuffer buffer) {
     ColumnBlocks blocks = blocksByColumnId.get(column.id());
     return blocks == null ? null : blocks.readCodes(buffer);
-  }
-
-  @Override
-  public DenseColumn readDense(Column column, VectorBuffer buffer) {
-    ColumnBlocks blocks = blocksByColumnId.get(column.id());
-    return blocks == null || blocks.coder != null
-        ? ColumnSource.super.readDense(column, buffer)
-        : blocks.openBlocks().readDense(column, buffer);
   }
 
   private final class ColumnBlocks {

@@ -1,11 +1,10 @@
 package dev.skipline.cluster.write;
 
-import dev.skipline.cluster.input.DenseColumn;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import dev.skipline.cluster.catalog.state.StorageNodeInfo;
-import dev.skipline.cluster.input.RowPermutation;
+import dev.skipline.cluster.input.CodeSelection;
 import dev.skipline.cluster.input.CodedColumn;
 import dev.skipline.cluster.input.ColumnSource;
 import dev.skipline.cluster.input.ShortCodes;
@@ -38,6 +37,7 @@ final class SegmentBuilder {
   private final ProjectionLayout layout;
   private final ColumnSource source;
   private final VectorBuffer columnBuffer = new VectorBuffer();
+  private final VectorBuffer chunkBuffer = new VectorBuffer();
 
   SegmentBuilder(WorkerSession session, BuildRequest request, List<PackedRows> slices) {
     this.session = session;
@@ -68,10 +68,10 @@ final class SegmentBuilder {
         closer.register(writer::close);
         writers.add(writer);
       }
-      RowPermutation permutation = new RowPermutation(order);
+      CodeSelection selection = new CodeSelection(order);
       for (int column = 0; column < layout.columns().size(); column++) {
         session.checkOpen();
-        writeColumn(column, writers, days, permutation);
+        writeColumn(column, writers, days, selection);
       }
       return finishSegments(writers, days, order);
     }
@@ -81,23 +81,26 @@ final class SegmentBuilder {
       int columnIndex,
       List<SegmentWriter> writers,
       List<TimeBuckets.Day> days,
-      RowPermutation permutation)
+      CodeSelection selection)
       throws IOException {
     Column column = layout.columns().get(columnIndex);
     CodedColumn codes = readCodes(column);
-    DenseColumn values = codes == null ? source.readDense(column, columnBuffer) : null;
+    Vector vector = codes == null ? readColumn(column) : codes.entries();
     for (int i = 0; i < days.size(); i++) {
       int[] rowCounts = days.get(i).chunkRowCounts();
       SegmentWriter writer = writers.get(i);
       for (int chunk = 0, start = days.get(i).firstRow();
           chunk < rowCounts.length;
           start += rowCounts[chunk++]) {
-        writer.writeColumnChunk(
-            columnIndex,
-            chunk,
-            values != null
-                ? permutation.selectChunk(values, start, rowCounts[chunk])
-                : permutation.selectChunk(requireNonNull(codes), start, rowCounts[chunk]));
+        if (codes == null) {
+          writer.writeColumnChunk(
+              columnIndex,
+              chunk,
+              chunkBuffer.selectRows(vector, selection.getRows(), start, rowCounts[chunk]));
+        } else {
+          writer.writeColumnChunk(
+              columnIndex, chunk, selection.decodeValues(codes, start, rowCounts[chunk]));
+        }
       }
     }
   }
@@ -119,7 +122,7 @@ final class SegmentBuilder {
 
   private long[] readTimes() {
     Column column = request.schema().getColumn(requireNonNull(request.schema().timeColumnId()));
-    return ((LongVector) requireNonNull(source.readColumn(column, columnBuffer))).values();
+    return ((LongVector) readColumn(column)).values();
   }
 
   private @Nullable CodedColumn readCodes(Column column) {
@@ -128,7 +131,13 @@ final class SegmentBuilder {
     }
     byte[] codes = columnBuffer.getCodes(source.getRowCount());
     ShortCodes.fillCodes(codes, 0, source.getRowCount(), 1);
-    return new CodedColumn(Validity.ofValues(source.getRowCount()), codes, LongVector.of(request.writeId()));
+    Validity validity = new Validity(source.getRowCount());
+    validity.appendRows(source.getRowCount(), source.getRowCount(), new byte[0], 0);
+    return new CodedColumn(validity, codes, LongVector.of(request.writeId()));
+  }
+
+  private Vector readColumn(Column column) {
+    return requireNonNull(source.readColumn(column, columnBuffer));
   }
 
   private List<BuiltSegment> finishSegments(

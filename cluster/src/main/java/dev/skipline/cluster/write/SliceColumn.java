@@ -56,10 +56,6 @@ record SliceColumn(PackedColumn header, byte[] bytes, int offset, int rowCount) 
   /** Appends this slice's rows to {@code validity}, and its {@code values} to {@code codes}. */
   void appendCodes(byte[] values, Validity validity, byte[] codes) {
     ShortCodes.copyCodes(values, header.valueCount(), codes, validity.getValueCount());
-    appendValidity(validity);
-  }
-
-  void appendValidity(Validity validity) {
     validity.appendRows(rowCount, header.valueCount(), bytes, getValidityOffset());
   }
 

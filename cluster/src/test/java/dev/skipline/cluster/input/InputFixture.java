@@ -1,8 +1,5 @@
 package dev.skipline.cluster.input;
 
-import java.util.Iterator;
-import java.util.Collections;
-import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -92,9 +89,10 @@ public final class InputFixture implements PieceSink {
     }
   }
 
-  /** Reads {@code column}, and asserts that its coded and dense forms have the same values. */
-  public static Vector readAllForms(ColumnSource source, Column column, VectorBuffer buffer) {
-    List<Object> denseValues = listRows(source.readDense(column, buffer));
+  /**
+   * Reads {@code column}, and asserts that its coded form, if there is one, has the same values.
+   */
+  public static Vector readBothForms(ColumnSource source, Column column, VectorBuffer buffer) {
     CodedColumn codes = source.readCodes(column, buffer);
     List<Object> decoded =
         codes == null ? null : listValues(codes.decodeValues(codes.widenCodes()));
@@ -102,20 +100,7 @@ public final class InputFixture implements PieceSink {
     if (decoded != null) {
       assertThat(decoded).as(column.name()).isEqualTo(listValues(vector));
     }
-    assertThat(denseValues)
-        .as(column.name())
-        .isEqualTo(
-            vector == null ? Collections.nCopies(source.getRowCount(), null) : listValues(vector));
     return vector;
-  }
-
-  private static List<Object> listRows(DenseColumn column) {
-    BitSet validity = BitSet.valueOf(column.validity().getWords());
-    assertThat(column.values().size()).isEqualTo(validity.cardinality());
-    Iterator<Object> values = listValues(column.values()).iterator();
-    return IntStream.range(0, column.validity().getRowCount())
-        .mapToObj(row -> validity.get(row) ? values.next() : null)
-        .toList();
   }
 
   private static List<Object> listValues(Vector vector) {
@@ -127,7 +112,7 @@ public final class InputFixture implements PieceSink {
     StringJoiner[] joiners = new StringJoiner[source.getRowCount()];
     Arrays.setAll(joiners, _ -> new StringJoiner("|"));
     for (Column column : columns) {
-      Vector vector = readAllForms(source, column, buffer);
+      Vector vector = readBothForms(source, column, buffer);
       for (int row = 0; row < joiners.length; row++) {
         joiners[row].add(
             vector == null || vector.isNull(row)

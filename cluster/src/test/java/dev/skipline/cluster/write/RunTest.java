@@ -2,7 +2,7 @@ package dev.skipline.cluster.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skipline.cluster.input.RowPermutation;
+import dev.skipline.cluster.input.CodeSelection;
 import dev.skipline.cluster.input.ColumnSource;
 import dev.skipline.cluster.input.InputFixture;
 import dev.skipline.cluster.input.PackedBits;
@@ -67,7 +67,7 @@ class RunTest {
         Stream.<List<Object>>generate(ArrayList::new).limit(source.getRowCount()).toList();
     VectorBuffer buffer = new VectorBuffer();
     for (Column column : columns) {
-      Vector vector = InputFixture.readAllForms(source, column, buffer);
+      Vector vector = InputFixture.readBothForms(source, column, buffer);
       for (int row = 0; row < rows.size(); row++) {
         rows.get(row).add(vector.getValue(row));
       }
@@ -110,13 +110,13 @@ class RunTest {
       ColumnSource source = new PackedSource(columns, blocks);
       int[] order = layout.sortRows(vectors.getFirst(), source);
 
-      RowPermutation permutation = new RowPermutation(order);
+      CodeSelection selection = new CodeSelection(order);
       ByteArrayOutputStream file = new ByteArrayOutputStream();
       long[] offsets = new long[columns.size()];
       for (int column = 0; column < offsets.length; column++) {
         offsets[column] = file.size();
         output.clear();
-        packer.packColumn(source, columns.get(column), permutation, output);
+        packer.packColumn(source, columns.get(column), selection, output);
         RunColumn.appendCheckpoints(output, rowCount);
         file.write(output.getBytes(), 0, output.alignToByte());
       }

@@ -1,6 +1,5 @@
 package dev.skipline.engine.sort;
 
-import org.jspecify.annotations.Nullable;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
@@ -21,35 +20,13 @@ public final class RowSorter {
   public static final int BYTES_PER_ROW = 28;
 
   private static final int MIN_RADIX_ROWS = 32;
-  private static final int MAX_DIGIT_BITS = 12;
+  private static final int MAX_DIGIT_BITS = 11;
 
   private final int rowCount;
   private final int indexBits;
   private long[] words;
   private long[] buffer;
   private int usedBits;
-
-  /** Whether the word at each index is still that row's. */
-  private boolean isInRowOrder = true;
-
-  /** The extremes of a key's values, and the bits that are set or clear in any of them. */
-  private record KeyRange(long min, long max, long setBits, long clearBits) {
-    static KeyRange of(long[] values, boolean @Nullable [] nulls, int count) {
-      long min = Long.MAX_VALUE;
-      long max = Long.MIN_VALUE;
-      long setBits = 0;
-      long clearBits = 0;
-      for (int row = 0; row < count; row++) {
-        if (nulls == null || !nulls[row]) {
-          min = Math.min(min, values[row]);
-          max = Math.max(max, values[row]);
-          setBits |= values[row];
-          clearBits |= ~values[row];
-        }
-      }
-      return new KeyRange(min, max, setBits, clearBits);
-    }
-  }
 
   private RowSorter(int rowCount) {
     this.rowCount = rowCount;
@@ -90,23 +67,25 @@ public final class RowSorter {
           case ObjectVector objects -> ValueRanks.rankObjects(objects);
         };
     boolean[] nulls = column.nulls();
-    KeyRange range = KeyRange.of(values, nulls, rowCount);
-    // Complements reverse the order.
-    long complementMask = key.descending() ? -1 : 0;
-    long base = key.descending() ? ~range.max : range.min;
-    int endBit = range.min >= range.max ? 0 : 64 - Long.numberOfLeadingZeros(range.max - range.min);
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int row = 0; row < rowCount; row++) {
+      if (nulls == null || !nulls[row]) {
+        min = Math.min(min, values[row]);
+        max = Math.max(max, values[row]);
+      }
+    }
+    int bitCount = min >= max ? 0 : 64 - Long.numberOfLeadingZeros(max - min);
     long indexMask = (1L << indexBits) - 1;
-    int firstBit = Long.numberOfTrailingZeros(range.setBits & range.clearBits);
-    while (firstBit < endBit) {
-      int fieldBits = Math.min(endBit - firstBit, 64 - usedBits);
-      if (isInRowOrder && nulls == null) {
-        addFields(values, complementMask, base, firstBit, usedBits, words);
-      } else {
-        for (int i = 0; i < rowCount; i++) {
-          int row = (int) (words[i] & indexMask);
-          if (nulls == null || !nulls[row]) {
-            words[i] |= (((values[row] ^ complementMask) - base) >>> firstBit) << usedBits;
-          }
+    boolean descending = key.descending();
+    int firstBit = 0;
+    while (firstBit < bitCount) {
+      int fieldBits = Math.min(bitCount - firstBit, 64 - usedBits);
+      for (int i = 0; i < rowCount; i++) {
+        int row = (int) (words[i] & indexMask);
+        if (nulls == null || !nulls[row]) {
+          long field = descending ? max - values[row] : values[row] - min;
+          words[i] |= (field >>> firstBit) << usedBits;
         }
       }
       firstBit += fieldBits;
@@ -120,14 +99,6 @@ public final class RowSorter {
     }
   }
 
-  /** A loop of its own, so that the JIT compiler vectorizes it. */
-  private static void addFields(
-      long[] values, long complementMask, long base, int firstBit, int shift, long[] words) {
-    for (int row = 0; row < words.length; row++) {
-      words[row] |= (((values[row] ^ complementMask) - base) >>> firstBit) << shift;
-    }
-  }
-
   private void consumeBits(int bitCount) {
     usedBits += bitCount;
     if (usedBits == 64) {
@@ -138,12 +109,10 @@ public final class RowSorter {
   /** Sorts by the packed fields, then removes them from the words. */
   private void sortWords() {
     if (!areWordsSorted()) {
-      isInRowOrder = false;
       int passCount = Math.ceilDiv(usedBits - indexBits, Math.min(MAX_DIGIT_BITS, indexBits));
       int digitBits = Math.ceilDiv(usedBits - indexBits, passCount);
-      int[] counts = countDigits(words, indexBits, digitBits);
       for (int shift = indexBits; shift < usedBits; shift += digitBits) {
-        counts = sortByDigit(words, buffer, shift, digitBits, counts);
+        sortByDigit(words, buffer, shift, digitBits);
         long[] sorted = buffer;
         buffer = words;
         words = sorted;
@@ -165,24 +134,15 @@ public final class RowSorter {
     return true;
   }
 
-  private static int[] countDigits(long[] words, int shift, int digitBits) {
-    int[] counts = new int[1 << digitBits];
-    for (long word : words) {
-      counts[(int) (word >>> shift) & (counts.length - 1)]++;
-    }
-    return counts;
-  }
-
-  /** Sorts by the digit that has {@code counts}, and returns the counts of the next digit. */
-  private static int[] sortByDigit(
-      long[] source, long[] target, int shift, int digitBits, int[] counts) {
-    Vectors.convertCountsToOffsets(counts);
-    int[] nextCounts = new int[counts.length];
+  private static void sortByDigit(long[] source, long[] target, int shift, int digitBits) {
+    int[] offsets = new int[1 << digitBits];
+    int mask = offsets.length - 1;
     for (long word : source) {
-      long digits = word >>> shift;
-      target[counts[(int) digits & (counts.length - 1)]++] = word;
-      nextCounts[(int) (digits >>> digitBits) & (nextCounts.length - 1)]++;
+      offsets[(int) (word >>> shift) & mask]++;
     }
-    return nextCounts;
+    Vectors.convertCountsToOffsets(offsets);
+    for (long word : source) {
+      target[offsets[(int) (word >>> shift) & mask]++] = word;
+    }
   }
 }

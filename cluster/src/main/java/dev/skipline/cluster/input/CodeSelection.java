@@ -1,6 +1,5 @@
 package dev.skipline.cluster.input;
 
-import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.encoding.BitmapKernels;
 import dev.skipline.storage.encoding.ChunkValues;
 import dev.skipline.storage.encoding.ValueRows;
@@ -10,10 +9,10 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Reads {@link CodedColumn}s and {@link DenseColumn}s in one order of their rows, into arrays that the next use overwrites.
+ * Reads {@link CodedColumn}s in one order of their rows, into arrays that the next use overwrites.
  * Related columns are often NULL in the same rows, and then share the order of their values.
  */
-public final class RowPermutation {
+public final class CodeSelection {
   private static final int MAX_CACHED_ORDERS = 3;
 
   /**
@@ -30,77 +29,51 @@ public final class RowPermutation {
   private int[] entryIndexes = {};
   private int[] valueRows = {};
 
-  /** Creates the permutation of {@code rows}, which holds each row of the columns once. */
-  public RowPermutation(int[] rows) {
+  /** Creates the selection of {@code rows}, which holds each row of the columns once. */
+  public CodeSelection(int[] rows) {
     this.rows = rows;
   }
 
-  public int getRowCount() {
-    return rows.length;
-  }
-
-  /** Returns the source index of each value, in this order. The array may be longer. */
-  public int[] selectValueIndexes(Validity validity) {
-    return validity.getValueCount() == rows.length ? rows : findOrder(validity).valueIndexes;
+  public int[] getRows() {
+    return rows;
   }
 
   /** Returns the {@link ShortCodes} of the rows that are not NULL. */
   public byte[] selectCodes(CodedColumn column) {
     int count = column.validity().getValueCount();
     byte[] codes = values.getCodes(count);
-    ShortCodes.selectCodes(column.codes(), selectValueIndexes(column.validity()), count, codes);
+    ShortCodes.selectCodes(
+        column.codes(), count == rows.length ? rows : findOrder(column).valueIndexes, count, codes);
     return codes;
   }
 
-  /** Returns the values of the rows that are not NULL. */
-  public Vector selectValues(DenseColumn column) {
-    return values.selectValues(
-        column.values(), selectValueIndexes(column.validity()), 0, column.values().size());
-  }
-
   /** Returns a bit per row, 1 if it is not NULL. */
-  public long[] selectValidity(Validity validity) {
-    return findOrder(validity).validity;
+  public long[] selectValidity(CodedColumn column) {
+    return findOrder(column).validity;
   }
 
   /** Returns the values of {@code rows[from..from + rowCount)}. */
-  public ChunkValues selectChunk(DenseColumn column, int from, int rowCount) {
-    Validity validity = column.validity();
-    ValueRows chunkRows = selectValueRows(validity, from, rowCount);
-    Vector chunkValues =
-        values.selectValues(
-            column.values(),
-            selectValueIndexes(validity),
-            countValuesBefore(validity, from),
-            chunkRows.valueCount());
-    return new ChunkValues(chunkRows, chunkValues, null, 0);
-  }
-
-  /** Does the same for a coded column. */
-  public ChunkValues selectChunk(CodedColumn column, int from, int rowCount) {
-    Validity validity = column.validity();
-    ValueRows chunkRows = selectValueRows(validity, from, rowCount);
-    int count = chunkRows.valueCount();
-    entryIndexes = IntArrays.grow(entryIndexes, count, 0);
-    gatherEntryIndexes(
-        column.codes(), selectValueIndexes(validity), countValuesBefore(validity, from), count, entryIndexes);
+  public ChunkValues decodeValues(CodedColumn column, int from, int rowCount) {
+    int[] valueIndexes = rows;
+    int firstValue = from;
+    int valueCount = rowCount;
+    if (column.validity().getValueCount() < rows.length) {
+      ValueOrder order = findOrder(column);
+      valueIndexes = order.valueIndexes;
+      firstValue = countValuesBefore(order.validity, from);
+      valueCount = listValueRows(order.validity, from, rowCount);
+    }
+    entryIndexes = IntArrays.grow(entryIndexes, valueCount, 0);
+    gatherEntryIndexes(column.codes(), valueIndexes, firstValue, valueCount, entryIndexes);
     return new ChunkValues(
-        chunkRows,
-        values.selectValues(column.entries(), entryIndexes, 0, count),
+        new ValueRows(rowCount, valueCount, valueCount == rowCount ? null : valueRows),
+        values.selectRows(column.entries(), entryIndexes, 0, valueCount),
         entryIndexes,
         column.entries().size());
   }
 
-  private ValueRows selectValueRows(Validity validity, int from, int rowCount) {
-    int count =
-        validity.getValueCount() == rows.length
-            ? rowCount
-            : listValueRows(selectValidity(validity), from, rowCount);
-    return new ValueRows(rowCount, count, count == rowCount ? null : valueRows);
-  }
-
-  private ValueOrder findOrder(Validity validity) {
-    long[] source = validity.getWords();
+  private ValueOrder findOrder(CodedColumn column) {
+    long[] source = column.validity().getWords();
     int index = 0;
     while (index < recentOrders.size()
         && !Arrays.equals(recentOrders.get(index).sourceValidity, source)) {
@@ -159,11 +132,7 @@ public final class RowPermutation {
     }
   }
 
-  private int countValuesBefore(Validity source, int row) {
-    if (source.getValueCount() == rows.length) {
-      return row;
-    }
-    long[] validity = selectValidity(source);
+  private static int countValuesBefore(long[] validity, int row) {
     int count = Long.bitCount(validity[row >>> 6] & ~(-1L << row));
     for (int word = 0; word < row >>> 6; word++) {
       count += Long.bitCount(validity[word]);

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class RowPermutationTest {
+class CodeSelectionTest {
   private static final int ENTRY_COUNT = 1000;
   private static final double[] VALUE_SHARES = {0, 0.01, 0.5, 0.5, 0.5, 0.99, 1};
 
@@ -44,7 +44,7 @@ class RowPermutationTest {
       Random random = new Random(seed);
       int rowCount = seed % 5 == 0 ? 64 + 64 * random.nextInt(4) : 1 + random.nextInt(3000);
       int[] rows = IntArrays.shuffle(Vectors.createSequence(0, rowCount), random);
-      RowPermutation permutation = new RowPermutation(rows);
+      CodeSelection selection = new CodeSelection(rows);
       for (int columnIndex = 0; columnIndex < 20; columnIndex++) {
         int pattern = random.nextInt(VALUE_SHARES.length);
         int[] codesByRow =
@@ -56,22 +56,20 @@ class RowPermutationTest {
         CodedColumn column = createColumn(codesByRow, random);
         int[] expected = IntStream.of(rows).map(row -> codesByRow[row]).toArray();
 
-        assertThat(selectAllCodes(permutation, column)).as("seed %d", seed).isEqualTo(expected);
+        assertThat(selectAllCodes(selection, column)).as("seed %d", seed).isEqualTo(expected);
         int from = random.nextInt(rowCount);
         int count = 1 + random.nextInt(rowCount - from);
-        DenseColumn dense = DenseColumn.removeNulls(column.decodeValues(column.widenCodes()));
-        assertThat(expandValues(permutation.selectChunk(column, from, count)))
+        assertThat(expandValues(selection.decodeValues(column, from, count)))
             .as("seed %d", seed)
-            .isEqualTo(Arrays.copyOfRange(expected, from, from + count))
-.isEqualTo(expandValues(permutation.selectChunk(dense, from, count)));
+            .isEqualTo(Arrays.copyOfRange(expected, from, from + count));
       }
     }
   }
 
-  private static int[] selectAllCodes(RowPermutation permutation, CodedColumn column) {
-    byte[] codes = permutation.selectCodes(column);
-    int[] valueRows = BitSet.valueOf(permutation.selectValidity(column.validity())).stream().toArray();
-    int[] codesByRow = new int[permutation.getRowCount()];
+  private static int[] selectAllCodes(CodeSelection selection, CodedColumn column) {
+    byte[] codes = selection.selectCodes(column);
+    int[] valueRows = BitSet.valueOf(selection.selectValidity(column)).stream().toArray();
+    int[] codesByRow = new int[selection.getRows().length];
     for (int index = 0; index < valueRows.length; index++) {
       codesByRow[valueRows[index]] = ShortCodes.getCode(codes, index);
     }
