@@ -1,5 +1,6 @@
 package dev.skipline.cluster.load;
 
+import dev.skipline.cluster.write.ThreadPriority;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -87,19 +88,25 @@ final class DistributedLoad implements TableLoad {
             input, contentOptions + " " + columns.stream().map(Column::id).toList());
     acquirePermit(context);
     try {
-      InputSplitter.splitInput(
-          content,
-          InputSplitter.readFooter(input, inputOptions),
-          columns.isEmpty() ? job.getSchema().columns() : columns,
-          inputOptions,
-          coordinator.scratchDirectory,
-          uploader.openSink(
-              topology.estimateStreamCount(),
-              topology.sortsLocally() ? coordinator.host : null,
-              context));
-      inputDigests.add(content.finishDigest());
-    } catch (IOException failure) {
-      throw SqlException.from(failure);
+      ThreadPriority.runAtLowPriority(
+          "load-input",
+          () -> {
+            try {
+              InputSplitter.splitInput(
+                  content,
+                  InputSplitter.readFooter(input, inputOptions),
+                  columns.isEmpty() ? job.getSchema().columns() : columns,
+                  inputOptions,
+                  coordinator.scratchDirectory,
+                  uploader.openSink(
+                      topology.estimateStreamCount(),
+                      topology.sortsLocally() ? coordinator.host : null,
+                      context));
+              inputDigests.add(content.finishDigest());
+            } catch (IOException failure) {
+              throw SqlException.from(failure);
+            }
+          });
     } finally {
       coordinator.inputPermits.release();
     }

@@ -12,8 +12,11 @@ final class EventLoops {
 
   static EventLoopGroup createGroup(String name) {
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-    return new MultiThreadIoEventLoopGroup(
+    EventLoopGroup group = new MultiThreadIoEventLoopGroup(
         threadCount, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    // A thread that started on first use could inherit the low priority of a load's thread.
+    group.forEach(loop -> loop.execute(() -> {}));
+    return group;
   }
 
   static void closeGroup(EventLoopGroup group) {

@@ -1,5 +1,9 @@
 package dev.skipline.cluster.write;
 
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import com.google.common.base.Throwables;
+import java.util.Objects;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.lang.foreign.FunctionDescriptor;
@@ -8,15 +12,32 @@ import java.lang.foreign.Linker;
 /**
  * Lets queries preempt write tasks. The JVM ignores {@link Thread#setPriority} on Linux, where
  * setpriority(2) applies to the calling thread alone; on other systems it would slow the whole
- * process.
+ * process. An unprivileged thread cannot raise its priority again, and threads that it starts
+ * inherit it.
  */
-final class ThreadPriority {
+public final class ThreadPriority {
   /** The scheduler then gives the thread about a tenth of a contended core. */
   private static final int NICE_VALUE = 10;
 
   private static final int PRIO_PROCESS = 0;
 
   private ThreadPriority() {}
+
+  /** Runs {@code task} on a new thread of low priority, and returns or throws when it does. */
+  public static void runAtLowPriority(String threadName, Runnable task) {
+    try {
+      CompletableFuture.runAsync(
+              () -> {
+                lowerCurrentThread();
+                task.run();
+              },
+              Thread.ofPlatform().name(threadName).daemon()::start)
+          .join();
+    } catch (CompletionException failure) {
+      Throwables.throwIfUnchecked(Objects.requireNonNull(failure.getCause()));
+      throw failure;
+    }
+  }
 
   @SuppressWarnings("restricted") // A downcall is the only way to reach setpriority(2).
   static void lowerCurrentThread() {
