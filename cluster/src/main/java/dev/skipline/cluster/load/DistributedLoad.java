@@ -1,6 +1,5 @@
 package dev.skipline.cluster.load;
 
-import dev.skipline.cluster.write.ThreadPriority;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -10,6 +9,7 @@ import dev.skipline.cluster.input.InputOptions;
 import dev.skipline.cluster.input.InputSplitter;
 import dev.skipline.cluster.write.PieceUploader;
 import dev.skipline.cluster.write.Shuffle;
+import dev.skipline.cluster.write.ThreadPriority;
 import dev.skipline.cluster.write.WriteJob;
 import dev.skipline.cluster.write.WriteProtocol;
 import dev.skipline.core.error.SqlException;

@@ -54,7 +54,7 @@ final class ClientConnection extends FrameHandler {
   }
 
   private final NodeAddress address;
-  private final boolean isBulk;
+  private final TrafficClass trafficClass;
   private final EventLoop eventLoop;
   private final ChannelFuture connected;
   private final Map<Long, PendingCall<?>> pendingCalls = new HashMap<>();
@@ -71,8 +71,9 @@ final class ClientConnection extends FrameHandler {
   private volatile long silenceNanos;
   private volatile @Nullable String closeReason;
 
-  ClientConnection(NodeAddress address, boolean isBulk, EventLoop eventLoop, SslContext tls) {
-    this.isBulk = isBulk;
+  ClientConnection(
+      NodeAddress address, TrafficClass trafficClass, EventLoop eventLoop, SslContext tls) {
+    this.trafficClass = trafficClass;
     this.address = address;
     this.eventLoop = eventLoop;
     connected =
@@ -112,7 +113,7 @@ final class ClientConnection extends FrameHandler {
   <R> CompletableFuture<R> startCall(RpcMethod<?, R> method, ByteBuffer request, Duration timeout) {
     PendingCall<R> call =
         new PendingCall<>(method, new CompletableFuture<>(), System.nanoTime() + timeout.toNanos());
-    if (method.bulkConnectionCount() > 1) {
+    if (trafficClass == TrafficClass.TRANSFER) {
       transferCount.incrementAndGet();
       var _ = call.result().whenComplete((_, _) -> transferCount.decrementAndGet());
     }
@@ -147,7 +148,7 @@ final class ClientConnection extends FrameHandler {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    Frame.createHello(isBulk).sendTo(context.channel());
+    Frame.createHello(trafficClass).sendTo(context.channel());
   }
 
   private void handleFirstFrame(Frame frame, List<Frame> waitingFrames) {

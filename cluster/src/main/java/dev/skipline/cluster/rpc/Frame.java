@@ -28,9 +28,8 @@ record Frame(int type, long callId, ByteBuffer payload) {
   /** The payload of a FAILURE frame. */
   record Failure(SqlState state, String message) {}
 
-  /** A payload of one byte marks a connection for bulk methods. */
-  static Frame createHello(boolean isBulk) {
-    return new Frame(HELLO, ProtocolVersion.CURRENT, ByteBuffer.allocate(isBulk ? 1 : 0));
+  static Frame createHello(TrafficClass trafficClass) {
+    return new Frame(HELLO, ProtocolVersion.CURRENT, ByteBuffer.allocate(trafficClass.helloLength));
   }
 
   boolean isLarge() {

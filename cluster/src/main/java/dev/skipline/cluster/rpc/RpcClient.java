@@ -2,7 +2,6 @@ package dev.skipline.cluster.rpc;
 
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.error.SqlException;
-import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.nio.ByteBuffer;
@@ -14,17 +13,13 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Calls other nodes over persistent connections, which it opens on demand. Thread-safe. */
 public final class RpcClient implements AutoCloseable {
-  private static final int QUERY_INDEX = 0;
-  private static final int FIRST_BULK_INDEX = 1;
-
   /** The pending calls at which a transfer prefers another connection. */
   private static final int BUSY_CALL_COUNT = 2;
 
-  private record Route(NodeAddress address, int connectionIndex) {}
+  private record Route(NodeAddress address, TrafficClass trafficClass, int connectionIndex) {}
 
   private final Map<Route, ClientConnection> connections = new ConcurrentHashMap<>();
-  private final EventLoopGroup eventLoops = EventLoops.createGroup("rpc-client");
-  private final EventLoopGroup bulkEventLoops = EventLoops.createGroup("rpc-bulk");
+  private final EventLoops eventLoops = new EventLoops("rpc-client");
   private final SslContext tls;
 
   public RpcClient(ClusterSecret secret) {
@@ -42,17 +37,16 @@ public final class RpcClient implements AutoCloseable {
   public <Q, R> CompletableFuture<R> call(
       NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
     ByteBuffer payload = RecordCodec.encode(method.requestType(), request);
-    return chooseConnection(address, method).startCall(method, payload, timeout);
+    return chooseConnection(address, method.trafficClass()).startCall(method, payload, timeout);
   }
 
   /** Opens a further connection only while all earlier ones are busy. */
-  private ClientConnection chooseConnection(NodeAddress address, RpcMethod<?, ?> method) {
-    int lastIndex = method.bulkConnectionCount();
-    ClientConnection chosen = getConnection(address, Math.min(lastIndex, FIRST_BULK_INDEX));
-    for (int index = FIRST_BULK_INDEX + 1;
-        index <= lastIndex && chosen.getTransferCount() >= BUSY_CALL_COUNT;
+  private ClientConnection chooseConnection(NodeAddress address, TrafficClass trafficClass) {
+    ClientConnection chosen = getConnection(new Route(address, trafficClass, 0));
+    for (int index = 1;
+        index < trafficClass.maxConnectionCount && chosen.getTransferCount() >= BUSY_CALL_COUNT;
         index++) {
-      ClientConnection candidate = getConnection(address, index);
+      ClientConnection candidate = getConnection(new Route(address, trafficClass, index));
       if (candidate.getTransferCount() < chosen.getTransferCount()) {
         chosen = candidate;
       }
@@ -62,18 +56,20 @@ public final class RpcClient implements AutoCloseable {
 
   /** Begins to connect unless connected, so that a later call needs no handshake. */
   public void openConnection(NodeAddress address) {
-    getConnection(address, QUERY_INDEX);
+    getConnection(new Route(address, TrafficClass.QUERY, 0));
   }
 
-  private ClientConnection getConnection(NodeAddress address, int index) {
-    boolean bulk = index != QUERY_INDEX;
+  private ClientConnection getConnection(Route route) {
     return connections.compute(
-        new Route(address, index),
+        route,
         (_, existing) ->
             existing != null && !existing.isClosed()
                 ? existing
                 : new ClientConnection(
-                    address, bulk, (bulk ? bulkEventLoops : eventLoops).next(), tls));
+                    route.address,
+                    route.trafficClass,
+                    eventLoops.getGroup(route.trafficClass).next(),
+                    tls));
   }
 
   /** Like {@link #call}, but waits for the response and throws the {@code SqlException}. */
@@ -91,12 +87,12 @@ public final class RpcClient implements AutoCloseable {
    * peer.
    */
   public long getSilenceNanos(NodeAddress address) {
-    return measureSilence(new Route(address, QUERY_INDEX));
+    return measureSilence(new Route(address, TrafficClass.QUERY, 0));
   }
 
   /** Like {@link #getSilenceNanos(NodeAddress)}, for the connection that carries bulk methods. */
   public long getBulkSilenceNanos(NodeAddress address) {
-    return measureSilence(new Route(address, FIRST_BULK_INDEX));
+    return measureSilence(new Route(address, TrafficClass.BULK, 0));
   }
 
   private long measureSilence(Route route) {
@@ -106,7 +102,6 @@ public final class RpcClient implements AutoCloseable {
 
   @Override
   public void close() {
-    EventLoops.closeGroup(eventLoops);
-    EventLoops.closeGroup(bulkEventLoops);
+    eventLoops.close();
   }
 }

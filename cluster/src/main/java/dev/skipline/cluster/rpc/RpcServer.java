@@ -11,7 +11,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
@@ -44,8 +43,7 @@ public final class RpcServer implements AutoCloseable {
       RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {}
 
   private final Map<Integer, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
-  private final EventLoopGroup eventLoops = EventLoops.createGroup("rpc-server");
-  private final EventLoopGroup bulkEventLoops = EventLoops.createGroup("rpc-bulk-server");
+  private final EventLoops eventLoops = new EventLoops("rpc-server");
   private final SslContext tls;
 
   public RpcServer(ClusterSecret secret) {
@@ -91,7 +89,7 @@ public final class RpcServer implements AutoCloseable {
   public int listen(String bindHost, int port) {
     var binding =
         new ServerBootstrap()
-            .group(eventLoops)
+            .group(eventLoops.getGroup(TrafficClass.QUERY))
             .channel(NioServerSocketChannel.class)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
@@ -112,23 +110,26 @@ public final class RpcServer implements AutoCloseable {
 
   @Override
   public void close() {
-    EventLoops.closeGroup(eventLoops);
-    EventLoops.closeGroup(bulkEventLoops);
+    eventLoops.close();
   }
 
   /**
-   * A bulk connection first moves to other event loops, so that queries do not wait for its
+   * A connection first moves to the event loops of its class, so that queries do not wait for its
    * encryption. It is idle meanwhile, since the client sends nothing before the answer.
    */
-  private void answerHello(Channel channel, boolean isBulk) {
-    Frame hello = Frame.createHello(isBulk);
-    if (!isBulk) {
+  private void answerHello(Channel channel, TrafficClass trafficClass) {
+    Frame hello = Frame.createHello(trafficClass);
+    if (trafficClass == TrafficClass.QUERY) {
       hello.sendTo(channel);
       return;
     }
     channel
         .deregister()
-        .addListener(_ -> bulkEventLoops.register(channel).addListener(_ -> hello.sendTo(channel)));
+        .addListener(_ ->
+            eventLoops
+                .getGroup(trafficClass)
+                .register(channel)
+                .addListener(_ -> hello.sendTo(channel)));
   }
 
   private final class Connection extends FrameHandler {
@@ -144,7 +145,7 @@ public final class RpcServer implements AutoCloseable {
         isVersionChecked = true;
         versionMismatch = ProtocolVersion.findMismatch(frame);
         if (frame.type() == Frame.HELLO) {
-          answerHello(channel, frame.payload().hasRemaining());
+          answerHello(channel, TrafficClass.fromHello(frame));
           return;
         }
       }

@@ -1,13 +1,13 @@
 package dev.skipline.cluster.write;
 
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import com.google.common.base.Throwables;
-import java.util.Objects;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import com.google.common.base.Throwables;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /**
  * Lets queries preempt write tasks. The JVM ignores {@link Thread#setPriority} on Linux, where

@@ -70,7 +70,7 @@ class RpcTest {
     try (ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
         Closer closer = Closer.create()) {
       NodeAddress peer = new NodeAddress("127.0.0.1", listener.getLocalPort());
-      Map<Integer, Integer> newConnectionsByCallCount = ImmutableMap.of(2, 1, 1, 1, 100, 6);
+      Map<Integer, Integer> newConnectionsByCallCount = ImmutableMap.of(2, 2, 1, 1, 100, 6);
       for (var step : newConnectionsByCallCount.entrySet()) {
         for (int call = 0; call < step.getKey(); call++) {
           var _ = client.call(peer, ECHO.asTransfer(), new byte[0], TIMEOUT);
@@ -141,7 +141,7 @@ class RpcTest {
         createTlsContext().getSocketFactory().createSocket(address.host(), address.port())) {
       if (version > 1) {
         writeEmptyFrame(socket, Frame.HELLO, version);
-        assertThat(readFrame(socket)).isEqualTo(Frame.createHello(false));
+        assertThat(readFrame(socket)).isEqualTo(Frame.createHello(TrafficClass.QUERY));
       }
       writeEmptyFrame(socket, RpcMethod.PING.getFrameType(), 1);
       Frame reply = readFrame(socket);
@@ -162,7 +162,7 @@ class RpcTest {
           client.call(
               new NodeAddress("127.0.0.1", listener.getLocalPort()), ECHO, new byte[0], TIMEOUT);
       try (Socket socket = listener.accept()) {
-        assertThat(readFrame(socket)).isEqualTo(Frame.createHello(false));
+        assertThat(readFrame(socket)).isEqualTo(Frame.createHello(TrafficClass.QUERY));
         // Version 1 takes a HELLO for a call of an unknown method.
         writeEmptyFrame(
             socket,
