@@ -112,4 +112,5 @@ One round each. From `a3271f2` on, the eleven nodes and the clients shared five 
 | `a3271f2` | 31 | 54 | 41,130 | No violation. |
 
 At seed 21, a draining node that was killed together with the leader stayed listed for 100 s after its last
-segment was seen to move; at seed 31 the whole episode took 49 s. The cause was not found.
+segment was seen to move; at seed 31 the whole episode took 49 s. Three more such episodes (seed 32 at `ac3c679`, 24 faults,
+28,575 checked queries, no violation) took at most 56 s each. The cause was not found.

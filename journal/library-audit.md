@@ -76,11 +76,11 @@ the rest was tested.
 | Runs are packed from the least significant bit, and the last may be padded | `Encodings.md` | Holds. |
 | A dictionary page comes first, and later pages may fall back to plain | `Encodings.md` | Holds. A column is read as codes only if all its pages use the dictionary. |
 | A file with only the legacy converted types has logical types too | `FileSchema.effectiveLogicalType` | Holds. Otherwise an old decimal would load unscaled. |
-| Other writers' files decode to what was written | 147 random files of pyarrow 25, DuckDB 1.5, Polars 1.44 and fastparquet 2026.9 | Holds for 5.9 million values. |
+| Other writers' files decode to what was written | 292 random files of pyarrow 25, DuckDB 1.5, Polars 1.44 and fastparquet 2026.9 | Holds for 12.4 million values. |
 
-The files had random types, extreme values, NULL patterns, codecs, encodings, page versions and page sizes. Four
+The files had random types, extreme values, NULL patterns, codecs, encodings, page versions and page sizes. Twelve
 columns differed from their input, and pyarrow read the same first differing value as Skipline in each: DuckDB's
-dictionary takes 0 and -0 for one value, and fastparquet wrote a millisecond timestamp as nanoseconds.
+dictionary takes 0 and -0 for one value, and fastparquet wrote coarser timestamps as if they were nanoseconds.
 
 ## PostgreSQL protocol
 
@@ -96,3 +96,6 @@ in a statement or transaction that has already failed:
 - A dead portal gives another of `25P02`, `34000`, `42P03` and `55000`, or its name can be bound again.
 - An empty statement is accepted.
 - A setting is reported as restored at the ROLLBACK, not at the error.
+
+After the text decoder was rewritten (`54e95c3`), 500 random COPY inputs with 5.3 million values of every type, in
+unusual spellings and quoting, stored the same rows in both systems.
