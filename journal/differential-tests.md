@@ -50,6 +50,14 @@ load is added and another removed. It found no difference in 384 queries (seed 1
 | `EdgeSplitter` omits a part's last microsecond | 4 |
 | Reread top-N candidates are accepted without comparing them with the omitted groups' bound | 5 |
 
+## After the rewrite of large aggregations
+
+| Commit | Seed and scale | Tests | Result |
+|---|---|---|---|
+| `af379f0` | 101, 4 | Random queries, large tables | No difference. |
+| `53b74b8` | 102, 4 | Those, sliding windows, relational queries and access paths | No difference. |
+| `b532466` | 103, 10 | Large tables, now with HAVING | No wrong answer in 500 queries. One failed with `53200`: `array_agg` and `percentile_disc` by a timestamp over 405,000 rows exceeded a test node's 230 MiB. |
+
 ## Running more cases
 
 ```sh

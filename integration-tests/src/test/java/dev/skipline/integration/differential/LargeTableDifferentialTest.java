@@ -152,7 +152,9 @@ class LargeTableDifferentialTest extends DifferentialTestBase {
     String order = expand("{; DESC; DESC}{; NULLS FIRST; NULLS LAST; NULLS LAST}");
     String limit = expand(" LIMIT {1;10;100;1000}{;;; OFFSET 20}");
     String having =
-        random.drawBoolean(0.2) ? " HAVING " + generateAggregate(ADDITIVE) + expand(" {> 1;<= 2;% 3 = 1;IS NULL}") : "";
+        random.drawBoolean(0.2)
+            ? " HAVING " + generateAggregate(ADDITIVE) + expand(" {> 1;<= 2;% 3 = 1;IS NULL}")
+            : "";
     String grouping = source + " GROUP BY " + ordinals + having;
     return switch (random.drawInt(0, 7)) {
       case 0 -> formatSelect("count(*)", List.of(), aggregates) + source;
