@@ -114,6 +114,12 @@ Two later steps, measured the same way:
 
 Dashboards' partials still go straight to the broker. Combining them would cut its traffic but add a round trip to short queries, and I could not measure that trade-off on one machine.
 
+On the real 300 nodes (scale-out.md) the trade-off was as emulated. The busiest broker's worst 10 s fell from 1.71 to 1.21 times the mean. But the class's median rose from 125-310 ms to 400-520 ms at 1,200 to 2,400 queries/s, and storage CPU per query of the whole mix from about 55 to 75 ms; other commits were deployed with it.
+
+That CPU has no single cause. For a day's distinct subscribers from 100 emulated sources, the scan is 25% of it, the network 18%, the merge 15%, sorting into gaps 16% and splitting them 11%. A split by hash nearly doubles the gaps' size, so a split by value range would be cheaper, by my estimate a fifth. It needs the range from every source and is uneven for skewed values; it was not built.
+
+Merges also connect every pair of storage nodes. On one core, a new JVM took 1.3 s for its first 32 TLS handshakes, 0.5 s for the next and 0.17 s for the tenth 32. A slower core would pass the 2 s limit and report healthy sources as lost, which may have contributed to the 12 s medians after a restart of all 300 nodes. A source now has 5 s for its handshake. That was not measured on the cluster, and the handshakes' CPU remains.
+
 ### Tens of millions of groups
 
 On the same processes, with 900 MB heaps, no node died. 100 million groups of `call_id` and its distinct count succeeded; wide keys and a sketch per subscriber failed with 53200. Two defects showed:

@@ -1,5 +1,6 @@
 package dev.skipline.cluster.read;
 
+import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -29,6 +30,13 @@ record SourceFetcher(
   private static final long MAX_UNRESERVED_FETCH_BYTES = 2 << 20;
 
   private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(1);
+
+  /**
+   * The first handshakes of a new JVM can take a core for seconds, which is no fault of the
+   * sources. The broker detects a failed source sooner.
+   */
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
+
   private static final long POLL_MILLIS = 100;
 
   private record Fetch(
@@ -83,13 +91,17 @@ record SourceFetcher(
             .partition()
             .thenApply(_ -> true)
             .completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS))) {
-      if (client.getBulkSilenceNanos(fetch.source().address())
-          > ReadProtocol.MAX_SOURCE_SILENCE.toNanos()) {
-        throw SqlException.of(
-            SqlState.CLUSTER_UNAVAILABLE, "node %s is silent", fetch.source().address());
-      }
+      checkSilence(fetch.source().address());
     }
     return fetch.partition().join();
+  }
+
+  private void checkSilence(NodeAddress address) {
+    Duration maxSilence =
+        client.isBulkEstablished(address) ? ReadProtocol.MAX_SOURCE_SILENCE : HANDSHAKE_TIMEOUT;
+    if (client.getBulkSilenceNanos(address) > maxSilence.toNanos()) {
+      throw SqlException.of(SqlState.CLUSTER_UNAVAILABLE, "node %s is silent", address);
+    }
   }
 
   private Fetch startFetch(ReadProtocol.Source source, long maxBytes) {

@@ -34,9 +34,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -45,8 +47,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Compares every plan for large groupings with a sort-based reference, while nodes are paused and
- * connections are reset. {@code -Dseeds=N} runs more data sets.
+ * Compares every plan for large groupings with a sort-based reference, while nodes are paused or
+ * killed and connections are reset. {@code -Dseeds=N} runs more data sets.
  */
 class GroupingUnderFaultsTest {
   private static final int PART_COUNT = 18;
@@ -250,7 +252,13 @@ class GroupingUnderFaultsTest {
       QueryContext context =
           new QueryContext(true, random.nextBoolean(), new MemoryBudget("query", 2L << 30, null));
       List<Batch> batches =
-          runWithFaults(cluster, query, cache, context, new Random(random.nextLong()));
+          runWithFaults(
+              cluster,
+              () ->
+                  ReadCluster.runQuery(
+                      query.toTableQuery(cluster.getTable()), cluster.storage, cache, context),
+              index == QUERIES_PER_SEED - 1 ? cluster::disconnectNode : cluster::pauseNode,
+              new Random(random.nextLong()));
       assertThat(
               query.selectFirstRows(batches.stream().flatMap(GroupingUnderFaultsTest::streamRows)))
           .as("seed %d, %s", seed, query)
@@ -262,20 +270,17 @@ class GroupingUnderFaultsTest {
 
   /** Faults strike only two nodes, so every segment keeps a replica and no error is allowed. */
   private static List<Batch> runWithFaults(
-      ReadCluster cluster, Query query, ResultCache cache, QueryContext context, Random random)
+      ReadCluster cluster, Callable<List<Batch>> query, IntConsumer nodeStopper, Random random)
       throws Exception {
     int[] nodeIds = random.ints(2, 0, cluster.stores.size()).toArray();
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
-      Future<List<Batch>> result =
-          thread.submit(() ->
-              ReadCluster.runQuery(
-                  query.toTableQuery(cluster.getTable()), cluster.storage, cache, context));
+      Future<List<Batch>> result = thread.submit(query);
       for (int fault = 0; fault < 6 && !result.isDone(); fault++) {
         int nodeId = nodeIds[random.nextInt(nodeIds.length)];
         switch (random.nextInt(4)) {
           case 0 -> cluster.resetConnections(nodeId);
           case 1 -> cluster.resumeNode(nodeId);
-          default -> cluster.pauseNode(nodeId);
+          default -> nodeStopper.accept(nodeId);
         }
         Thread.sleep(random.nextInt(20 << fault));
       }

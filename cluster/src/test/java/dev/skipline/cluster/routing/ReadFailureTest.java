@@ -121,6 +121,27 @@ class ReadFailureTest {
     }
   }
 
+  @Test
+  void mergingNodeWaitsForSlowHandshake() throws Exception {
+    try (ReadCluster cluster =
+            new ReadCluster(directory, 24, LARGE_PART_ROWS, ReadProtocol.HELD_RESULT_TIMEOUT);
+        ScanStream scan = holdPartialsOnNodes(cluster)) {
+      RemoteResult source = ((DistributedScan) scan).getRemoteResults().listResults().getFirst();
+      int mergingNodeId = (source.node().id + 1) % ReadCluster.SERVER_COUNT;
+      cluster.pauseNode(source.node().id);
+      var reply =
+          cluster.client.call(
+              requireNonNull(cluster.router.findNode(mergingNodeId)).address,
+              ReadProtocol.COMBINE,
+              new ReadProtocol.CombineRequest(
+                  ReadCluster.countByValue(), List.of(source.toSource(0))),
+              Duration.ofMinutes(1));
+      Thread.sleep(ReadProtocol.MAX_SOURCE_SILENCE.plusSeconds(1));
+      cluster.resumeNode(source.node().id);
+      assertThat(reply.get().body()).isInstanceOf(ReadProtocol.Held.class);
+    }
+  }
+
   /** The only candidate for the merge is its source, so no node reports the loss. */
   @Test
   void combinerStopsWaitingForPausedNode() throws Exception {
