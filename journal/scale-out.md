@@ -144,3 +144,19 @@ were refused.
 The faults of docs/capacity.md then ran in one 350 s run at 600 queries/s: 210,285 queries, and the only 220
 errors were the 220 connections of the killed broker. The zone outage, which had failed 50 queries before, failed
 none. A load that was running when the zone was cut off took 61 s and committed only after the outage.
+
+Ten nodes joined under the same traffic, while one client loaded 80 million rows in 87 s (generating them too).
+For the first 90 s the new nodes received only 180 to 340 MB of their 1.9 GB; after two minutes they had at least
+1.1 GB, and after under four they were within 10% of the mean.
+
+## Production density, and nodes that are half connected
+
+24 loads of 80 million rows went in as 8 concurrent loads of 30 shards. Under that traffic two VMs lost their
+tunnels to a third or more of their peers, but not to the catalog, so they stayed `up`. Five loads then failed
+and retried for five minutes, until those VMs were removed.
+
+The mix on that table missed its limits at 50 queries/s already: short p99 1.8 s, 1,700 CPU ms per query, and 2
+failed distinct counts. At 100 queries/s it was 5.6 s, with 11 failures. The storage processes used under 30% of
+their cores, and four more VMs lost tunnels. A distinct count over a day now has 1.9 billion rows and sends
+gigabytes between all pairs of nodes, twice a second at 100 queries/s. Whether the product or the tunnels set this
+limit was not separated, and the table's cache was cold.
