@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * ClickHouse, embedded through chdb. journal/peer-comparison.md has the layouts that were tried.
@@ -74,15 +75,18 @@ final class ClickHouseEngine extends PeerEngine {
 
   @Override
   public void finishCompaction() throws IOException, SQLException, InterruptedException {
-    List<String> tables =
-        Stream.concat(
-                Stream.of("calls", "calls_by_subscriber"),
-                CallSchema.listRollups(dataset).stream().map(Rollup::name))
-            .toList();
+    // One statement for a whole table would merge its partitions one at a time.
+    List<List<@Nullable String>> partitions =
+        executeQuery(
+            "SELECT DISTINCT table, partition_id FROM system.parts WHERE active AND database = currentDatabase()",
+            false);
     Workers.runTasks(
         clientCount,
-        tables.size(),
-        index -> executeStatement("OPTIMIZE TABLE " + tables.get(index) + " FINAL"));
+        partitions.size(),
+        index ->
+            executeStatement(
+                "OPTIMIZE TABLE `%s` PARTITION ID '%s' FINAL"
+                    .formatted(partitions.get(index).getFirst(), partitions.get(index).getLast())));
   }
 
   @Override
