@@ -77,6 +77,25 @@ once for 551 ms, which alone exceeds the p99 target of 100 ms. The other roles k
 `G1HeapRegionSize=8m` came earlier: with the 1 MB regions of a 1.6 GB heap, a chunk's 512 KB column
 array is humongous, and concurrent marking took about 28% of a storage node's CPU during loads.
 
+## Collectors on 32 idle cores
+
+On 8 vCPUs of a busy machine, at 300 to 400 queries/s, G1 paused the broker for up to 207 ms and the
+storage node for up to 243 ms, and short queries had a p99 of 63 to 84 ms. The guess was that the
+collector also sets the tail of the one-machine benchmark. It does not.
+
+Commit 9b4b97c on an idle 32-vCPU machine: 100.8 million rows, one storage node, heaps of 8 GB, 2,200
+connections, a load every 5 s. The variants alternated three times, each with a 20 s warm-up and 15 s
+per rate.
+
+| Broker; storage node | p99 of short queries at 600/s, ms | At 1,500/s | CPU ms per query at 1,500/s | Longest safepoints, ms |
+|---|---|---|---|---|
+| **G1; G1** | 40, 48, 51 | 66, 66, 112 | 10.5, 11.1, 13.0 | 60; 36 |
+| ZGC; G1 | 43, 43, 45 | 60, 95, 97 | 11.2, 12.9, 12.5 | 16; 44 |
+| Both G1 with `MaxGCPauseMillis=20` | 44, 44, 63 | 63, 79, 66 | 10.8, 11.6, 11.9 | 38; 123 |
+| ZGC; ZGC | 133, 36, 36 | 65, 158, 65 | 11.0, 12.7, 11.2 | 35; 98 |
+
+No variant wins every run, so local clusters keep G1. Its pauses are long only where it has few cores.
+
 ## A miscompilation
 
 After two large loads, two of four storage nodes began to decode RPC messages wrongly: byte arrays of
