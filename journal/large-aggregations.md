@@ -118,7 +118,26 @@ On the real 300 nodes (scale-out.md) the trade-off was as emulated. The busiest 
 
 That CPU has no single cause. For a day's distinct subscribers from 100 emulated sources, the scan is 25% of it, the network 18%, the merge 15%, sorting into gaps 16% and splitting them 11%. A split by hash nearly doubles the gaps' size, so a split by value range would be cheaper, by my estimate a fifth. It needs the range from every source and is uneven for skewed values; it was not built.
 
-Merges also connect every pair of storage nodes. On one core, a new JVM took 1.3 s for its first 32 TLS handshakes, 0.5 s for the next and 0.17 s for the tenth 32. A slower core would pass the 2 s limit and report healthy sources as lost, which may have contributed to the 12 s medians after a restart of all 300 nodes. A source now has 5 s for its handshake. That was not measured on the cluster, and the handshakes' CPU remains.
+Merges also connect every pair of storage nodes. On one core, a new JVM took 1.3 s for its first 32 TLS handshakes, 0.5 s for the next and 0.17 s for the tenth 32. A slower core would pass the 2 s limit and report healthy sources as lost, which may have contributed to the 12 s medians after a restart of all 300 nodes. A merging node now waits 5 s for a source, and only the broker keeps the 2 s limit. That was not measured on the cluster, and the handshakes' CPU remains.
+
+### Broken links between storage nodes
+
+With 1.9 billion rows in one day on 308 nodes, merges saturated the VMs' tunnels, and three or four nodes lost their links to many peers while brokers still reached them. At 100 queries/s, 11 of 41 large groupings failed after 12 attempts. The code had four faults:
+
+| Fault | Change |
+|---|---|
+| One failed fetch ended the whole attempt and blamed the source, even if the merging node reached nobody. | Only that partition is repeated, on another node. A source is blamed when merging nodes for an eighth of the partitions, at least two, report it, or when a partition has failed three times. |
+| The repeated scan could run on the same node, which looked healthy to the broker. | Blamed nodes are avoided for the rest of the query. |
+| Each attempt also scanned again for every source that had been silent for 200 ms, which adds load under congestion. | The broker asks all sources, and replaces those that fail, have lost the result or are silent for 2 s. |
+| Attempts counted toward the limit even if they merged partitions. | Only attempts without progress count. |
+
+A node's merges also share one limit of 32 fetches, with at least 4 each. That bounds the queue in front of short queries, but not the total traffic.
+
+A test on six nodes, two of which peers cannot reach and two of which reach no peer, failed with the same error before and passed 12 of 12 runs after. None of this was run at full size. A broken link still costs every query up to 5 s, because brokers do not remember it.
+
+### Tests for wrong answers
+
+`GroupingUnderFaultsTest` compares top-N, HAVING and distinct counts over 7 million rows with a sort-based reference, while nodes are paused or killed and connections reset. 20 seeds of 8 queries found no wrong answer. Its default four seeds caught two of three deliberate bugs. They missed one that treats truncated candidates as complete, so `TruncatedPartialsTest` now checks those bounds directly.
 
 ### Tens of millions of groups
 
@@ -126,6 +145,8 @@ On the same processes, with 900 MB heaps, no node died. 100 million groups of `c
 
 - `HAVING` ran above the scan, so finding duplicate call IDs exceeded the broker's memory. It is now applied to each merged partition: that query over 100 million groups takes 4.5 s and sends the broker 0.2 MB.
 - An ungrouped median put 800 MB in one partition, and 16 unreserved fetches exhausted the merging node's heap. A fetch above 2 MiB now needs a reservation, and the query fails with 53200 before it allocates.
+
+Four clients then ran 32 such queries at once: 16 were answered, 13 got the retryable 53000, 3 got 53200, and no process ran out of heap. An aggregate over a subquery with tens of millions of groups still needs them all on the broker, and fails there.
 
 ## Garbage collectors
 

@@ -28,8 +28,8 @@ public final class ReadProtocol {
       new RpcMethod<>("read.fetch", UUID.class, Reply.class).asBulk();
   public static final RpcMethod<UUID, Empty> DISCARD_RESULT =
       new RpcMethod<>("read.discard", UUID.class, Empty.class);
-  public static final RpcMethod<UUID, Empty> RENEW_RESULT =
-      new RpcMethod<>("read.renew", UUID.class, Empty.class);
+  public static final RpcMethod<UUID, Renewal> RENEW_RESULT =
+      new RpcMethod<>("read.renew", UUID.class, Renewal.class);
   public static final RpcMethod<MergeRequest, Reply> MERGE =
       new RpcMethod<>("read.merge", MergeRequest.class, Reply.class);
   public static final RpcMethod<CombineRequest, Reply> COMBINE =
@@ -45,7 +45,10 @@ public final class ReadProtocol {
   /** The time after which a node drops a held result that was neither fetched nor renewed. */
   public static final Duration HELD_RESULT_TIMEOUT = Duration.ofSeconds(30);
 
-  /** A merge source that sends nothing for this long, not even the answer to a ping, is lost. */
+  /**
+   * A merge source that sends a broker nothing for this long, not even the answer to a ping, is
+   * lost.
+   */
   public static final Duration MAX_SOURCE_SILENCE = Duration.ofSeconds(2);
 
   /** No reply carries a larger result; the node holds it instead. */
@@ -61,6 +64,8 @@ public final class ReadProtocol {
       long maxInlineBytes) {}
 
   public record ManifestRequest(List<FileId> manifests, Set<Integer> columnIds) {}
+
+  public record Renewal(boolean isHeld) {}
 
   public record CacheKeys(List<String> keys) {}
 

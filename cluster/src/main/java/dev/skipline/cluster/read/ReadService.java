@@ -91,10 +91,9 @@ public final class ReadService implements AutoCloseable {
         ReadProtocol.FETCH_RESULT, resultId -> createReply(heldResults.takeResult(resultId)));
     server.register(
         ReadProtocol.RENEW_RESULT,
-        resultId -> {
-          heldResults.renewResult(resultId);
-          return CompletableFuture.completedFuture(Empty.INSTANCE);
-        });
+        resultId ->
+            CompletableFuture.completedFuture(
+                new ReadProtocol.Renewal(heldResults.renewResult(resultId))));
     server.register(
         ReadProtocol.DISCARD_RESULT,
         resultId -> {

@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,11 @@ record SourceFetcher(
     HeldResults results,
     RpcClient client,
     QueryContext context) {
+  /** A node's merges share this limit, because short queries queue behind the bytes in flight. */
   private static final int MAX_CONCURRENT_FETCHES = 32;
+
+  private static final int MIN_FETCHES_PER_MERGE = 4;
+  private static final AtomicInteger RUNNING_MERGE_COUNT = new AtomicInteger();
 
   /** One large group can put any amount in a partition, so more needs a memory reservation. */
   private static final long MAX_UNRESERVED_FETCH_BYTES = 2 << 20;
@@ -32,10 +37,10 @@ record SourceFetcher(
   private static final Duration FETCH_TIMEOUT = Duration.ofMinutes(1);
 
   /**
-   * The first handshakes of a new JVM can take a core for seconds, which is no fault of the
-   * sources. The broker detects a failed source sooner.
+   * Congestion, or the first TLS handshakes of a new JVM, can silence a link for seconds. The
+   * broker detects a failed source sooner.
    */
-  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MAX_LINK_SILENCE = Duration.ofSeconds(5);
 
   private static final long POLL_MILLIS = 100;
 
@@ -52,9 +57,10 @@ record SourceFetcher(
           unfetched, share.partitionIndex() * sources.size() / share.partitionCount());
     }
     Deque<Fetch> fetches = new ArrayDeque<>();
+    RUNNING_MERGE_COUNT.incrementAndGet();
     try {
       while (!unfetched.isEmpty() || !fetches.isEmpty()) {
-        while (!unfetched.isEmpty() && fetches.size() < MAX_CONCURRENT_FETCHES) {
+        while (!unfetched.isEmpty() && fetches.size() < getFetchLimit()) {
           fetches.add(startFetch(unfetched.removeLast(), MAX_UNRESERVED_FETCH_BYTES));
         }
         Fetch fetch = fetches.removeFirst();
@@ -69,8 +75,13 @@ record SourceFetcher(
       }
       return null;
     } finally {
+      RUNNING_MERGE_COUNT.decrementAndGet();
       fetches.forEach(fetch -> fetch.partition().cancel(false));
     }
+  }
+
+  private static int getFetchLimit() {
+    return Math.max(MIN_FETCHES_PER_MERGE, MAX_CONCURRENT_FETCHES / RUNNING_MERGE_COUNT.get());
   }
 
   private List<Batch> awaitPartials(Fetch fetch) {
@@ -97,9 +108,8 @@ record SourceFetcher(
   }
 
   private void checkSilence(NodeAddress address) {
-    Duration maxSilence =
-        client.isBulkEstablished(address) ? ReadProtocol.MAX_SOURCE_SILENCE : HANDSHAKE_TIMEOUT;
-    if (client.getBulkSilenceNanos(address) > maxSilence.toNanos()) {
+
+    if (client.getBulkSilenceNanos(address) > MAX_LINK_SILENCE.toNanos()) {
       throw SqlException.of(SqlState.CLUSTER_UNAVAILABLE, "node %s is silent", address);
     }
   }

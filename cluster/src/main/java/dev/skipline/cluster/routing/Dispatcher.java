@@ -68,6 +68,11 @@ final class Dispatcher<T> implements AutoCloseable {
       return false;
     }
 
+    /** Whether to repeat a merge on another node instead of accepting {@code node}'s report. */
+    default boolean retriesMerge(RoutedNode node, List<T> tasks, ReadProtocol.SourceLost report) {
+      return false;
+    }
+
     /** Runs while replies are awaited, and throws if the requests can no longer succeed. */
     default void checkInputs() {}
 
@@ -149,6 +154,11 @@ final class Dispatcher<T> implements AutoCloseable {
     values.forEach(value -> tasks.add(new Task(value)));
     remainingTaskCount += tasks.size();
     unsent.addAll(assignTasks(tasks));
+  }
+
+  /** Gives the node only those later tasks that have no other replica. */
+  void avoidNode(int nodeId) {
+    avoidedNodeIds.add(nodeId);
   }
 
   /** Returns the next accepted reply, or null once every task has been in one. */
@@ -293,6 +303,16 @@ final class Dispatcher<T> implements AutoCloseable {
         attempt.held = held;
         unfetched.add(attempt);
       }
+      case ReadProtocol.SourceLost report
+          when protocol.retriesMerge(attempt.node, attempt.getValues(), report) ->
+          retryAttempt(
+              attempt,
+              _ -> true,
+              SqlException.of(
+                  SqlState.CLUSTER_UNAVAILABLE,
+                  "node %s cannot fetch result %s",
+                  attempt.node.address,
+                  report.resultId()));
       case ReadProtocol.Expired _ -> requeueAttempt(attempt);
       case ReadProtocol.Unreadable unreadable ->
           retryAttempt(

@@ -1,5 +1,6 @@
 package dev.skipline.cluster.routing;
 
+import com.google.common.collect.Sets;
 import dev.skipline.cluster.read.ReadProtocol;
 import dev.skipline.cluster.rpc.NodeAddress;
 import dev.skipline.core.error.SqlException;
@@ -27,7 +28,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Merges partial aggregates that are too large for one broker. They stay on the nodes that computed
@@ -50,7 +50,8 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
    */
   private static final int MAX_DIRECT_ATTEMPT_COUNT = 3;
 
-  private static final int MAX_ATTEMPT_COUNT = 12;
+  /** Attempts that merge no partition. */
+  private static final int MAX_FUTILE_ATTEMPT_COUNT = 12;
 
   /** A broker receives, partitions and sends a partial, and needs room for the results too. */
   private static final int BROKER_BYTES_PER_PARTIAL_BYTE = 4;
@@ -72,12 +73,16 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
 
   private final List<Batch> results = new ArrayList<>();
 
+  /** The nodes whose results were lost, which are poor candidates for a merge too. */
+  private final Set<Integer> failedNodeIds = new HashSet<>();
+
   // The state of the current attempt.
   private List<RemoteResult> sources = List.of();
   private List<List<Batch>> brokerPartitions = List.of();
   private List<Integer> nodeIds = List.of();
   private final Set<Integer> assignedPartitions = new HashSet<>();
-  private @Nullable UUID lostResultId;
+  private LinkFailures linkFailures = new LinkFailures(0);
+  private boolean hasSilentSource;
 
   DistributedMerge(Router router, DistributedScan scan, GroupQuery query, QueryContext context) {
     this.router = router;
@@ -117,21 +122,31 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
             < context.getMemory().getUnreservedBytes();
     context.getStatistics().addCount(QueryStatistics.Counter.MERGE_PARTITIONS, partitionCount);
     try (MemoryReservation memory = new MemoryReservation(context.getMemory())) {
-      for (int lossCount = 0; !unmergedPartitions.isEmpty(); lossCount++) {
-        if (lossCount == MAX_ATTEMPT_COUNT) {
+      int futileAttemptCount = 0;
+      for (int attemptCount = 1; ; attemptCount++) {
+        int unmergedCount = unmergedPartitions.cardinality();
+        mergePartitions(partials, memory);
+        if (unmergedPartitions.isEmpty()) {
+          break;
+        }
+        if (unmergedPartitions.cardinality() == unmergedCount
+            && ++futileAttemptCount == MAX_FUTILE_ATTEMPT_COUNT) {
           throw SqlException.of(
               SqlState.CLUSTER_UNAVAILABLE,
               "storage nodes lost partial aggregates in %d attempts to merge them",
-              lossCount);
+              attemptCount);
         }
-        scan.repeatLostScans(lostResultId, fitsBroker && lossCount >= MAX_DIRECT_ATTEMPT_COUNT);
+        if (fitsBroker && attemptCount >= MAX_DIRECT_ATTEMPT_COUNT) {
+          scan.repeatScansThroughBroker();
+        } else {
+          repeatLostScans();
+        }
         for (ScanStream.Partial partial = scan.readPartial();
             partial != null;
             partial = scan.readPartial()) {
           memory.addBytes(2 * partial.batch().estimateBytes());
           partials.add(partial.batch());
         }
-        mergePartitions(partials, memory);
       }
     }
     List<Batch> groups =
@@ -142,7 +157,16 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
         : groups;
   }
 
-  /** Merges partitions until none is left or {@link #lostResultId} is set. */
+  private void repeatLostScans() {
+    Set<UUID> lostIds =
+        Sets.union(linkFailures.getBlamedResultIds(), remoteResults.findLostResultIds(context));
+    List<RemoteResult> lostResults =
+        sources.stream().filter(source -> lostIds.contains(source.held().resultId())).toList();
+    lostResults.forEach(result -> failedNodeIds.add(result.node().id));
+    scan.repeatScans(lostResults);
+  }
+
+  /** Merges partitions until none is left or a source seems lost. */
   private void mergePartitions(List<Batch> brokerPartials, MemoryReservation memory) {
     sources = remoteResults.listResults();
     brokerPartitions =
@@ -151,13 +175,14 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
     nodeIds = router.listHealthyNodeIds();
     Collections.shuffle(nodeIds);
     assignedPartitions.clear();
-    lostResultId = null;
+    linkFailures = new LinkFailures(unmergedPartitions.cardinality());
+    hasSilentSource = false;
     try (Dispatcher<Integer> dispatcher =
         new Dispatcher<>(router, this, 2 * nodeIds.size(), context)) {
+      failedNodeIds.forEach(dispatcher::avoidNode);
       dispatcher.addTasks(unmergedPartitions.stream().boxed().toList());
       for (var reply = dispatcher.awaitReply(); reply != null; reply = dispatcher.awaitReply()) {
-        if (reply.body() instanceof ReadProtocol.SourceLost lost) {
-          lostResultId = lost.resultId();
+        if (reply.body() instanceof ReadProtocol.SourceLost) {
           return;
         }
         List<Batch> batches = ((ReadProtocol.Scanned) reply.body()).result().partials().getFirst();
@@ -166,17 +191,25 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
         unmergedPartitions.clear(reply.tasks().getFirst());
       }
     } catch (SqlException failure) {
-      if (lostResultId == null) {
+      if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE
+          || (!hasSilentSource && linkFailures.isEmpty())) {
         throw failure;
       }
     }
   }
 
   @Override
+  public boolean retriesMerge(
+      RoutedNode node, List<Integer> partitions, ReadProtocol.SourceLost report) {
+    linkFailures.addFailure(node.id, partitions.getFirst(), report.resultId());
+    return linkFailures.getBlamedResultIds().isEmpty();
+  }
+
+  @Override
   public void checkInputs() {
     for (RemoteResult source : sources) {
       if (source.isLost(router)) {
-        lostResultId = source.held().resultId();
+        hasSilentSource = true;
         throw source.createLossError();
       }
     }

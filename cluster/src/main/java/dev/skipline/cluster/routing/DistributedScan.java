@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -192,7 +191,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     List<Partial> combined =
         new PartialCombiner(router, layout, remoteResults.listResults()).combinePartials(context);
     if (combined == null && layout instanceof ScanOutput.GroupBounds) {
-      repeatLostScans(null, true);
+      repeatScansThroughBroker();
       return true;
     }
     if (combined == null) {
@@ -200,7 +199,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     }
     partials.addAll(combined);
     remoteResults
-        .discardResults(_ -> true)
+        .discardResults(remoteResults.listResults())
         .forEach(task -> remainingChunks[task.resultGroup()] -= task.chunks().length);
     return true;
   }
@@ -225,20 +224,16 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     return remoteResults;
   }
 
-  /**
-   * Scans again the chunks of the held result {@code lostResultId} and of those on unresponsive
-   * nodes, since a zone outage loses many at once. With {@code throughBroker}, it repeats all of
-   * them and no result is held any more.
-   */
-  void repeatLostScans(@Nullable UUID lostResultId, boolean throughBroker) {
-    if (throughBroker) {
-      mergePolicy = null;
-    }
-    dispatcher.addTasks(
-        remoteResults.discardResults(result ->
-            throughBroker
-                || !result.node().isReachable()
-                || result.held().resultId().equals(lostResultId)));
+  /** Scans again the chunks of the {@code lostResults}, on other replicas if there are any. */
+  void repeatScans(List<RemoteResult> lostResults) {
+    lostResults.forEach(result -> dispatcher.avoidNode(result.node().id));
+    dispatcher.addTasks(remoteResults.discardResults(lostResults));
+  }
+
+  /** Scans again the chunks of all held results, and lets no node hold one any more. */
+  void repeatScansThroughBroker() {
+    mergePolicy = null;
+    dispatcher.addTasks(remoteResults.discardResults(remoteResults.listResults()));
   }
 
   private void addStatistics(ScanStatistics scanned) {

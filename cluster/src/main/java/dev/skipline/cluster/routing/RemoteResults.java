@@ -2,17 +2,20 @@ package dev.skipline.cluster.routing;
 
 import dev.skipline.cluster.read.ReadProtocol;
 import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.database.QueryContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RemoteResults implements AutoCloseable {
   private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(1);
+  private static final long POLL_MILLIS = 50;
 
   private final Router router;
   private final Map<UUID, RemoteResult> results = new ConcurrentHashMap<>();
@@ -44,16 +48,41 @@ final class RemoteResults implements AutoCloseable {
   }
 
   private void renewResults() {
-    results.forEach((resultId, result) -> {
-      var _ =
-          router
-              .getClient()
-              .call(
-                  result.node().address,
-                  ReadProtocol.RENEW_RESULT,
-                  resultId,
-                  ReadProtocol.HELD_RESULT_TIMEOUT);
-    });
+    results
+        .values()
+        .forEach(result -> {
+          var _ = renewResult(result);
+        });
+  }
+
+  /** Completes with whether the node answered and still holds {@code result}. */
+  private CompletableFuture<Boolean> renewResult(RemoteResult result) {
+    return router
+        .getClient()
+        .call(
+            result.node().address,
+            ReadProtocol.RENEW_RESULT,
+            result.held().resultId(),
+            ReadProtocol.HELD_RESULT_TIMEOUT)
+        .handle((renewed, failure) -> failure == null && renewed.isHeld());
+  }
+
+  /** Asks every node at once, since a zone outage loses many results. */
+  Set<UUID> findLostResultIds(QueryContext context) {
+    List<RemoteResult> asked = listResults();
+    List<CompletableFuture<Boolean>> replies = asked.stream().map(this::renewResult).toList();
+    Set<UUID> lostIds = new HashSet<>();
+    for (int index = 0; index < asked.size(); index++) {
+      CompletableFuture<Boolean> reply = replies.get(index);
+      while (!reply.isDone() && !asked.get(index).isLost(router)) {
+        context.awaitResult(
+            reply.copy().completeOnTimeout(false, POLL_MILLIS, TimeUnit.MILLISECONDS));
+      }
+      if (!reply.getNow(false)) {
+        lostIds.add(asked.get(index).held().resultId());
+      }
+    }
+    return lostIds;
   }
 
   /** Whether a result was ever added, even if all have been discarded. */
@@ -77,15 +106,13 @@ final class RemoteResults implements AutoCloseable {
     return results.values().stream().anyMatch(result -> result.held().hasLargeGroup());
   }
 
-  /** Discards the results that match {@code selection}, and returns their tasks. */
-  List<ScanTask> discardResults(Predicate<RemoteResult> selection) {
+  /** Returns the tasks of the {@code discarded} results. */
+  List<ScanTask> discardResults(List<RemoteResult> discarded) {
     List<ScanTask> tasks = new ArrayList<>();
-    for (RemoteResult result : listResults()) {
-      if (selection.test(result)) {
-        results.remove(result.held().resultId());
-        router.discardResult(result.node().address, result.held().resultId());
-        tasks.addAll(result.tasks());
-      }
+    for (RemoteResult result : discarded) {
+      results.remove(result.held().resultId());
+      router.discardResult(result.node().address, result.held().resultId());
+      tasks.addAll(result.tasks());
     }
     tasks.sort(Comparator.comparingInt(ScanTask::resultGroup));
     return tasks;
@@ -96,6 +123,6 @@ final class RemoteResults implements AutoCloseable {
     if (renewal != null) {
       renewal.cancel(false);
     }
-    discardResults(_ -> true);
+    discardResults(listResults());
   }
 }

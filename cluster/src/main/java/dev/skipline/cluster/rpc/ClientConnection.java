@@ -68,7 +68,6 @@ final class ClientConnection extends FrameHandler {
   private boolean tickScheduled;
   private boolean pingSent;
   private long silentSinceNanos;
-  private volatile boolean isEstablished;
   private volatile long silenceNanos;
   private volatile @Nullable String closeReason;
 
@@ -105,11 +104,6 @@ final class ClientConnection extends FrameHandler {
   /** Returns the number of pending calls that could have used another connection. */
   int getTransferCount() {
     return transferCount.get();
-  }
-
-  /** Whether the handshake has finished. */
-  boolean isEstablished() {
-    return isEstablished;
   }
 
   long getSilenceNanos() {
@@ -159,7 +153,6 @@ final class ClientConnection extends FrameHandler {
 
   private void handleFirstFrame(Frame frame, List<Frame> waitingFrames) {
     heldFrames = null;
-    isEstablished = true;
     versionMismatch = ProtocolVersion.findMismatch(frame);
     if (versionMismatch == null) {
       waitingFrames.forEach(this::sendFrame);

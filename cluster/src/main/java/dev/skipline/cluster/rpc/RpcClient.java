@@ -95,12 +95,6 @@ public final class RpcClient implements AutoCloseable {
     return measureSilence(new Route(address, TrafficClass.BULK, 0));
   }
 
-  /** Whether the connection that carries bulk methods has finished its handshake. */
-  public boolean isBulkEstablished(NodeAddress address) {
-    ClientConnection connection = connections.get(new Route(address, TrafficClass.BULK, 0));
-    return connection != null && connection.isEstablished();
-  }
-
   private long measureSilence(Route route) {
     ClientConnection connection = connections.get(route);
     return connection == null ? 0 : connection.getSilenceNanos();

@@ -34,6 +34,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -231,6 +232,7 @@ class GroupingUnderFaultsTest {
           new ReadCluster(
               seedDirectory,
               seed % 3 == 1 ? ReadCluster.SERVER_COUNT : PART_COUNT,
+              Set.of(),
               List.of(KEY, VALUE, WEIGHT),
               PART_COUNT,
               1,

@@ -18,12 +18,17 @@ final class PausableProxy implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final Queue<Socket> clients = new ConcurrentLinkedQueue<>();
   private volatile boolean isPaused;
+  private volatile boolean refusesConnections;
 
   PausableProxy(int targetPort) throws IOException {
     var _ =
         threads.submit(() -> {
           while (true) {
             Socket client = listener.accept();
+            if (refusesConnections) {
+              client.close();
+              continue;
+            }
             Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
             clients.add(client);
             forwardBytes(client, server);
@@ -55,6 +60,10 @@ final class PausableProxy implements AutoCloseable {
 
   void pauseTraffic() {
     isPaused = true;
+  }
+
+  void refuseConnections() {
+    refusesConnections = true;
   }
 
   void resumeTraffic() {

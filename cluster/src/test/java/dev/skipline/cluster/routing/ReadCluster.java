@@ -56,6 +56,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -100,6 +101,7 @@ final class ReadCluster implements AutoCloseable {
     this(
         directory,
         SERVER_COUNT,
+        Set.of(),
         List.of(VALUE),
         partCount,
         segmentsPerPart,
@@ -108,10 +110,14 @@ final class ReadCluster implements AutoCloseable {
     this.valueCount = valueCount;
   }
 
-  /** Creates a table with other rows; all segments of a part have the same chunks. */
+  /**
+   * Creates a table with other rows; all segments of a part have the same chunks. The {@code
+   * isolatedNodeIds} answer calls, but their own calls fail.
+   */
   ReadCluster(
       Path directory,
       int serverCount,
+      Set<Integer> isolatedNodeIds,
       List<Column> columns,
       int partCount,
       int segmentsPerPart,
@@ -127,7 +133,7 @@ final class ReadCluster implements AutoCloseable {
       ReadService reads =
           new ReadService(
               server,
-              client,
+              isolatedNodeIds.contains(nodeId) ? createRefusedClient() : client,
               store,
               scrubber,
               heldResultTimeout,
@@ -166,7 +172,13 @@ final class ReadCluster implements AutoCloseable {
     }
   }
 
-  private static List<Batch> generateCycle(int rowCount, int valueCount) {
+  private RpcClient createRefusedClient() {
+    RpcClient refused = new RpcClient(new ClusterSecret("the secret of some other cluster"));
+    closers.add(refused::close);
+    return refused;
+  }
+
+  static List<Batch> generateCycle(int rowCount, int valueCount) {
     List<Batch> chunks = new ArrayList<>();
     for (int start = 0; start < rowCount; start += ROWS_PER_CHUNK) {
       long[] values =
@@ -303,6 +315,11 @@ final class ReadCluster implements AutoCloseable {
   /** Leaves the node's sockets open and silent, as those of a stopped process are. */
   void pauseNode(int nodeId) {
     proxies.get(nodeId).pauseTraffic();
+  }
+
+  /** Keeps the broker's open connection to the node, which its peers have not opened yet. */
+  void refuseConnections(int nodeId) {
+    proxies.get(nodeId).refuseConnections();
   }
 
   void resumeNode(int nodeId) {

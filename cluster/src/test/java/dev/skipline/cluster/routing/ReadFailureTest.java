@@ -184,20 +184,69 @@ class ReadFailureTest {
 
   @Test
   void keepsPartialsOnNodesAfterManyLossesIfTheyExceedBrokerMemory() throws Exception {
-    QueryContext context = new QueryContext(true, true, new MemoryBudget("query", 16 << 20, null));
+
     try (ReadCluster cluster =
             new ReadCluster(directory, 24, LARGE_PART_ROWS, ReadProtocol.HELD_RESULT_TIMEOUT);
-        ScanStream scan = holdPartialsOnNodes(cluster, context)) {
+        ScanStream scan = holdPartialsOnNodes(cluster, createSmallContext())) {
       discardPartials(cluster, scan);
-      List<Batch> groups =
-          scan.mergeRemotely(
-              new GroupQuery(
-                  ReadCluster.countByValue(),
-                  new GroupSelection(List.of(), List.of(new SortKey(0, false, false)), 3)),
-              List.of());
-      assertThat(ReadCluster.streamColumn(groups, 0).sorted()).startsWith(0L, 1L, 2L);
-      assertThat(ReadCluster.streamColumn(groups, 1)).containsOnly(24L);
+      assertFirstGroupsMerge(scan);
     }
+  }
+
+  @Test
+  void repeatsPartitionsOfNodeThatReachesNoSource() throws Exception {
+    try (ReadCluster cluster = createLargeCluster(Set.of(0))) {
+      long retryCount = 0;
+      // The node is not chosen for every merge.
+      for (int round = 0; round < 30 && retryCount == 0; round++) {
+        QueryContext context = createSmallContext();
+        try (ScanStream scan = holdPartialsOnNodes(cluster, context)) {
+          long rowsRead = context.getStatistics().getCount(QueryStatistics.Counter.ROWS_READ);
+          assertFirstGroupsMerge(scan);
+          assertThat(context.getStatistics().getCount(QueryStatistics.Counter.ROWS_READ))
+              .isEqualTo(rowsRead);
+          retryCount = context.getStatistics().getCount(QueryStatistics.Counter.RETRIES);
+        }
+      }
+      assertThat(retryCount).isPositive();
+    }
+  }
+
+  @Test
+  void replacesSourcesThatOnlyBrokerReaches() throws Exception {
+    try (ReadCluster cluster = createLargeCluster(Set.of(0, 3));
+        ScanStream scan = holdPartialsOnNodes(cluster, createSmallContext())) {
+      cluster.listNodeIdsByScanCount().subList(0, 2).forEach(cluster::refuseConnections);
+      assertFirstGroupsMerge(scan);
+    }
+  }
+
+  private ReadCluster createLargeCluster(Set<Integer> isolatedNodeIds) throws IOException {
+    return new ReadCluster(
+        directory,
+        ReadCluster.SERVER_COUNT,
+        isolatedNodeIds,
+        List.of(ReadCluster.VALUE),
+        24,
+        1,
+        _ -> ReadCluster.generateCycle(LARGE_PART_ROWS, LARGE_PART_ROWS),
+        ReadProtocol.HELD_RESULT_TIMEOUT);
+  }
+
+  /** Has too little memory for a merge through the broker. */
+  private static QueryContext createSmallContext() {
+    return new QueryContext(true, true, new MemoryBudget("query", 16 << 20, null));
+  }
+
+  private static void assertFirstGroupsMerge(ScanStream scan) {
+    List<Batch> groups =
+        scan.mergeRemotely(
+            new GroupQuery(
+                ReadCluster.countByValue(),
+                new GroupSelection(List.of(), List.of(new SortKey(0, false, false)), 3)),
+            List.of());
+    assertThat(ReadCluster.streamColumn(groups, 0).sorted()).startsWith(0L, 1L, 2L);
+    assertThat(ReadCluster.streamColumn(groups, 1)).containsOnly(24L);
   }
 
   @Test
