@@ -63,3 +63,5 @@ An earlier pair of runs gave 1.6 against 1.7 to 3.0, and 0.35 against 0.8 to 1.0
 In the grouped sum, the addition loop is 22% of the samples, copying and unpacking 32%, and folding each chunk's 2,048 slots into the query's groups about 28%. Reusing the map from integer codes to groups across chunks removes half of the folding by that profile, but side by side only the best iteration improved (2.71 to 2.19 ns) and not the mean (3.06 and 3.03). The next step would be to fold once per segment, which needs a wider count in the packed sum.
 
 Copying packed values in batches of 2 KiB instead of 8, so that the hardware prefetcher overlaps the next copy with the comparison, was tried and dropped. In eight side-by-side pairs on a busy machine the range filter took 0.19 to 0.30 ns a row with it and 0.15 to 0.34 without.
+
+JMH reported 9 to 12 ns a row for a comparison that takes 0.8, and a random read of 2.6 µs that takes 0.25. Single iterations were up to 70 times slower than their neighbours. With a heap of fixed size, touched beforehand, those outliers were gone, so they were probably the virtual machine's page faults on a growing heap.
