@@ -21,6 +21,8 @@ import dev.skipline.server.client.ConnectionUrl;
 import dev.skipline.server.local.LocalCluster;
 import dev.skipline.server.local.LocalNode;
 import dev.skipline.server.node.Role;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.sql.ResultSet;
@@ -229,9 +231,27 @@ final class CatalogRun implements AutoCloseable {
     cluster.killNodes(catalogs);
     startNanos = System.nanoTime();
     cluster.startNodes(catalogs);
+    waitUntilReadable(brokers.getFirst());
     checkAllLoadsVisible(brokers.getFirst());
     System.out.printf(
         "First read after a restart of all members: %.0f ms%n", getElapsedMillis(startNanos));
+  }
+
+  /** Repeats a read, because a recovery can take longer than the timeout of one. */
+  private static void waitUntilReadable(CatalogClient broker) {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (true) {
+      try {
+        readState(broker);
+        return;
+      } catch (SqlException failure) {
+        if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE
+            || System.nanoTime() - deadlineNanos > 0) {
+          throw failure;
+        }
+        System.out.println("A read failed during the recovery: " + failure.getMessage());
+      }
+    }
   }
 
   private LocalNode findLeader() {
