@@ -24,14 +24,17 @@ The first version of the patch, which produced the right-hand column, split any 
 
 ## A sliding window invalidated its first cache block
 
-The broker caches the settled days of a long window in blocks. When the window's start cut into a day, the first block's entry held a part too many, and all its other days were scanned again. A partly covered first month is now cached by part (5464754), at the cost of up to 30 more entries.
+The broker caches the settled days of a long window in blocks. When the window's start cut into a day, the first block's entry held a part too many, and all its other days were scanned again. Commit 5464754 cached a partly covered first month by part, at the cost of up to 30 more entries.
 
 | Rows read by an 89-day average after a load of 11,515 rows | |
 |---|---|
 | Blocks throughout | 3,851,438 |
 | First month by part | 491,475: the load, and the day that the window's start cuts |
+| Calendar-month blocks throughout, since eae9c1d | 14,411,570 |
 
-Two rescans remain. A window that starts on the first of a month caches that month as a block, and scans it again when it slides. Compaction gives merged parts new IDs, so the next repeat scans them: 957,227 rows here, the days that received late rows. Base parts of 512 MiB or more are never merged, so on large loads this concerns only late rows.
+That rule was dropped when partials became [shared among brokers](scale-out.md), and groupings with large partials use blocks for the first month again. The rescan comes once a day: sliding a similar query's start through October 2 to 4 read 14.4M rows, then 0.48M within the same day, then 13.9M and 13.4M. Only the rows read were measured here, not the cost of 30 more partials on many nodes.
+
+Compaction gives merged parts new IDs, so the next repeat scans them: 957,227 rows here, the days that received late rows. Base parts of 512 MiB or more are never merged, so on large loads this concerns only late rows.
 
 ## A match costs a page
 
@@ -42,6 +45,17 @@ A lookup that its index does not cover reads about 1,024 rows per match, so the 
 - The slowest 90-day lookups are the machines. One with 106,044 matches exceeded the hit limit, was answered by a base scan and took 320 to 375 ms.
 
 Smaller pages would lower these shares, and a second sorted copy would remove the cost; [membership-filters.md](membership-filters.md) has the price of the copy. `INCLUDE` does the same for chosen columns.
+
+The 90-day lookups at two commits, in ms. The earlier runs had eight cores and the later four, all shared, and each p99 rests on the few machine subscribers drawn:
+
+| Commit | Index columns, p50 | p99 | All columns, p50 | p99 |
+|---|---|---|---|---|
+| 2ad6008 | 7.9 | 46, 61, 73 | 22 | 227 |
+| 9b4b97c | 3.3 to 4.8 | 69, 83, 27, 122 | 14 to 19 | 246, 165, 169, 171 |
+
+## Cost of loading each structure
+
+One load of 80M rows × 13 columns at 2ad6008, with a warm JIT and one run each, took 15.4 s (114 storage CPU s) for the base layout with its filters, 19.9 s (146) with the index and 19.6 s (148) with the rollups instead.
 
 ## Rollup edges
 
