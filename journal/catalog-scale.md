@@ -41,6 +41,22 @@ synopsis cache's lookups and spread the rest over first touches of small objects
 planned and 8.5 µs when 9,900 are, so the limit is memory latency. Parallel pruning cuts the wait but not the CPU
 time. One flat array of segment bounds per day and column would cut both; it was not built.
 
+## Other runs
+
+At d724a38, with the catalog on tmpfs, eight cores for planning and a load average of 10 to 60, the leader used 15% and
+22% of a core, failovers took 0.23 to 0.84 s, and all members restarted in 15 s. With a commit before every 50th query,
+planning p99 over all queries was 3.7 ms for 7 days and 40 ms for 13 months. These runs are from about the same time:
+
+- **On a real disk**, commits took 16 to 26 ms at the median, and up to 1.7 s on the 32-core machine and 4.0 s on the VM below.
+- **On a slower 8-core VM**, at commit 984dbc5, before long ranges were pruned in parallel, several targets were missed. The leader used 33% and 43% of a core, planning p99 was 6.0 ms and 215 ms, a new broker answered after 12.1 s, and one of ten failovers took 1.5 s.
+- **114 million chunks** (`--chunks-per-segment 80 --storage-nodes 6`): planning 7 days took 0.64 ms at p50 and 1.8 ms at p99, or 4.7 and 8.0 ms right after a commit. The first 13-month plan came after 18 s, and the broker then held 1,079 MiB. Repeated 13-month plans were not timed: the run was stopped during that phase. Their synopses probably exceed the benchmark's 1 GiB cache.
+- **1,000 simulated nodes** with 200 loads (`--storage-nodes 1000 --loads 200`): they registered in 10 s, and six failovers took 0.28 to 0.54 s. The leader used 29% and 41% of a core.
+
+On four cores shared with the 300 simulated nodes, a restart of all members went through four terms in about ten
+seconds, and the leader was still checking commit markers when the benchmark's one read timed out. The benchmark now
+repeats that read, and the next run recovered in 25 s. Starvation by 300 reconnecting nodes is the likely cause; it was
+not profiled.
+
 ## Next bottleneck
 
 The leader spends about 0.1 ms per call. At 1,000 nodes, heartbeats alone are 1,000 calls a second, and the leader
