@@ -160,3 +160,20 @@ failed distinct counts. At 100 queries/s it was 5.6 s, with 11 failures. The sto
 their cores, and four more VMs lost tunnels. A distinct count over a day now has 1.9 billion rows and sends
 gigabytes between all pairs of nodes, twice a second at 100 queries/s. Whether the product or the tunnels set this
 limit was not separated, and the table's cache was cold.
+
+The 250-column table (616 loads of 2.44 million rows, about 10 minutes) ran into the same half-connected VMs: one
+load needed a second attempt. Its mix started with 32 merges pending, so a search contacted 35 to 44 nodes instead of 5,
+and the short p99 at 600 queries/s was 2.3 s. There was no budget to wait for compaction and repeat it.
+
+## 1,000 processes
+
+998 processes on 304 one-core VMs registered within 45 s of their start, and two more later. 48 loads took 125 s.
+At 20 queries/s nothing failed, but latencies were seconds, with 8.7 CPU seconds per query on processes that had
+never run one. The run was too short to warm 1,000 JITs, and ended before its answers were verified.
+
+## Mistakes in running these tests
+
+- An idle 300-node cluster costs as much as a busy one. A shell variable used twice and a wait loop that could not
+  end cost six minutes of it, about the time that the wide table needed to finish compacting.
+- The two data sets furthest from the tuned one ran last, when there was no time left to act on them. They found
+  two defects, both about half-connected nodes, and should have run first.
