@@ -161,8 +161,8 @@ their cores, and four more VMs lost tunnels. A distinct count over a day now has
 gigabytes between all pairs of nodes, twice a second at 100 queries/s. Whether the product or the tunnels set this
 limit was not separated, and the table's cache was cold.
 
-The 250-column table (616 loads of 2.44 million rows, about 10 minutes) ran into the same half-connected VMs: one
-load needed a second attempt. Its mix started with 32 merges pending, so a search contacted 35 to 44 nodes instead of 5,
+The 250-column table (616 loads of 2.44 million rows, about 10 minutes) also had half-connected VMs, and one
+load had not committed after nine minutes and was sent again. Its mix started with 32 merges pending, so a search contacted 35 to 44 nodes instead of 5,
 and the short p99 at 600 queries/s was 2.3 s. There was no budget to wait for compaction and repeat it.
 
 ## 1,000 processes
