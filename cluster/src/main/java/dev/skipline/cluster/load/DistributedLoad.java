@@ -148,6 +148,7 @@ final class DistributedLoad implements TableLoad {
         new LoadExchange(
             coordinator.catalog,
             coordinator.client,
+            job.listRelays(),
             job.getSchema().id(),
             loadId,
             replacedLoadId,

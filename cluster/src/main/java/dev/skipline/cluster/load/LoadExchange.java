@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 record LoadExchange(
     CatalogClient catalog,
     RpcClient client,
+    List<NodeAddress> relays,
     long tableId,
     String loadId,
     @Nullable String replacedLoadId,
@@ -60,13 +61,17 @@ record LoadExchange(
             Objects.requireNonNullElse(replacedLoadId, ""),
             group);
     NodeAddress node = chooseNode(readState(), key);
+    // The call cannot be repeated, since the others may have been answered, so its route is tested.
+    var _ = client.getRelayRouter().findRoute(node, WriteProtocol.GATHER.trafficClass(), relays);
     long deadlineNanos = System.nanoTime() + GATHER_TIMEOUT.toNanos();
     CompletableFuture<GatherResult> call =
-        client.call(
-            node,
-            WriteProtocol.GATHER,
-            new GatherRequest(key, position.index(), position.count(), input),
-            GATHER_TIMEOUT.multipliedBy(2));
+        client
+            .getRelayRouter()
+            .call(
+                node,
+                WriteProtocol.GATHER,
+                new GatherRequest(key, position.index(), position.count(), input),
+                GATHER_TIMEOUT.multipliedBy(2));
     try {
       while (!awaitCompletion(call, context)) {
         CatalogState state = readState();

@@ -20,6 +20,7 @@ public final class RpcClient implements AutoCloseable {
 
   private final Map<Route, ClientConnection> connections = new ConcurrentHashMap<>();
   private final EventLoops eventLoops = new EventLoops("rpc-client");
+  private final RelayRouter relayRouter = new RelayRouter(this);
   private final SslContext tls;
 
   public RpcClient(ClusterSecret secret) {
@@ -38,6 +39,10 @@ public final class RpcClient implements AutoCloseable {
       NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
     ByteBuffer payload = RecordCodec.encode(method.requestType(), request);
     return chooseConnection(address, method.trafficClass()).startCall(method, payload, timeout);
+  }
+
+  public RelayRouter getRelayRouter() {
+    return relayRouter;
   }
 
   /** Opens a further connection only while all earlier ones are busy. */

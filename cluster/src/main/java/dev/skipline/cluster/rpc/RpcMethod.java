@@ -12,11 +12,15 @@ public record RpcMethod<Q, R>(
   }
 
   public RpcMethod<Q, R> asBulk() {
-    return new RpcMethod<>(name, requestType, responseType, TrafficClass.BULK);
+    return withTrafficClass(TrafficClass.BULK);
   }
 
   public RpcMethod<Q, R> asTransfer() {
-    return new RpcMethod<>(name, requestType, responseType, TrafficClass.TRANSFER);
+    return withTrafficClass(TrafficClass.TRANSFER);
+  }
+
+  RpcMethod<Q, R> withTrafficClass(TrafficClass newTrafficClass) {
+    return new RpcMethod<>(name, requestType, responseType, newTrafficClass);
   }
 
   /** Returns the non-negative frame type of this method's requests. */

@@ -66,6 +66,14 @@ public final class RpcServer implements AutoCloseable {
         method.name());
   }
 
+  RpcMethod<?, ?> getMethod(int frameType) {
+    return getRegistration(frameType).method();
+  }
+
+  private Registration<?, ?> getRegistration(int frameType) {
+    return requireNonNull(registrations.get(frameType), "this node does not serve the RPC method");
+  }
+
   public <Q, R> void registerBlocking(RpcMethod<Q, R> method, BlockingHandler<Q, R> handler) {
     register(method, request -> runBlocking(() -> handler.handleRequest(request)));
   }
@@ -169,12 +177,7 @@ public final class RpcServer implements AutoCloseable {
           frame,
           () -> {
             try {
-              startCall(
-                  channel,
-                  frame,
-                  requireNonNull(
-                      registrations.get(frame.type()), "this node does not serve the RPC method"),
-                  cancellation);
+              startCall(channel, frame, getRegistration(frame.type()), cancellation);
             } catch (RuntimeException | Error failure) {
               sendFailure(channel, frame.callId(), failure);
             }

@@ -71,11 +71,13 @@ public final class FileClient {
       if (piece.length < length) {
         throw SqlException.of(SqlState.DATA_CORRUPTED, "file %s is truncated", file.id());
       }
-      client.callBlocking(
-          target,
-          FileService.WRITE,
-          new FileService.WriteRequest(uploadId, file, offset, piece),
-          REQUEST_TIMEOUT);
+      client
+          .getRelayRouter()
+          .callBlocking(
+              target,
+              FileService.WRITE,
+              new FileService.WriteRequest(uploadId, file, offset, piece),
+              REQUEST_TIMEOUT);
       offset += length;
     } while (offset < file.byteCount());
   }

@@ -40,6 +40,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** A storage node's side of {@link WriteProtocol}, for loads and rewrites. */
 public final class LoadWorker implements AutoCloseable {
@@ -81,6 +82,7 @@ public final class LoadWorker implements AutoCloseable {
     this.store = store;
     this.client = client;
     files = new FileClient(client);
+    client.getRelayRouter().serveRelays(server);
     server.registerBlocking(WriteProtocol.RENEW, session -> renewSession(session.writeId()));
     server.registerBlocking(WriteProtocol.CLOSE, session -> closeSession(session.writeId()));
     server.registerBlocking(WriteProtocol.UPLOAD, this::storeUpload);
@@ -212,6 +214,7 @@ public final class LoadWorker implements AutoCloseable {
    */
   private List<PackedRows> fetchSlices(BuildRequest request) {
     Map<RunId, PackedRows> slicesByRun = Collections.synchronizedMap(new TreeMap<>());
+    List<NodeAddress> peers = listPeers(request);
     Map<NodeAddress, CompletableFuture<Void>> fetches = new HashMap<>();
     request
         .runIdsByNode()
@@ -219,7 +222,7 @@ public final class LoadWorker implements AutoCloseable {
             fetches.put(
                 node,
                 CompletableFuture.runAsync(
-                    () -> fetchFromNode(request, node, runIds, slicesByRun), transfers)));
+                    () -> fetchFromNode(request, node, runIds, peers, slicesByRun), transfers)));
     fetches.forEach((node, fetch) -> {
       try {
         fetch.join();
@@ -238,6 +241,7 @@ public final class LoadWorker implements AutoCloseable {
       BuildRequest request,
       NodeAddress node,
       List<RunId> runIds,
+      List<NodeAddress> peers,
       Map<RunId, PackedRows> slicesByRun) {
     for (int index = 0; index < runIds.size(); ) {
       FetchRequest fetch =
@@ -245,11 +249,21 @@ public final class LoadWorker implements AutoCloseable {
       FetchResult result =
           node.equals(address)
               ? startFetch(fetch).join()
-              : WriteProtocol.readRuns(client, node, WriteProtocol.FETCH, fetch);
+              : WriteProtocol.readRuns(client, node, peers, WriteProtocol.FETCH, fetch);
       for (PackedRows slice : result.slices()) {
         slicesByRun.put(runIds.get(index++), slice);
       }
     }
+  }
+
+  /** Returns the other nodes that {@code request} names, which can relay calls to each other. */
+  private List<NodeAddress> listPeers(BuildRequest request) {
+    return Stream.concat(
+            request.runIdsByNode().keySet().stream(),
+            request.replicas().stream().map(StorageNodeInfo::address))
+        .filter(peer -> !peer.equals(address))
+        .distinct()
+        .toList();
   }
 
   /** This node is one of the replicas. It takes the temporary files once the others have copies. */
@@ -266,7 +280,10 @@ public final class LoadWorker implements AutoCloseable {
         ReplicaWriter.storeFiles(
             segments,
             remote,
-            (node, file) -> files.uploadFile(node.address(), file, getPath.apply(file)));
+            ReplicaWriter.retryOnRoutes(
+                client,
+                listPeers(request),
+                (node, file) -> files.uploadFile(node, file, getPath.apply(file))));
     if (failures.isEmpty()) {
       failures =
           ReplicaWriter.storeFiles(

@@ -90,6 +90,7 @@ final class PartBuilder {
                 WriteProtocol.readRuns(
                     job.getClient(),
                     node,
+                    job.listRelays(),
                     WriteProtocol.VERIFY,
                     new WriteProtocol.VerifyRequest(runIds));
               } catch (SqlException failure) {

@@ -1,14 +1,19 @@
 package dev.skipline.cluster.write;
 
 import dev.skipline.cluster.catalog.state.StorageNodeInfo;
+import dev.skipline.cluster.rpc.Empty;
+import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.cluster.store.LocalFile;
 import dev.skipline.cluster.write.WriteProtocol.NodeFailure;
 import dev.skipline.core.error.SqlException;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 
 /** Stores files on their replicas in parallel. */
 final class ReplicaWriter {
@@ -18,6 +23,22 @@ final class ReplicaWriter {
   }
 
   private ReplicaWriter() {}
+
+  /** Returns a transfer that is repeated once, if a node answers directly or through a relay. */
+  static Transfer retryOnRoutes(
+      RpcClient client, Collection<NodeAddress> relays, BiConsumer<NodeAddress, LocalFile> upload) {
+    return (node, file) ->
+        client
+            .getRelayRouter()
+            .retryOnRoutes(
+                node.address(),
+                relays,
+                1,
+                () -> {
+                  upload.accept(node.address(), file);
+                  return Empty.INSTANCE;
+                });
+  }
 
   /** Waits for every transfer, and returns the failures. */
   static List<NodeFailure> storeFiles(

@@ -118,6 +118,14 @@ public final class WriteJob implements AutoCloseable {
     return nodes.writable;
   }
 
+  /** Returns the nodes through which the coordinator may reach another. */
+  public List<NodeAddress> listRelays() {
+    return nodes.writable.stream()
+        .filter(node -> !failures.containsKey(node.id()))
+        .map(StorageNodeInfo::address)
+        .toList();
+  }
+
   int allocatePieceId() {
     return nextPieceId.getAndIncrement();
   }
@@ -209,8 +217,28 @@ public final class WriteJob implements AutoCloseable {
     notifyAll();
   }
 
-  /** Gives the node no further task or file of this write. */
-  synchronized void excludeNode(NodeFailure failure) {
+  /**
+   * Gives the node no further task or file of this write, and likewise those that the catalog has
+   * since marked down: after the loss of a zone, each would cost a timeout of its own.
+   */
+  void excludeNode(NodeFailure failure) {
+    if (failures.containsKey(failure.nodeId())) {
+      return;
+    }
+    recordFailure(failure);
+    try (CatalogLease lease = catalog.readState()) {
+      for (StorageNodeInfo node : nodes.writable) {
+        StorageNodeInfo current = lease.getState().nodes().get(node.id());
+        if (current == null || !current.isLive()) {
+          recordFailure(new NodeFailure(node.id(), SqlState.CLUSTER_UNAVAILABLE, "it is down"));
+        }
+      }
+    } catch (SqlException readFailure) {
+      LOGGER.info("Write {} keeps its list of nodes: {}", getWriteId(), readFailure.getMessage());
+    }
+  }
+
+  private synchronized void recordFailure(NodeFailure failure) {
     if (failures.putIfAbsent(failure.nodeId(), failure) == null && !isClosed) {
       LOGGER.warn(
           "Write {} continues without storage node {}: {}",
@@ -274,7 +302,8 @@ public final class WriteJob implements AutoCloseable {
           ReplicaWriter.storeFiles(
               List.of(file),
               replicas,
-              (node, _) -> files.uploadFile(node.address(), file, content));
+              ReplicaWriter.retryOnRoutes(
+                  client, listRelays(), (node, _) -> files.uploadFile(node, file, content)));
       if (replicaFailures.isEmpty()) {
         return new StoredFile(
             file.id(),

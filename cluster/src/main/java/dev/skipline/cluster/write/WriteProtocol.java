@@ -4,15 +4,16 @@ import dev.skipline.cluster.catalog.state.StorageNodeInfo;
 import dev.skipline.cluster.input.Piece;
 import dev.skipline.cluster.rpc.Empty;
 import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.cluster.rpc.RelayRouter;
 import dev.skipline.cluster.rpc.RpcClient;
 import dev.skipline.cluster.rpc.RpcMethod;
-import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.segment.SegmentSummary;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -52,23 +53,26 @@ public final class WriteProtocol {
   /** Work may wait in a queue. The RPC layer detects a paused or dead peer much sooner. */
   static final Duration WORK_TIMEOUT = Duration.ofMinutes(30);
 
-  private static final int MAX_READ_ATTEMPTS = 3;
+  private static final int READ_ROUTE_SEARCH_COUNT = 2;
 
   private WriteProtocol() {}
 
   /**
-   * Calls a method that only reads runs. They have no other copy, so a lost connection is retried.
+   * Calls a method that only reads runs. They have no other copy, so a failed call is repeated,
+   * through one of {@code relays} if necessary.
    */
-  static <Q, R> R readRuns(RpcClient client, NodeAddress node, RpcMethod<Q, R> method, Q request) {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return client.callBlocking(node, method, request, WORK_TIMEOUT);
-      } catch (SqlException failure) {
-        if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE || attempt == MAX_READ_ATTEMPTS) {
-          throw failure;
-        }
-      }
-    }
+  static <Q, R> R readRuns(
+      RpcClient client,
+      NodeAddress node,
+      Collection<NodeAddress> relays,
+      RpcMethod<Q, R> method,
+      Q request) {
+    RelayRouter router = client.getRelayRouter();
+    return router.retryOnRoutes(
+        node,
+        relays,
+        READ_ROUTE_SEARCH_COUNT,
+        () -> router.callBlocking(node, method, request, WORK_TIMEOUT));
   }
 
   /** Names a write's state on a node. */

@@ -13,14 +13,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** Forwards loopback connections to a port. While paused, it keeps them open and silent. */
-final class PausableProxy implements AutoCloseable {
+public final class PausableProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final Queue<Socket> clients = new ConcurrentLinkedQueue<>();
   private volatile boolean isPaused;
   private volatile boolean refusesConnections;
+  private volatile boolean ignoresNewConnections;
 
-  PausableProxy(int targetPort) throws IOException {
+  public PausableProxy(int targetPort) throws IOException {
     var _ =
         threads.submit(() -> {
           while (true) {
@@ -29,8 +30,11 @@ final class PausableProxy implements AutoCloseable {
               client.close();
               continue;
             }
-            Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
             clients.add(client);
+            if (ignoresNewConnections) {
+              continue;
+            }
+            Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
             forwardBytes(client, server);
             forwardBytes(server, client);
           }
@@ -54,7 +58,7 @@ final class PausableProxy implements AutoCloseable {
         });
   }
 
-  NodeAddress getAddress() {
+  public NodeAddress getAddress() {
     return new NodeAddress("localhost", listener.getLocalPort());
   }
 
@@ -70,7 +74,12 @@ final class PausableProxy implements AutoCloseable {
     isPaused = false;
   }
 
-  void resetConnections() {
+  /** Accepts further connections, but never answers on them. */
+  public void ignoreNewConnections() {
+    ignoresNewConnections = true;
+  }
+
+  public void resetConnections() {
     for (Socket client = clients.poll(); client != null; client = clients.poll()) {
       closeSocket(client);
     }

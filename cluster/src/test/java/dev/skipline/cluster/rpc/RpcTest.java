@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.io.Closer;
+import dev.skipline.cluster.routing.PausableProxy;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -83,6 +85,44 @@ class RpcTest {
         listener.setSoTimeout(200);
         assertThatThrownBy(listener::accept).isInstanceOf(SocketTimeoutException.class);
       }
+    }
+  }
+
+  @Test
+  void relaysCallsAndCancellationWhileTheDirectConnectionIsSilent() throws Exception {
+    CompletableFuture<byte[]> pendingHandler = new CompletableFuture<>();
+    CountDownLatch arrival = new CountDownLatch(1);
+    server.register(
+        ECHO,
+        request -> {
+          if (request.length > 0) {
+            return CompletableFuture.completedFuture(request);
+          }
+          arrival.countDown();
+          return pendingHandler;
+        });
+    try (RpcServer relay = new RpcServer(new ClusterSecret(SECRET));
+        RpcClient relayClient = new RpcClient(new ClusterSecret(SECRET));
+        PausableProxy proxy = new PausableProxy(address.port())) {
+      relay.registerBlocking(ECHO, _ -> new byte[0]);
+      relayClient.getRelayRouter().serveRelays(relay);
+      List<NodeAddress> relays =
+          List.of(new NodeAddress("127.0.0.1", relay.listen("127.0.0.1", 0)));
+      NodeAddress target = proxy.getAddress();
+      relayClient.callBlocking(target, RpcMethod.PING, Empty.INSTANCE, TIMEOUT);
+      proxy.ignoreNewConnections();
+
+      RelayRouter router = client.getRelayRouter();
+      assertThat(router.findRoute(target, TrafficClass.QUERY, relays)).isTrue();
+      assertThat(router.callBlocking(target, ECHO, new byte[] {7}, TIMEOUT)).containsExactly(7);
+      CompletableFuture<byte[]> call = router.call(target, ECHO, new byte[0], TIMEOUT);
+      assertThat(arrival.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
+      call.cancel(false);
+      assertThat(pendingHandler).failsWithin(TIMEOUT.dividedBy(2));
+      assertThat(pendingHandler).isCancelled();
+
+      proxy.resetConnections();
+      assertThat(router.findRoute(target, TrafficClass.QUERY, relays)).isFalse();
     }
   }
 
