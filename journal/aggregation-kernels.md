@@ -39,6 +39,30 @@ The ties were found by timing each query of the mix on a cluster: one top-50 too
 
 Keeping a decoded dictionary across the chunks that share it went to the cluster together with larger G1 regions, so its own gain is known only from the profile: decoding fell from about 30% to 11% of the samples, and a grouping by host name over 71 million rows from 6.7 to 3.7 s.
 
+## Dividing rows before decoding them
+
+Decoding took three times as long as aggregating. Commit 59f865b reads a sparse column from its exceptions alone, skips the key column for rows of one key, keeps the slots from chunk to chunk, and runs `LIKE` on pattern-encoded strings without decoding them. These four were not measured apart. Commit 07d80cf turns the minimum or maximum so far into a filter, which page synopses mostly answer. Commit 7d3ad90 converts a sparse column's positions once per chunk; the last column has that and all later work.
+
+The four builds ran side by side, at a load average of about 40.
+
+| Shape | Before | 59f865b | 07d80cf | a0238c7 |
+|---|---|---|---|---|
+| Two double aggregates on a filtered half | 2.90 | 1.07 | 1.07 | 0.82 |
+| Sparse doubles by region | 5.45 | 1.15 | 1.10 | 0.90 |
+| Average by a mostly NULL key | 3.39 | 1.24 | 1.45 | 1.15 |
+| Minimum and maximum by OS version | 4.77 | 2.85 | 2.19 | 1.82 |
+| Count by 4 values | 0.76 | 0.47 | 0.45 | 0.46 |
+| Count and sum by handset | 3.41 | 2.85 | 2.85 | 2.69 |
+| Two keys | 4.16 | 2.89 | 2.19 | 2.41 |
+| `LIKE` on session IDs | 18.2 | 3.74 | 2.96 | 3.17 |
+| Three aggregates by 5-minute bucket | 4.50 | 5.15 | 3.64 | 5.27 |
+| Two integer sums, no groups | 2.19 | **2.60** | **2.68** | **2.99** |
+| Three aggregates by tower | 4.06 | **5.67** | **5.00** | **5.78** |
+
+The last two shapes lost, and the cause was not isolated. Three quarters of the sums' time is decoding: patched values, then dictionary look-ups. In the grouping by tower, a third goes to assigning groups row by row, outside the slots.
+
+07d80cf gave wrong answers until 445737b: the group IDs that bound an extreme were in a buffer that the first aggregate's pass overwrote.
+
 ## Tried only as loops
 
 For compensated double sums, in ns per row on cached data: scalar two-sum into slots 1.15; values split beforehand into two plain sums 0.9; one masked SIMD pass per group 0.2 for each group. The split saves little and loses accuracy in groups of small values. Masked passes win only below five groups. Neither was built.
