@@ -111,13 +111,13 @@ One round each. From `a3271f2` on, the eleven nodes and the clients shared five 
 | `a3271f2` | 21 | 52 | 53,999 | No violation. |
 | `a3271f2` | 31 | 54 | 41,130 | No violation. |
 | `8e838de` | 33 | 54 | 38,550 | No guarantee violated, but `--require-all-features` failed: no partials were combined on nodes. |
-| `a4b961c` with the change below | 33 | 54 | 39,392 | No violation. |
+| `3d12d40` with the change below | 33 | 54 | 39,392 | No violation. |
 
 The other runs combined partials in only one or two queries each, so they hardly test `PartialCombiner`. The guess
 was that the grouping meant for it is just too small. That was wrong: with a modulus of 200,000 in half of those
 queries the count was again 1, and the change was dropped. On an idle cluster of six nodes, every modulus from
 10,000 to 35,000 merged on the broker, and every one from 40,000 to 200,000 in partitions. The combiner needs more
-sources and rows than this harness has. The check was left as it is, so some seeds fail it.
+sources and rows than this harness has; `GroupingUnderFaultsTest` covers it in one JVM. The check was left as it is, so some seeds fail it.
 
 At seed 21, a draining node that was killed together with the leader stayed listed for 100 s after its last
 segment was seen to move; at seed 31 the whole episode took 49 s. Three more such episodes (seed 32 at `ac3c679`, 24 faults,
