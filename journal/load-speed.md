@@ -3,8 +3,8 @@
 ## Problem
 
 The target is twice ClickHouse's rows per core-second. The first version needed 25.7 CPU seconds for
-2.2 million rows of 250 columns, and ClickHouse 30 to 36. The target is not met: the ratio is now 1.6
-at 250 columns and 1.3 at 40. [Performance](../docs/performance.md#loads) has the runs.
+2.2 million rows of 250 columns, and ClickHouse 30 to 36. After two rounds the ratio is 2.0
+at 250 columns and 1.5 at 40. [Performance](../docs/performance.md#loads) has the runs.
 
 All figures here come from a shared 32-core EPYC machine at a load average of 12 to 150, with one
 storage node and a warm JIT. Single runs vary by about 15%, so profile shares are given where they say
@@ -28,7 +28,7 @@ more.
   pair, so this shows no gain rather than a loss.
 - **Reusing the fetch buffer** lowered buffer growth only from 3.4% to 2.7% of samples.
 
-## What is left
+## What was left after the first round
 
 The profile is flat. At 250 columns: segment encoding 27%, Parquet 19% (zstd 8%), packing runs 17%,
 unpacking and gathering them 18%, transfers and temporary files about 13%. The shuffle is thus nearly
@@ -40,7 +40,7 @@ piece.
 A new JVM spends more on compilation than on a small load: the first load on four fresh nodes took 127
 CPU seconds, the second 41.
 
-## Queries during a load
+## Write threads at nice 10
 
 Write threads run at nice 10. With the storage node confined to two cores and loading, an uncached
 tower search had a p99 of 25 ms without a load, 34 and 34 ms at nice 10, and 51 and 53 ms at nice 0
@@ -59,3 +59,38 @@ alternating runs. Figures are the storage node's CPU seconds unless noted. Parqu
 | | CSV 40 | 6.1, 5.8, 5.8, 5.5 | 4.3, 4.3, 4.4, 4.4 |
 | Codes stay dense beside a validity bitmap, and columns with equal bitmaps share one value order | Parquet 250 | 8.2, 7.5, 7.3, 8.0 | 6.8, 5.3, 5.5, 6.4 |
 | | Parquet 40 | 7.0, 6.5, 6.6, 7.4 | 5.2, 5.5, 7.0, 6.8 |
+
+A load's tasks also overtake a rewrite's queued tasks now. That gain was not measured.
+
+### What did not help
+
+| Attempt | Input | Before | After |
+|---|---|---|---|
+| Every column without its NULLs, not only coded ones (1a19794, reverted in 3f0dab0) | Parquet 250 | 6.8, 6.3, 6.7, 6.3 | 6.6, 7.0, 5.9, 6.8 |
+| | Parquet 40 | 7.9, 5.8, 6.7, 6.6 | 7.1, 5.8, 7.2, 7.2 |
+| Radix sort: skip constant low bits, 12-bit digits, count the next digit while scattering (4bbfcfa, reverted in 3f0dab0) | Parquet 40 | 7.1, 5.8, 7.2, 7.2; sort 8.4% of samples | 7.1, 6.5, 6.8, 6.5; 8.9% |
+| Segments of 16 MB instead of 89 MB | Parquet 40 | 5.7, 5.7, 6.4, 5.9, 5.9 | 6.6, 7.4, 7.5, 6.5, 6.8 |
+| One row group per run | Parquet 40 | The same | 6.9, 7.0, 5.8, 5.9, 6.2 |
+
+The last two tested the guess that gathers and the sort suffer from columns larger than L2. They do
+not, so building a segment chunk by chunk was not tried. The 40-column profile stays flat: zstd 10%,
+the two sorts 8%, membership filters 6%, transfers into the node 9%, and no other loop above 4%. The
+broker and the catalog add 15%. With all processes on one core the load took 6.2, 6.1 and 6.9 s in
+total, against 7.1, 7.3 and 6.7 s on six.
+
+Binary COPY is now the slowest format, at 1.7 times the CPU of CSV. It still builds a vector value by
+value, and the broker walks every field to find the row ends. It was not optimized.
+
+### ClickHouse settings
+
+CPU seconds, one run each. The chosen settings are in bold; the CSV runs used the default granularity.
+
+| Settings | 250 columns | 40 columns |
+|---|---|---|
+| The comparison's (T64, granules of 2,048 rows) | 17.4 | 11.4 |
+| With LZ4 instead of T64 | 18.6 | 10.8 |
+| Default granularity | 17.3 | **10.2** |
+| That, and insert blocks of 262,144 rows | **16.1** | 10.3 |
+| That, and insert blocks of 65,000 rows | 17.7 | 12.3 |
+| Default granularity without `LowCardinality` | 16.6 | 11.0 |
+| Default granularity without Bloom filters (not equivalent to our layout) | 14.4 | 9.1 |
