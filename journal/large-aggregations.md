@@ -133,7 +133,9 @@ With 1.9 billion rows in one day on 308 nodes, merges saturated the VMs' tunnels
 
 A node's merges also share one limit of 32 fetches, with at least 4 each. That bounds the queue in front of short queries, but not the total traffic.
 
-A test on six nodes, two of which peers cannot reach and two of which reach no peer, failed with the same error before and passed 12 of 12 runs after. None of this was run at full size. A broken link still costs every query up to 5 s, because brokers do not remember it.
+A test on six nodes, two of which peers cannot reach and two of which reach no peer, failed with the same error before. It then passed 12 runs, which was too few: 5 of the next 50 failed. The likely cause: the two isolated nodes together got healthy sources blamed, and were then preferred as merging nodes. A merging node now says whether it reached any peer. If it did not, it is avoided and its report does not count against the source. That passed 100 of 100 runs.
+
+None of this was run at full size. A broken link still costs every query up to 5 s, because brokers do not remember it.
 
 ### Tests for wrong answers
 

@@ -134,8 +134,12 @@ public final class ReadProtocol {
     }
   }
 
-  /** A merge could not fetch its partition of a held result. */
-  public record SourceLost(UUID resultId) implements Body {}
+  /**
+   * A merge could not fetch its partition of a held result.
+   *
+   * @param isIsolated whether the merging node tried several other nodes and reached none
+   */
+  public record SourceLost(UUID resultId, boolean isIsolated) implements Body {}
 
   /** A held result was not fetched in time; the scan must be repeated. */
   public record Expired() implements Body {}

@@ -45,7 +45,9 @@ record SourceFetcher(
   private static final long POLL_MILLIS = 100;
 
   private record Fetch(
-      ReadProtocol.Source source, CompletableFuture<ReadProtocol.Partition> partition) {}
+      ReadProtocol.Source source,
+      boolean isLocal,
+      CompletableFuture<ReadProtocol.Partition> partition) {}
 
   /** Passes each source's partials to {@code consumer}. Returns null, or the first lost source. */
   ReadProtocol.@Nullable SourceLost fetchSources(
@@ -57,6 +59,7 @@ record SourceFetcher(
           unfetched, share.partitionIndex() * sources.size() / share.partitionCount());
     }
     Deque<Fetch> fetches = new ArrayDeque<>();
+    boolean hasReachedPeer = false;
     RUNNING_MERGE_COUNT.incrementAndGet();
     try {
       while (!unfetched.isEmpty() || !fetches.isEmpty()) {
@@ -66,11 +69,13 @@ record SourceFetcher(
         Fetch fetch = fetches.removeFirst();
         try {
           consumer.accept(awaitPartials(fetch));
+          hasReachedPeer |= !fetch.isLocal();
         } catch (SqlException failure) {
           if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE) {
             throw failure;
           }
-          return new ReadProtocol.SourceLost(fetch.source().resultId());
+          return new ReadProtocol.SourceLost(
+              fetch.source().resultId(), !hasReachedPeer && reachesNoPeer(fetches));
         }
       }
       return null;
@@ -78,6 +83,22 @@ record SourceFetcher(
       RUNNING_MERGE_COUNT.decrementAndGet();
       fetches.forEach(fetch -> fetch.partition().cancel(false));
     }
+  }
+
+  /** Returns whether some of the running {@code fetches} are remote, and all of those fail. */
+  private boolean reachesNoPeer(Deque<Fetch> fetches) {
+    List<Fetch> remoteFetches = fetches.stream().filter(fetch -> !fetch.isLocal()).toList();
+    for (Fetch fetch : remoteFetches) {
+      try {
+        awaitPartition(fetch);
+        return false;
+      } catch (SqlException failure) {
+        if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE) {
+          throw failure;
+        }
+      }
+    }
+    return !remoteFetches.isEmpty();
   }
 
   private static int getFetchLimit() {
@@ -117,9 +138,11 @@ record SourceFetcher(
   private Fetch startFetch(ReadProtocol.Source source, long maxBytes) {
     var request =
         new ReadProtocol.PartitionRequest(source.resultId(), source.resultIndex(), share, maxBytes);
+    boolean isLocal = results.renewResult(source.resultId());
     return new Fetch(
         source,
-        results.renewResult(source.resultId())
+        isLocal,
+        isLocal
             ? CompletableFuture.completedFuture(results.getPartition(request))
             : client.call(source.address(), ReadProtocol.FETCH_PARTITION, request, FETCH_TIMEOUT));
   }

@@ -73,7 +73,7 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
 
   private final List<Batch> results = new ArrayList<>();
 
-  /** The nodes whose results were lost, which are poor candidates for a merge too. */
+  /** The nodes that were isolated or whose results were lost: poor candidates for a merge. */
   private final Set<Integer> failedNodeIds = new HashSet<>();
 
   // The state of the current attempt.
@@ -201,8 +201,10 @@ final class DistributedMerge implements Dispatcher.Protocol<Integer> {
   @Override
   public boolean retriesMerge(
       RoutedNode node, List<Integer> partitions, ReadProtocol.SourceLost report) {
-    linkFailures.addFailure(node.id, partitions.getFirst(), report.resultId());
-    return linkFailures.getBlamedResultIds().isEmpty();
+    if (report.isIsolated()) {
+      failedNodeIds.add(node.id);
+    }
+    return linkFailures.addFailure(node.id, partitions.getFirst(), report);
   }
 
   @Override

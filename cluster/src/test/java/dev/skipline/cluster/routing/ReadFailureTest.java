@@ -115,7 +115,7 @@ class ReadFailureTest {
               ReadProtocol.COMBINE,
               new ReadProtocol.CombineRequest(ReadCluster.countByValue(), List.of(source)),
               MAX_STALL);
-      assertThat(reply.body()).isEqualTo(new ReadProtocol.SourceLost(source.resultId()));
+      assertThat(reply.body()).isEqualTo(new ReadProtocol.SourceLost(source.resultId(), false));
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .isGreaterThan(ReadProtocol.MAX_SOURCE_SILENCE);
     }
