@@ -89,3 +89,5 @@ In the grouped sum, the addition loop is 22% of the samples, copying and unpacki
 Copying packed values in batches of 2 KiB instead of 8, so that the hardware prefetcher overlaps the next copy with the comparison, was tried and dropped. In eight side-by-side pairs on a busy machine the range filter took 0.19 to 0.30 ns a row with it and 0.15 to 0.34 without.
 
 JMH reported 9 to 12 ns a row for a comparison that takes 0.8, and a random read of 2.6 µs that takes 0.25. Single iterations were up to 70 times slower than their neighbours. With a heap of fixed size, touched beforehand, those outliers were gone, so they were probably the virtual machine's page faults on a growing heap.
+
+At dc06606, with the slots kept from chunk to chunk, an idle machine gave 3.7 to 3.9 billion rows a second for the filter and 0.54 to 0.58 for the grouped sum: 50 to 53% and 45 to 48% of the ceilings. The grouped sum had reached 0.63 to 0.81 in five of six runs on the shared machine, so the miss was found too late to work on it.

@@ -53,7 +53,7 @@ At 100 million rows DuckDB's search class rose from 11 to 72 ms. Late materializ
 
 Production sends two million queries between loads, so caches are normally full. The comparison first sends every engine the same earlier traffic. A peer's cache is keyed by SQL text, so it runs only the earlier queries that recur among the measured ones; the result is the same. The published runs used 30,000 queries, 50 s of production traffic, which leaves Skipline's rarer saved reports uncached.
 
-## Why the mix is at 6.5x and not 10x
+## Why the mix was at 6.5x at commit 342f763
 
 Uncached, long-range queries are half of Skipline's 57 ms (7% × 407 ms), and that is its weakest class, at 1.9x. Ad-hoc and high-cardinality queries rarely repeat, and cost 10 ms of the mix uncached. A ratio of 10 allows 14 ms in all; the cached mix takes 22.
 
@@ -85,3 +85,9 @@ A profile of subscriber lookups on the wide table is flat. The broker takes 54% 
 |---|---|---|---|
 | Rounds of a LIMIT sized by index hits instead of part rows: four requests per three lookups instead of six | 1.55 (1.37–1.77), 1.45 (1.41–1.48) | 1.40 (1.24–1.53), 1.36 (1.23–1.47) | Yes |
 | One client event loop instead of four, for fewer wake-ups | 1.55 (1.51–1.58), 1.49 (1.26–1.65) | 1.52 (1.36–1.79), 1.33 (1.26–1.42) | No: within the noise, and one loop would limit a broker of 300 nodes |
+
+## Result
+
+At dc06606 on the idle machine, the cached mix is at 18.7 on 40 columns and 10.1 on 250, and the weakest class at 3.7 and 3.4. Most of the gain over 342f763 is in long-range (407 to 97 ms), ad-hoc (67 to 22) and high-cardinality queries (223 to 63), though the data seeds differ; see aggregation-kernels.md and large-aggregations.md. The wide table has a tenth of the rows, so the fixed cost of about 1 ms is a third of its mix.
+
+One attempt at these figures timed out while loading. ClickHouse's `OPTIMIZE TABLE ... FINAL` merged one partition at a time, for some 700 CPU seconds; the comparison now merges them in parallel.
