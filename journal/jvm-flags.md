@@ -94,7 +94,15 @@ per rate.
 | Both G1 with `MaxGCPauseMillis=20` | 44, 44, 63 | 63, 79, 66 | 10.8, 11.6, 11.9 | 38; 123 |
 | ZGC; ZGC | 133, 36, 36 | 65, 158, 65 | 11.0, 12.7, 11.2 | 35; 98 |
 
-No variant wins every run, so local clusters keep G1. Its pauses are long only where it has few cores.
+No variant wins every run, so local clusters keep G1. The long pauses were put down to having few cores.
+
+That was at best half right. On all 32 idle vCPUs of the first machine, at dc06606, three 60 s runs at
+600 queries/s gave a p99 of 147, 184 and 45 ms, with the stalls just after commits. With `-Xms8g
+-XX:+AlwaysPreTouch` on broker and storage node, the next three gave 29, 24 and 31 ms, and no
+safepoint took 50 ms. The two series did not alternate. At 2,600 queries/s the p99 was 622 ms in the
+one run with growing heaps, and at most 53 ms for any short class in three with fixed ones. The machine
+of the table above keeps its memory, which would explain why a growing heap costs nothing there. Local
+clusters still start small, because touching 16 GB is wrong for a demo or a laptop.
 
 ## A miscompilation
 

@@ -88,6 +88,6 @@ A profile of subscriber lookups on the wide table is flat. The broker takes 54% 
 
 ## Result
 
-At dc06606 on the idle machine, the cached mix is at 18.7 on 40 columns and 10.1 on 250, and the weakest class at 3.7 and 3.4. Most of the gain over 342f763 is in long-range (407 to 97 ms), ad-hoc (67 to 22) and high-cardinality queries (223 to 63), though the data seeds differ; see aggregation-kernels.md and large-aggregations.md. The wide table has a tenth of the rows, so the fixed cost of about 1 ms is a third of its mix.
+At dc06606 on the idle machine, the cached mix is at 18.6 on 40 columns and 10.1 on 250, and the weakest class at 3.7 and 3.4. Most of the gain over 342f763 is in long-range (407 to 97 ms), ad-hoc (67 to 22) and high-cardinality queries (223 to 63), though the data seeds differ; see aggregation-kernels.md and large-aggregations.md. The wide table has a tenth of the rows, so the fixed cost of about 1 ms is a third of its mix.
 
 One attempt at these figures timed out while loading. ClickHouse's `OPTIMIZE TABLE ... FINAL` merged one partition at a time, for some 700 CPU seconds; the comparison now merges them in parallel.
