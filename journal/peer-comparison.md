@@ -91,3 +91,17 @@ A profile of subscriber lookups on the wide table is flat. The broker takes 54% 
 At dc06606 on the idle machine, the cached mix is at 18.6 on 40 columns and 10.1 on 250, and the weakest class at 3.7 and 3.4. Most of the gain over 342f763 is in long-range (407 to 97 ms), ad-hoc (67 to 22) and high-cardinality queries (223 to 63), though the data seeds differ; see aggregation-kernels.md and large-aggregations.md. The wide table has a tenth of the rows, so the fixed cost of about 1 ms is a third of its mix.
 
 One attempt at these figures timed out while loading. ClickHouse's `OPTIMIZE TABLE ... FINAL` merged one partition at a time, for some 700 CPU seconds; the comparison now merges them in parallel.
+
+## The highest rate on one machine
+
+Three runs at 3,000 queries/s failed while a test build used most cores. The repeat (ac3e624, seed 44, fixed 8 GB
+heaps) gave these p99 of short queries, in ms. The first run began at a load average of 130, whose source was not found.
+
+| Queries/s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 2,600 | 609 | 52 | 93 |
+| 3,000 | 836 | 133 | 84 |
+| 3,400 | 117 | 351; 180 refused | 67 |
+| 3,800 | 3,191 refused | 1,950 refused | 301; 34 refused |
+
+The refusals came from the broker's queue for medium scans, at about 23 busy cores plus the driver's.
