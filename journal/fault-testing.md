@@ -122,3 +122,41 @@ sources and rows than this harness has; `GroupingUnderFaultsTest` covers it in o
 At seed 21, a draining node that was killed together with the leader stayed listed for 100 s after its last
 segment was seen to move; at seed 31 the whole episode took 49 s. Three more such episodes (seed 32 at `ac3c679`, 24 faults,
 28,575 checked queries, no violation) took at most 56 s each. The cause was not found.
+
+## The final check, on separate machines
+
+[Performance](../docs/performance.md#under-faults) has the machines and each episode of this run at `ac3e624`. Eighteen
+storage nodes were used because merges behave differently from 16 sources on. Seeds 41 and 42 (bulk loads of 500,000
+and 1,000,000 rows) recorded the same 24 planned faults for 630 s. Seed 43 then recorded 25 random power losses,
+pauses and partitions, 3 to 9 s apart. A power loss dropped unsynced writes. The nodes ran with assertions on.
+
+| Seed | Acknowledged writes | Checked queries | Failed queries | Violations |
+|---|---|---|---|---|
+| 41 | 243 | 50,884 | 3,634 | 0 |
+| 42 | 244 | 49,537 | 3,840 | 0 |
+| 43 | 205 | 32,467 | 674 | 0 |
+
+| Promise | Evidence | Result |
+|---|---|---|
+| P1: an acknowledged load is saved and wholly visible | Every later answer and a final full scan on each broker, across a power loss of all servers and two emptied disks | Held |
+| P2: an answer equals a full scan of one version | Every answer recomputed. At least 32,334 used an index, 22,510 a rollup, 12,230 a cache, 324 the shared cache, 5,736 a hedge, 573 truncated partials and 357 a distributed merge | Held |
+| P3: versions never go back | In real time over each recording's clients and three brokers | Held |
+| P4: an error, never a partial answer | 12 of 18 storage nodes killed: 2,395 errors, and every answer right | Held |
+| Errors are retryable | Every failed query had `58000`, `08001` or `08006` | Held |
+| An ID with other content is refused | 30 attempts | All `23505` |
+| A retry adds no rows and cannot undo a removal; an abandoned load is invisible | 60 repeats with a verdict, 70 abandoned loads, and every retry after a failure | Held |
+| Replacement, removal, compaction and retention are atomic | 389 removed or replaced loads, 4,003 compacted parts, 3,000 expired rows | Held |
+| Queries continue with two storage nodes or the leader down, and on the other zones' brokers | No failure in those episodes, except on the cut-off broker | Held |
+| Nodes join and drain online, and the cluster heals unattended | One added and one drained. At the end the catalog reported no under-replicated file, and no log had an ERROR | Held |
+| No query stalls over 1 s | The longest per episode | **Missed**, also with no fault. The five over 2 s after the two emptied disks and the 45 s outage were four exports of about 100,000 rows and one full scan. |
+
+Seen and not fixed:
+
+- With one node cut off from nine peers for 30 s, six writes ended only after the partition did. One node logged a
+  relay 17 s into it. The cause was not found.
+- One replacement that began 4 s after 12 nodes were restarted was still open at the client's 60 s timeout, in the
+  catalog outage that followed. Its retry was safe.
+- A broker that loses power closes no socket, so seven queries waited for the client's own 60 s timeout.
+
+Not covered: partials were combined on nodes in only six queries. Rolling restarts, replacing a catalog member at a
+new address, Parquet loads and the HTTP API were not part of this run, and the disks were not read directly.
