@@ -12,7 +12,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -85,11 +84,7 @@ public final class RelayRouter {
   /** Like {@link #call}, but waits for the response and throws the {@code SqlException}. */
   public <Q, R> R callBlocking(
       NodeAddress target, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    try {
-      return call(target, method, request, timeout).join();
-    } catch (CompletionException failure) {
-      throw SqlException.from(failure);
-    }
+    return SqlException.joinFuture(call(target, method, request, timeout));
   }
 
   private <Q, R> CompletableFuture<R> callThrough(

@@ -8,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Calls other nodes over persistent connections, which it opens on demand. Thread-safe. */
@@ -80,11 +79,7 @@ public final class RpcClient implements AutoCloseable {
   /** Like {@link #call}, but waits for the response and throws the {@code SqlException}. */
   public <Q, R> R callBlocking(
       NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
-    try {
-      return call(address, method, request, timeout).join();
-    } catch (CompletionException failure) {
-      throw SqlException.from(failure);
-    }
+    return SqlException.joinFuture(call(address, method, request, timeout));
   }
 
   /**

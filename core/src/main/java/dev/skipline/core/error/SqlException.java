@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.FormatMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,15 @@ public class SqlException extends RuntimeException {
       case OutOfMemoryError _ -> new SqlException(SqlState.OUT_OF_MEMORY, "out of memory", failure);
       default -> new SqlException(SqlState.INTERNAL_ERROR, failure.toString(), failure);
     };
+  }
+
+  /** Waits for {@code future}, and throws its failure as {@link #from} converts it. */
+  public static <T extends @Nullable Object> T joinFuture(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException failure) {
+      throw from(failure);
+    }
   }
 
   public SqlState getState() {

@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -104,11 +103,7 @@ public final class PartitionedPartials implements AutoCloseable {
             i + 1 < workers.length
                 ? CompletableFuture.runAsync(worker)
                 : CompletableFuture.runAsync(worker, Runnable::run));
-    try {
-      CompletableFuture.allOf(workers).join();
-    } catch (CompletionException failure) {
-      throw SqlException.from(failure);
-    }
+    SqlException.joinFuture(CompletableFuture.allOf(workers));
   }
 
   private void mergeEach(Queue<List<PackedRows>> partitions, Consumer<Aggregator> consumer) {
