@@ -14,6 +14,9 @@ final class RoutedNode {
   /** Reports fade at this time constant, so that a node that gets no requests is tried again. */
   private static final double REPORT_DECAY_NANOS = 4e9;
 
+  /** Added to a node's CPU use, so that nearly idle nodes cost about the same. */
+  private static final double IDLE_UTILIZATION = 0.02;
+
   private static final double SUSTAINED_LOAD_NANOS = 10e9;
 
   /** Exceeds every preference of {@link ReplicaChooser}, but not the penalty of a slow node. */
@@ -101,7 +104,7 @@ final class RoutedNode {
   double estimateLoadCost(long nowNanos) {
     ReadProtocol.NodeLoad reported = load;
     double freshness = getFreshness(nowNanos);
-    return (0.02 + reported.utilization() * freshness)
+    return (IDLE_UTILIZATION + reported.utilization() * freshness)
         * (1 + 0.5 * requestsInFlight.get() / reported.coreCount())
         * (1 + slowdownPenalty * freshness)
         * excessPenalty;
@@ -125,7 +128,7 @@ final class RoutedNode {
    * to the CPU use would let a node exceed its peers by the whole preference for a home replica.
    */
   void updateExcessPenalty(double meanUtilization) {
-    double ratio = (0.02 + sustainedUtilization) / (0.02 + meanUtilization);
+    double ratio = (IDLE_UTILIZATION + sustainedUtilization) / (IDLE_UTILIZATION + meanUtilization);
     excessPenalty = Math.clamp(Math.pow(ratio, 6), 1, MAX_EXCESS_PENALTY);
   }
 
