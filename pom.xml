@@ -10,10 +10,19 @@
     <module>core</module>
     <module>storage</module>
     <module>engine</module>
+    <module>formats</module>
+    <module>sql</module>
     <module>planner</module>
-    <module>cluster</module>
+    <module>rpc</module>
+    <module>catalog</module>
+    <module>worker</module>
+    <module>ingest</module>
+    <module>backup</module>
+    <module>broker</module>
     <module>server</module>
+    <module>cli</module>
     <module>benchmark</module>
+    <module>distribution</module>
     <module>integration-tests</module>
   </modules>
 
@@ -26,6 +35,7 @@
     <prometheus.version>1.10.0</prometheus.version>
     <ratis.version>3.3.1</ratis.version>
     <slf4j.version>2.0.20</slf4j.version>
+    <coverage.agent/>
   </properties>
 
   <dependencyManagement>
@@ -66,6 +76,11 @@
         <artifactId>slf4j-simple</artifactId>
         <version>${slf4j.version}</version>
       </dependency>
+      <dependency>
+        <groupId>org.duckdb</groupId>
+        <artifactId>duckdb_jdbc</artifactId>
+        <version>2.0.0.1</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 
@@ -99,6 +114,17 @@
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>
           <version>3.5.0</version>
+        </plugin>
+        <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>license-maven-plugin</artifactId>
+          <version>2.11.1</version>
+          <configuration>
+            <excludedGroups>dev\.skipline</excludedGroups>
+            <excludedScopes>test,provided</excludedScopes>
+            <outputDirectory>${project.build.directory}</outputDirectory>
+            <force>true</force>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
@@ -136,7 +162,10 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>"@${maven.multiModuleProjectDirectory}/server/src/main/resources/jvm.options"</argLine>
+          <argLine>@{coverage.agent} "@${maven.multiModuleProjectDirectory}/server/src/main/resources/jvm.options"</argLine>
+          <systemPropertyVariables>
+            <org.slf4j.simpleLogger.defaultLogLevel>error</org.slf4j.simpleLogger.defaultLogLevel>
+          </systemPropertyVariables>
           <forkCount>${test.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
@@ -157,6 +186,30 @@
   </build>
 
   <profiles>
+    <!-- Used by the coverage mode of bin/test. All modules append to one file of counts, so each
+         report includes what the tests of later modules ran. -->
+    <profile>
+      <id>coverage</id>
+      <properties>
+        <jacoco.propertyName>coverage.agent</jacoco.propertyName>
+        <jacoco.destFile>${maven.multiModuleProjectDirectory}/target/jacoco.exec</jacoco.destFile>
+        <jacoco.dataFile>${jacoco.destFile}</jacoco.dataFile>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.jacoco</groupId>
+            <artifactId>jacoco-maven-plugin</artifactId>
+            <version>0.8.16</version>
+            <configuration>
+              <includes>
+                <include>dev/skipline/**</include>
+              </includes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone on all code and NullAway on main code. The separate output directory keeps
          classes compiled without these checks from counting as up to date. -->
     <profile>

@@ -1,6 +1,6 @@
 # Access paths on a running cluster
 
-`bin/skipline bench access` measures how much each access path reads. [performance.md](../docs/performance.md#access-paths) has the two tables, the commands and the current figures. The first run found two faults, and limits that remain.
+`bin/skipline bench access` measures how much each access path reads. [The measurements](measurements-one-machine.md#access-paths) has the two tables, the commands and the current figures. The first run found two faults, and limits that remain.
 
 ## Tower searches inside an hour
 

@@ -55,4 +55,4 @@ By class on the first table:
 
 The baseline's last row has two runs: in the third, a one-day grouping exceeded the 1 GiB limit on a message. Long scans show no gain here, despite the work on their kernels; an alternating run on the same queries should settle whether they have regressed.
 
-That alternating run was made at dc06606; its table is in docs/performance.md. Long scans are now 2.1 times as fast as the baseline's. The baseline's searches and lookups cost 1.6 to 2.5 ms there, not 4.5 to 6.7, so the gains of 2.4 to 2.6 above were mostly an artifact, probably of runs of only 120 such queries.
+That alternating run was made at dc06606; its table is in measurements-one-machine.md. Long scans are now 2.1 times as fast as the baseline's. The baseline's searches and lookups cost 1.6 to 2.5 ms there, not 4.5 to 6.7, so the gains of 2.4 to 2.6 above were mostly an artifact, probably of runs of only 120 such queries.

@@ -61,7 +61,7 @@ because every value became a string, and in a table went through a regular expre
   text (48b9b94).
 - `skipline sql` prints the bytes that it receives (48b9b94 for CSV, 7c5ce44 for tables and JSON).
 
-Commit 681ed83 against b4df2e5, alternately, by the method in [performance.md](../docs/performance.md#export). The
+Commit 681ed83 against b4df2e5, alternately, by the method in [The measurements](measurements-one-machine.md#export). The
 middle column is a separate series of three runs with the old client and the new broker.
 
 | Seconds | Before | Broker's change alone | Both | Broker CPU s, before and after |

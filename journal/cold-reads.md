@@ -29,7 +29,7 @@ The parts landed together, so their gains were not measured apart.
 ## Result
 
 Commit 681ed83, the parent, against b4df2e5, alternately on copies of the same files, by the method in
-[performance.md](../docs/performance.md#cold-data). The later commit has other changes too, but the warm latencies
+[The measurements](measurements-one-machine.md#cold-data). The later commit has other changes too, but the warm latencies
 of the two are alike. Each run has other queries, the same for both.
 
 | Mean per query | MiB from disk, before | After | Major faults, before | After | ms by run, before | After |
@@ -60,6 +60,8 @@ The first direct reads went into a heap buffer. For those the JDK takes a tempor
 its cached one without freeing it unless that happens to be aligned. The scrubber runs continuously, and the leak
 killed about 45 of 300 storage nodes in a scale test. Commit 0e7f78e supplies
 an aligned buffer, and `DirectReadMemoryTest` checks native memory.
+
+[Disk scheduling](disk-scheduling.md) has since replaced the limit on bulk reads and changed the read sizes.
 
 ## Limits
 

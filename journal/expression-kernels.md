@@ -56,3 +56,5 @@ Unchanged: comparison 0.5, addition with overflow check 0.7, decimal product 0.5
 Regular expressions (about 255 ns, RE2/J on decoded strings), `to_char` (170) and `numeric` division (75)
 allocate per row. Printing a double (90) goes through `Double.toString`. A regular expression that is
 only a literal is bound as `LIKE`.
+
+Later work is in [unboxed-values.md](unboxed-values.md) and [coded-expressions.md](coded-expressions.md).

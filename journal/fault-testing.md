@@ -125,7 +125,7 @@ segment was seen to move; at seed 31 the whole episode took 49 s. Three more suc
 
 ## The final check, on separate machines
 
-[Performance](../docs/performance.md#under-faults) has the machines and each episode of this run at `ac3e624`. Eighteen
+[Performance](measurements-one-machine.md#under-faults) has the machines and each episode of this run at `ac3e624`. Eighteen
 storage nodes were used because merges behave differently from 16 sources on. Seeds 41 and 42 (bulk loads of 500,000
 and 1,000,000 rows) recorded the same 24 planned faults for 630 s. Seed 43 then recorded 25 random power losses,
 pauses and partitions, 3 to 9 s apart. A power loss dropped unsynced writes. The nodes ran with assertions on.
@@ -160,3 +160,72 @@ Seen and not fixed:
 
 Not covered: partials were combined on nodes in only six queries. Rolling restarts, replacing a catalog member at a
 new address, Parquet loads and the HTTP API were not part of this run, and the disks were not read directly.
+
+## The check after restores, node identity and learned rollups
+
+The promises were listed again from the documents, and compared with what the checker asserts.
+
+| Promise | Check |
+|---|---|
+| P1 to P4, also through indexes, rollups, learned rollups and caches | Every answer is recomputed, and versions are ordered in real time |
+| Load IDs, abandoned loads, shards and streams, atomic removal and replacement | Every attempt's outcome, and every later answer |
+| Restoring a replaced load; a late retry undoes nothing | A second table whose rows, rollup and removal count are compared after each write |
+| Errors are retryable | The SQLSTATE of every failure |
+| Visible changes survive the loss or rollback of all catalog disks | P1 and P3 across those scenarios |
+| Repair, drain and garbage collection need no operator | The disks are read |
+| Queries continue on the other brokers when a broker or a zone fails, and wait for a paused leader | **Added.** Availability was required of all brokers or none, so four scenarios allowed any failure. |
+| Loads work again after the faults | **Added:** a final load. A cluster that refused every write after its first fault would have passed. |
+| Replicas are spread over the zones again | **Added:** each zone's disks must hold every file at the end. Three copies in one zone would have passed. |
+
+The first addition has a planted violation in `HistoryCheckerTest`. The other two have not been seen to fail.
+
+Not checked by `bench faults`:
+
+- That loads continue *during* a fault, and every time limit: the 10 s failure without a quorum, the 4 s down mark,
+  the start and rate of repair, and the 1 s stall goal. A hung request ends in the client's 60 s timeout, which counts as retryable.
+- Availability while one catalog member is wiped, rolled back, damaged or full. `elect_on_full_disks` does not
+  require an election before space returns.
+- That compaction and repair leave the load version unchanged. A result without rows has no version, so P3 skips it.
+- Lost unsynced writes, since the disks are tmpfs, and skewed monotonic clocks.
+- Restoring a dropped table, a dropped load or retained days; the end of a grace period; lost files and `DISCARD LOST FILES`.
+- `set-members`, `set-replicas`, `accept-disks`, `--accept-data-loss`, copied storage directories, and users across a restore.
+- The `load` command, Parquet, HTTP, joins, NULLs and types other than integers, text and timestamps.
+- The budget, pinning and banning of learned rollups.
+
+### Changed tests
+
+`FaultInjectionTest` is as strict as before. Its first run keeps its seed, rate, scenarios and assertion, and the second only
+adds scenarios. Jars are what a release runs from, and the JVM still opens them lazily. Neither run requires that a learned rollup answered a query.
+
+`LoadTest` accepted 12 to 20 parts after compaction instead of 12. That was too weak by itself: the eight spare parts could be
+anywhere, such as unmerged rollup parts, and `pending_merges` now comes from the function under test. It now also asserts the
+documented merge rule for each day and projection, from the sizes in `system.segments`.
+
+### Runs
+
+The machine was shared, at load averages of up to 187. Each pair of seeds divides one round of all 32 scenarios between two
+concurrent clusters, so not every order of scenarios could occur. The added checks apply from seed 5103 on.
+
+| Commit | Seed | Faults | Acknowledged writes | Checked queries | By learned rollups, at least | Violations |
+|---|---|---|---|---|---|---|
+| `e6ab19b` | 5101 | 34 | 139 | 18,858 | 122 | 0 |
+| `e6ab19b` | 5102 | 36 | 113 | 14,574 | 83 | 0 |
+| The added checks, six scenarios | 5103 | 7 | 129 | 10,269 | 194 | 0 |
+| `b5b10d1` | 7301 | 34 | 178 | 25,469 | 221 | 0 |
+| `b5b10d1` | 7302 | 34 | 149 | 21,135 | 241 | **6, availability** |
+| `3115b14`, six catalog scenarios, stopped in the last | 7303 | 16 before it | 46 | 4,129 | 136 | **No recovery**, so no final scan; 0 before it |
+
+No checked answer was wrong, and no completed run lost an acknowledged load. Both causes have since been fixed.
+
+**Seed 7302.** Six queries failed with `58000` after `replace_storage_node`, which does not touch the catalog. In the same 20 s both
+clusters fell from about 65 to 3 queries/s, and their members logged pauses of 0.3 to 0.95 s without a collection. The election
+timeout is 200 to 320 ms and has no backoff, so both lost their leader for about 8 s. Four of the six failed in under
+the documented 10 s, because statements share a catalog read and its deadline. Each now retries until its own deadline, and the timeout
+backs off (catalog-protocol.md has the measurements). That run was not repeated; `CatalogStarvationTest` starves the members on purpose.
+
+**Seed 7303.** `roll_back_whole_catalog` followed `restore_catalog`, and so returned all members to the incarnation before the restore.
+The storage nodes refused it, as invariant 7 requires, and logged that an operator must run `admin restore`. The catalog served
+nothing for the 80 s until the run was stopped. The scenario expects it to heal by itself, so a full round fails whenever a restore comes
+first. Recovering without an operator would be unsafe: to the old disks, the restored catalog looks like a trial restore that may still be running.
+Statements now fail with that advice, `CatalogRestoreTest` shows that the restore loses nothing, and the harness runs it if all three snapshots predate the last
+restore. Two rounds of five catalog scenarios at seed 7303, one of which needed that restore, checked 4,125 queries and 205 writes with no violation.

@@ -40,9 +40,7 @@ machine was busy with other work (load average near 50), so only the large ratio
 The same grouping computed from `tower_id` without a join took 66 to 113 ms. In an earlier set of runs
 the last two methods tied for the first query (116 to 217 ms against 144 to 223 ms).
 
-The optimizer aggregates by key if the join key is the only key that the storage nodes would group by, or
-if a broadcast is impossible. Otherwise it broadcasts, and it streams only as a last resort. A broadcast
-that reads no column of the small table leaves just the `IN` filter.
+The optimizer now prefers the third way, as a [cached join table](join-tables.md), wherever it applies.
 
 ## Wrong guesses
 
@@ -53,12 +51,6 @@ that reads no column of the small table leaves just the `IN` filter.
   side: 48 million rows read, 1,325 to 1,969 ms. An input that is known to be small now goes first.
 - A predicate on the large table's join key did not filter the small table, so a search of 81 towers read
   and broadcast all 50,000: 48 to 74 ms. Comparisons now transfer across join equalities: 17 to 34 ms.
-
-## Remaining cost
-
-Reading an unfiltered 50,000-row table and building its `IN` list takes 15 to 45 ms on the broker, for
-every query and even when the result is cached. The arrays are also sent to every node with every request.
-Neither was measured beyond three nodes.
 
 ## CTEs
 
@@ -73,3 +65,56 @@ CTE, runs once on the broker.
 Frames are evaluated with a segment tree whose nodes are the engine's partial aggregate states. Every
 aggregate thus works as a window function in O(n log n) with the same arithmetic as in `GROUP BY`.
 Removable accumulators would be O(n) for sums, but need a second implementation of each aggregate.
+
+## Keys hidden in OR, in ranges and in EXISTS
+
+- **A key in every branch of an OR** made a cross product. Common conjuncts are now factored out, and
+  each input gets the OR of its own conjuncts as a filter. A conjunct that can fail is moved only if
+  nothing that stays behind preceded it.
+- **A condition between two small tables**, such as `a.area <> b.area`, made them one group, whose cross
+  product was slow or exceeded a million rows. Tables that each have a key to the largest input now stay
+  in separate groups. The loss: a filter on one no longer narrows the other's keys.
+- **A range join** was a nested loop over streamed rows. The bounds of all ranges cut the values into
+  buckets within which the conditions do not change. With disjoint ranges the bucket is a hash key, so
+  all three join methods apply. With overlapping ones, as `BETWEEN h AND h + '1 hour'` gives, the loop
+  runs on the groups. Repeating a range per bucket was rejected, because an outer join would then see it as
+  unmatched several times. A regular grid uses `date_bin`, which rollups and time encodings know.
+- **A correlated EXISTS** already read all keys after one call, but still streamed the outer table. On
+  tables of up to a million rows it now becomes an `IN` list during binding. For larger tables the choice
+  stays lazy, since the outer query may have three rows.
+
+The runs below had 10 million rows of 6 columns in memory, 50,000 towers, and three storage nodes with
+three replicas; caches off, three alternating rounds. The machine's load average was 90 to 180 on 32
+cores. Figures are CPU ms per query, as broker + storage nodes. The new build had other changes too.
+
+| Query | Previous release | Now |
+|---|---|---|
+| `EXISTS` on 2,500 towers | 1,400 to 1,980 + 810 to 950 | 23 to 30 + 37 to 56 |
+| 24 hourly ranges, left join | 340 to 370 + 600 to 865 | 16 to 21 + 13 to 26 |
+| `ROLLUP` of two keys | Refused | 21 to 27 + 148 to 184 (plain grouping: 14 to 16 + 94 to 110) |
+
+A single range that ended in the year 9999 made `date_bin` fail, since the bin before it began before
+the earliest timestamp. Only steps of up to a year use it now.
+
+## The cost of a join table per query
+
+A profile of a half-hour scan joined to all towers put most of the broker's time into boxing: a list of
+distinct keys, a set to test uniqueness, 50,000 constants that every rewrite copied, and their encoding.
+Storage nodes then looked up boxed keys. With 89,000 keys in an `IN` list, 65% of their time went to the
+membership test, mostly because its bitmap of 2^17 bits left nearly every row to a binary search.
+
+| Change | Query | Before | After |
+|---|---|---|---|
+| Arrays stay vectors, runs of integer keys become ranges, lookups use a primitive map | Half an hour by area and kind | 30 to 36 + 28 to 38 | 18 to 30 + 23 to 36 |
+| | Towers joined twice | 100 to 125 + 3,240 to 5,635 | 63 to 88 + 1,792 to 1,803 |
+| | All rows by area, grouped by key | 34 to 46 + 86 to 113 | 34 to 38 + 99 to 124: no gain |
+| The bitmap grows with the list, up to 2^22 bits | `IN` 89,000 keys | 85 to 330 + 5,190 to 6,970 | 108 to 290 + 1,075 to 2,700 |
+| The bitmap is built by words | The same | 50 to 120 + 2,230 to 4,715 (neither change) | 152 to 180 + 945 to 1,060 |
+
+With all changes, all rows by area and kind took 34 to 69 + 278 to 312, against 34 to 39 + 246 to 264
+before: no gain, and possibly a loss. The two builds also differed in the expression evaluator.
+
+Dense keys also index an array instead of a map; its own gain was not measured. What remains of the `IN`
+list is its translation to each chunk's codes, which is linear in the keys.
+
+Storage nodes now cache join tables: see [join-tables.md](join-tables.md).

@@ -125,3 +125,25 @@ Seven nodes took 8.0 to 9.9 s to start, and 6 to 9 CPU-seconds each, at load ave
 profile of a storage node: C2 30%, C1 23%, TLS and key derivation 18%, picocli 7%. A dynamic class
 data archive per role cut the total from 50 CPU-seconds to 38 and 42 in two runs. It needs a training
 run after each build and about 37 MB per role, and was not adopted.
+
+## Heaps that grow and shrink
+
+On a slice (12 storage machines of 4 cores and 16 GB, two brokers of 8 cores and 32 GB, reference mix at 600/s), every class
+stalled for 1.5 to 3 s a few times in five minutes. The guesses were the profiler, commits of learned parts and a one-core catalog
+leader. All were wrong. With GC logs and a once-a-second record of free memory, four of the last five stalls of a run began when a broker's
+free memory started to fall at 200 MB/s, in system time, and ended when it stopped. ZGC lets garbage fill the maximum heap, a little further in each
+cycle, and commits that memory in the allocating thread, which also keeps a safepoint waiting. These virtual machines get their pages
+from the host at the first touch. Storage nodes had the same cost inside G1 pauses of up to 470 ms, again and again, because G1 shrank the heap
+at most remarks, and large arrays start a cycle about every second.
+
+Each row is one run, in this order, and more rollups existed in each.
+
+| Flags | Storage nodes' safepoints | Result |
+|---|---|---|
+| Initial 10%, maximum 40% | 21 s in 380 s | 10 s windows with a short p99 of 2 to 6 s, also once warm |
+| Initial and maximum 25%, `AlwaysPreTouch` | 21 to 31 s in 230 s; up to **2.4 s** | Worse. `InitialRAMPercentage` is no floor: G1 shrank to 1.1 GB and touched all new pages inside a pause. Brokers paused at most 11 ms. |
+| Initial 25%, no shrinking, ZGC's soft maximum at the initial size (d1c008e8) | 2 to 3 s in 220 s | 600/s from the moment of readiness: no failure, short p99 69 to 911 ms. At 1,200/s the brokers passed the soft maximum and stalled for 30 s, since waiting queries hold memory and so cause more growth. |
+| **The same, but a broker's heap is fixed at 35%** | | Chosen |
+
+Touching the whole heap of a storage node at start would remove its few remaining pauses, but four nodes on one host would then exhaust its
+memory before any query. The launcher takes a loopback address as the sign of a shared machine.

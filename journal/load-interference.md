@@ -3,7 +3,7 @@
 ## Problem
 
 A large load may at most double the p99 of short queries. With [write threads at nice 10](load-speed.md#write-threads-at-nice-10)
-it still rose from 15 to 151 ms, and from 14 to 62 ms. [Performance](../docs/performance.md#queries-during-a-load)
+it still rose from 15 to 151 ms, and from 14 to 62 ms. [Performance](measurements-one-machine.md#queries-during-a-load)
 describes the setup: two storage nodes of two cores, and one core for the broker and the catalog, on a
 shared machine at a load average of 20 to 80.
 

@@ -4,7 +4,7 @@
 
 The target is twice ClickHouse's rows per core-second. The first version needed 25.7 CPU seconds for
 2.2 million rows of 250 columns, and ClickHouse 30 to 36. After two rounds the ratio is 2.0
-at 250 columns and 1.5 at 40. [Performance](../docs/performance.md#loads) has the runs.
+at 250 columns and 1.5 at 40. [Performance](measurements-one-machine.md#loads) has the runs.
 
 All figures here come from a shared 32-core EPYC machine at a load average of 12 to 150, with one
 storage node and a warm JIT. Single runs vary by about 15%, so profile shares are given where they say

@@ -41,3 +41,15 @@ zones. The code showed another cause: a write kept its list of nodes and found e
 timeout of its own, in series on the thread that reads the input. At its first failure it now drops
 every node that the catalog has marked down. The effect was not timed. A load with runs in the lost
 zone still fails, and its client repeats it.
+
+## Sources that only the broker reaches
+
+`ReadFailureTest.replacesSourcesThatOnlyBrokerReaches` failed once on a busy machine, and once in twelve repeats with a
+log of each attempt. The first guess, that false reports of isolation left no source blamed, was wrong: every attempt
+blamed one. The log showed two other causes.
+
+- An attempt replaced only the blamed result, so a node with four results took four attempts.
+- A healthy node that had failed one request was avoided exactly as much as the two unreachable nodes. A task with
+  these three replicas then moved between the unreachable ones until the twelfth attempt.
+
+Now a blamed node loses all its results, and avoidance counts failures. Twenty repeats passed.

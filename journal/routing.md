@@ -55,4 +55,27 @@ queries read the last week, which is the same size in both.
 
 Membership filters are on the storage nodes, so to a broker an identifier lookup looked like a scan of its whole
 window. It was routed as a large task, queued behind quarter scans and refused with them. Brokers now learn, per
-shape of filter, which share of the planned rows gets read (`ReadShares`).
+shape of filter, which share of the planned rows gets read (now `ScanCostModel`).
+
+## Faults and membership changes on one machine
+
+Five storage nodes of two processors, 8M rows, the reference mix at 100/s with a load every 4 s, warm, on a shared machine at
+load average 60 to 90. One run each; no query or load failed. The figures are of searches, lookups and dashboards, in the
+worst 5 s.
+
+| Event | p99, ms | Slowest, ms |
+|---|---|---|
+| Two storage nodes paused for 12 s | 117 | 202 |
+| Two storage nodes killed | 102 | 119 |
+| The catalog leader paused as well | 594 | 624 |
+| A node joins | 70 | 127 |
+| A node is killed and returns empty | 160 | 211 |
+| A node drains | 56 | 158 |
+
+The stalls of 2 to 6 s that such events once caused did not appear, so their cause was not isolated. A cold JVM that attracted
+requests by its idle CPU is the likely one, and slow start now prevents that. This cluster has little to copy.
+
+On the slice, two of four runs at 600/s had a stall whose percentiles fit one of the two brokers stopping for 2 s. Collector pauses
+were far shorter. Every statement wrote its query log line under one lock, and rotation synced the file under it, so a slow file
+system would do exactly that. Lines now wait in memory for the thread that syncs them. Whether that was the cause is not known: a
+profiler also started on one broker every minute.

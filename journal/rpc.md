@@ -17,3 +17,5 @@ A timeout cannot do it, because scans legitimately take from a millisecond to mi
 Messages are records, encoded by one reflective codec that follows the declared types, so a message cannot name a class. Decoding was under 2% of a broker's CPU in the same profile, so no generated code was tried. Long vectors are narrowed to 0, 1, 2, 4 or 8 bytes per value.
 
 **Failure: the JIT corrupted messages.** The first codec copied arrays with `MemorySegment.copy` between heap segments. After two large loads, two of four storage nodes decoded byte arrays of 24 to 63 bytes with bytes 8 to 15 set to zero. It happened only in C2-compiled code on JDK 25.0.3, with compact object headers on, and in exactly the size range for which that method uses a Java loop. It could not be reproduced in isolation; the load test reproduced it twice in two runs. Three things changed: the codec copies through `ByteBuffer`, the JVM options disable that loop everywhere, and compact headers are off.
+
+The codec has since become tagged; see [wire-format.md](wire-format.md).

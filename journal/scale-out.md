@@ -1,6 +1,6 @@
 # Routing, merging and caching on many machines
 
-The hardware and the final figures are in docs/capacity.md. Every run here is a single run, and several changes were deployed together because each restart cost minutes of JIT warm-up. Their separate gains are therefore not known. Replica choice has its own file, routing.md.
+The hardware and the final figures are in measurements-300-machines.md. Every run here is a single run, and several changes were deployed together because each restart cost minutes of JIT warm-up. Their separate gains are therefore not known. Replica choice has its own file, routing.md.
 
 ## 30 nodes: the broker cannot merge large groupings
 
@@ -141,7 +141,7 @@ in different intervals. The load itself took 37 s under overload, and committed.
 with caches off: 600 alone met every limit (230 CPU ms per query), about 750 did too, and at about 1,050 some 0.2%
 were refused.
 
-The faults of docs/capacity.md then ran in one 350 s run at 600 queries/s: 210,285 queries, and the only 220
+The faults of measurements-300-machines.md then ran in one 350 s run at 600 queries/s: 210,285 queries, and the only 220
 errors were the 220 connections of the killed broker. The zone outage, which had failed 50 queries before, failed
 none. A load that was running when the zone was cut off took 61 s and committed only after the outage.
 

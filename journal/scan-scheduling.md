@@ -18,3 +18,22 @@ The machine was shared (load average 80), which probably sets the p99. The proce
 ## Parallelism on demand
 
 Each extra thread costs a hash table and a merge, and CPU per query is the figure that counts. A request starts on one thread and adds another after a slice only if its measured rate leaves over 20 ms for each and a core is idle. The threshold was chosen, not tuned.
+
+## Preemption
+
+A slice ended only between chunks, and one chunk of a slow expression can take seconds. Merges, fragments and everything
+on a broker were not scheduled at all. Rewriting them as resumable tasks was not an option, but they all call
+`Cancellation.checkCurrent` every few milliseconds. That is now the preemption point: a thread that has run for a 4 ms tick
+parks there until its next turn.
+
+The sampling thread also takes the core from any thread that is not runnable. So no wait needs a hook, whether for
+memory, a peer or a lock, and a thread that is preempted while it holds a lock cannot deadlock. The exception for overdue
+slices stays, but only for threads that reach no check for 100 ms, such as those in a page fault or a socket read.
+
+Service is still wall time while a thread holds a core. Reading the thread's CPU clock costs a system call per slice. On an
+oversubscribed machine the costs that nodes report are therefore too high.
+
+With 30 clients sending each of 48 huge statements at once to a broker with a 1 GB heap and two processors
+(`-Dcancellation.clientCount=30`, one run at load average 30 to 65), the last client ended within a second of its 300 ms
+timeout for 46 statements, after 1.05 s for one, and after 2.8 s for `translate` of million-character strings. Before
+preemption the worst was 4.6 s, in other runs.

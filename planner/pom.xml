@@ -10,16 +10,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.skipline</groupId>
-      <artifactId>skipline-engine</artifactId>
+      <artifactId>skipline-sql</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
     </dependency>
     <dependency>
       <groupId>com.github.ben-manes.caffeine</groupId>

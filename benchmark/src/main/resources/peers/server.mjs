@@ -15,7 +15,7 @@ async function openClickHouse() {
   return () => {
     const session = new Session(dataDirectory);
     session.query(
-      "SET max_threads = 1, output_format_parallel_formatting = 0, output_format_json_quote_decimals = 1",
+      "SET max_threads = 1, checksum_on_read = 0, output_format_parallel_formatting = 0, output_format_json_quote_decimals = 1",
     );
     return async (sql) => {
       const result = await session.queryAsync(sql, {

@@ -54,3 +54,21 @@ SELECT id, EXISTS (SELECT 1 FROM calls d WHERE d.charge = c.seconds), EXISTS (SE
 SELECT id, EXISTS (SELECT 1 FROM repairs WHERE tower = c.tower AND cost > c.tower), EXISTS (SELECT 1 FROM repairs WHERE c.tower = '3') FROM calls c
 SELECT id, EXISTS (SELECT count(*) FROM repairs WHERE tower = c.tower), EXISTS (SELECT 1 FROM repairs WHERE tower = c.tower OFFSET 1) FROM calls c
 SELECT tower, EXISTS (WITH u AS (SELECT * FROM towers WHERE tower > 3) SELECT t.region FROM u WHERE u.region = t.region) FROM towers t
+SELECT id, seconds > ANY (SELECT cost FROM repairs r WHERE r.tower = c.tower), charge <= ALL (SELECT nullif(cost, 3) / 9 FROM repairs r WHERE r.tower = c.tower) FROM calls c
+SELECT id, 'k1' LIKE ANY (ARRAY[kind, 'x%']), 5 = ALL (ARRAY[tower, seconds]), 5 < ANY (CASE WHEN dropped THEN ARRAY[tower] END) FROM calls
+SELECT id FROM calls WHERE (tower, seconds) IN (SELECT tower, max(seconds) FROM calls GROUP BY 1)
+SELECT id, (tower, seconds) IN (SELECT tower, nullif(cost, 9) FROM repairs), (tower, charge) <> ALL (SELECT tower, height::real FROM towers WHERE tower > 9) FROM calls
+SELECT id FROM calls WHERE (tower, kind) NOT IN (SELECT tower, 'k1' FROM towers WHERE tower < 9)
+SELECT id, (tower, '3') IN (SELECT tower, cost FROM repairs WHERE false), (tower, '3') = ANY (SELECT tower, cost FROM repairs WHERE cost < seconds) FROM calls
+SELECT id FROM calls WHERE (tower, id) IN (SELECT tower FROM towers)
+SELECT id FROM calls WHERE (tower, id) IN (SELECT tower, region FROM towers)
+SELECT id, (tower, kind) IS NULL, (tower, kind) IS NOT NULL, (tower, kind) IS DISTINCT FROM (NULL, 'k1'), ROW(tower, 1) IS NOT DISTINCT FROM (seconds, 1) FROM calls
+SELECT id, EXISTS (SELECT FROM repairs r WHERE r.tower = c.tower AND cost > 40), NOT EXISTS (SELECT FROM towers t WHERE c.charge = t.tower) FROM calls c
+SELECT kind, count(*) FROM calls c WHERE NOT EXISTS (SELECT FROM towers t WHERE t.tower = c.tower AND region = 'r1') GROUP BY 1
+SELECT tower, EXISTS (SELECT FROM towers t WHERE t.tower = c.tower AND false), EXISTS (SELECT FROM towers t WHERE t.tower = c.tower) FROM calls c GROUP BY tower
+SELECT count(*) FROM calls c WHERE id < 0 AND EXISTS (SELECT FROM towers t WHERE t.tower = c.tower AND 1 / (height - 3) > 0)
+SELECT tower, (SELECT sum(100 / (c.tower - 5)) FROM calls c WHERE c.tower = t.tower) FROM towers t WHERE height <> 5
+SELECT tower, (SELECT sum(100 / (c.tower - 5)) FROM calls c WHERE c.tower = t.tower) FROM towers t
+SELECT id FROM calls c WHERE id > (SELECT max(900 / (r.tower - 5)) FROM repairs r WHERE r.tower = c.tower) AND seconds + 0 * tower >= 0 AND tower + 0 <> 5
+SELECT (SELECT count(*) FROM calls c WHERE tower + 0 <> 5 AND id > (SELECT max(900 / (r.tower - 5)) FROM repairs r WHERE r.tower = c.tower))
+SELECT id FROM calls WHERE tower IN (SELECT tower FROM repairs WHERE cost > (SELECT avg(cost) FROM repairs))

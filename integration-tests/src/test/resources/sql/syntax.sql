@@ -70,3 +70,15 @@ SELECT floor(extract(epoch FROM start_time) / 300) * 300 AS time, count(*) FROM 
 SELECT * FROM generate_series(10, 1, -3) WITH ORDINALITY AS g(n, position)
 SELECT t FROM generate_series(timestamp '2027-01-31', '2027-05-01', '1 month') t
 SELECT tower, generate_series(1, tower), unnest(ARRAY['a', 'b']) FROM towers WHERE tower < 4
+SELECT tower FROM calls EXCEPT ALL SELECT tower FROM repairs EXCEPT ALL SELECT tower FROM towers
+SELECT tower, kind FROM calls INTERSECT ALL SELECT tower, 'k1' FROM repairs INTERSECT ALL SELECT seconds, kind FROM calls
+SELECT tower FROM calls INTERSECT SELECT tower FROM repairs INTERSECT ALL SELECT tower FROM repairs UNION ALL SELECT 1 EXCEPT ALL SELECT 5 ORDER BY 1
+SELECT generate_series(date '2027-01-30', date '2027-05-01', '1 month'), generate_series(date '2027-01-30', timestamp '2027-02-01', interval '1 day')
+SELECT d::date, count(id) FROM generate_series(date '2026-12-31', '2027-01-05', '1 day') d LEFT JOIN calls ON start_time::date = d::date GROUP BY 1
+SELECT format('%s/%s %% %L %-8s|%8s|%1$s %s', id, dropped, kind, charge, start_time), format('%*s|%*3$s|%4$I %4$L', -4, tower, 3, 'a\''B') FROM calls WHERE id < 20
+SELECT format('%s-%s', kind, dropped), format(NULL, 1), format('plain'), count(*) FROM calls GROUP BY format('%s-%s', kind, dropped)
+SELECT format('%s %s', 1)
+SELECT format('%d', 1)
+SELECT format('%I', NULL)
+SELECT s, p, s SIMILAR TO p, s NOT SIMILAR TO p ESCAPE '#' FROM (VALUES ('abc'), ('a.c'), ('a%'), ('a\c'), ('ab^'), (''), (NULL)) a(s), (VALUES ('a_c'), ('a.c'), ('%(b|d)%'), ('a|abc'), ('a\%'), ('a#%'), ('[a-c]{3}'), ('a[%_]'), ('[^b]+'), ('ab^'), ('(ab)?c*')) b(p)
+SELECT count(*) FROM calls WHERE kind SIMILAR TO 'k[12]'

@@ -1,10 +1,31 @@
-import { createElement, formatNumber, isNumeric } from "./elements.js";
+import { createElement, formatNumber, getElement, isNumeric } from "./elements.js";
 
-const MAX_BAR_COUNT = 15;
+const MAX_BAR_COUNT = 20;
+const PLOT_HEIGHT = 260;
+const AXIS_CHARACTER_WIDTH = 7;
+const NO_SERIES = -1;
+const SERIES_COLORS = [
+  "#3b7ddd",
+  "#e8710a",
+  "#1e9e57",
+  "#d93025",
+  "#9463d6",
+  "#12a4b4",
+  "#d6479b",
+  "#8c6d31",
+  "#7f8896",
+  "#a3a300",
+  "#5c5ce0",
+  "#e0897a",
+];
+
+let plot;
 
 /** Draws horizontal bars for items of the form {label, value, text}. */
 export function createBars(items) {
-  const { minimum, span } = getValueRange(items);
+  const values = items.map(({ value }) => value);
+  const minimum = Math.min(0, ...values);
+  const span = Math.max(0, ...values) - minimum || 1;
   const cells = items.flatMap(({ label, value, text }) => {
     const bar = createElement("div", "bar");
     bar.style.marginLeft = `${(100 * (Math.min(value, 0) - minimum)) / span}%`;
@@ -14,72 +35,158 @@ export function createBars(items) {
   return createElement("div", "bars", ...cells);
 }
 
-/** Charts the last numeric column against the first column; returns [] if there is none. */
-export function createChart({ columns, rows }) {
-  const valueIndex = columns.findLastIndex(isNumeric);
-  const items = rows
-    .map((row) => ({
-      label: String(row[0] ?? "NULL"),
-      value: Number(row[valueIndex] ?? Number.NaN),
-    }))
-    .filter(({ value }) => Number.isFinite(value));
-  if (valueIndex < 1 || items.length < 2) {
-    return [];
-  }
-  const title = createElement("h2", "", `${columns[valueIndex].name} by ${columns[0].name}`);
-  const points = items
-    .map((item) => ({ ...item, time: Date.parse(item.label) }))
-    .filter(({ time }) => Number.isFinite(time));
-  if (/^(date|timestamp)/.test(columns[0].type) && points.length > 1) {
-    return [title, createLineChart(points.sort((left, right) => left.time - right.time))];
-  }
-  if (items.length > MAX_BAR_COUNT) {
-    title.append(` (first ${MAX_BAR_COUNT} rows)`);
-  }
-  const bars = items
-    .slice(0, MAX_BAR_COUNT)
-    .map((item) => ({ ...item, text: formatNumber(item.value) }));
-  return [title, createBars(bars)];
-}
-
-function createLineChart(points) {
-  const [left, right, top, bottom] = [80, 630, 10, 170];
-  const { minimum, span } = getValueRange(points);
-  const [first, last] = [points[0], points.at(-1)];
-  const getX = (time) =>
-    left + ((right - left) * (time - first.time)) / (last.time - first.time || 1);
-  const getY = (value) => bottom - ((bottom - top) * (value - minimum)) / span;
-  const axis = [minimum, minimum + span / 2, minimum + span].flatMap((value) => [
-    createShape("line", { x1: left, x2: right, y1: getY(value), y2: getY(value) }),
-    createShape(
-      "text",
-      { x: left - 8, y: getY(value) + 4, "text-anchor": "end" },
-      formatNumber(value),
-    ),
-  ]);
-  const coordinates = points.map(({ time, value }) => `${getX(time)},${getY(value)}`);
-  return createShape(
-    "svg",
-    { viewBox: "0 0 640 196", role: "img", "aria-label": "Line chart" },
-    ...axis,
-    createShape("polyline", { points: coordinates.join(" ") }),
-    createShape("text", { x: left, y: bottom + 20 }, first.label),
-    createShape("text", { x: right, y: bottom + 20, "text-anchor": "end" }, last.label),
+/** Offers a chart if some choice of columns gives each row a point of its own. */
+export function showChart(result) {
+  const { columns, rows } = result;
+  const indexes = [...columns.keys()];
+  const value = columns.findLastIndex(isNumeric);
+  const others = indexes.filter((index) => index !== value);
+  const axis = others.find((index) => isTime(columns[index])) ?? others[0];
+  const series = [NO_SERIES, ...others.filter((index) => index !== axis)].find((candidate) =>
+    hasUniquePoints(rows, axis, candidate),
   );
-}
-
-/** The range always includes zero. */
-function getValueRange(items) {
-  const values = items.map(({ value }) => value);
-  const minimum = Math.min(0, ...values);
-  return { minimum, span: Math.max(0, ...values) - minimum || 1 };
-}
-
-function createShape(tag, attributes, ...children) {
-  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) {
-    shape.setAttribute(name, value);
+  // Many columns mean a list of records, not a measure by a key.
+  const isChartable = value >= 0 && axis !== undefined && rows.length > 1 && columns.length <= 8;
+  getElement("chart").hidden = !isChartable || series === undefined;
+  if (getElement("chart").hidden) {
+    return;
   }
-  shape.append(...children);
-  return shape;
+  const fillSelect = (id, choices, selected) => {
+    const options = choices.map((index) => new Option(columns[index]?.name ?? "(none)", index));
+    getElement(id).replaceChildren(...options);
+    getElement(id).value = selected;
+    getElement(id).onchange = () => drawChart(result);
+  };
+  fillSelect(
+    "chart-value",
+    indexes.filter((index) => isNumeric(columns[index])),
+    value,
+  );
+  fillSelect("chart-axis", indexes, axis);
+  fillSelect("chart-series", [NO_SERIES, ...indexes], series);
+  drawChart(result);
 }
+
+function isTime(column) {
+  return /^(date|timestamp)/.test(column.type) && !column.type.endsWith("]");
+}
+
+function hasUniquePoints(rows, axis, series) {
+  return new Set(rows.map((row) => JSON.stringify([row[axis], row[series]]))).size === rows.length;
+}
+
+function drawChart({ columns, rows, truncated }) {
+  const [value, axis, series] = ["value", "axis", "series"].map((name) =>
+    Number(getElement(`chart-${name}`).value),
+  );
+  const notes = truncated ? [`Only the first ${formatNumber(rows.length)} rows are charted.`] : [];
+  const points = rows.map((row) => ({
+    label: String(row[axis] ?? "NULL"),
+    seriesName: series === NO_SERIES ? columns[value].name : String(row[series] ?? "NULL"),
+    x: isTime(columns[axis]) ? parseSeconds(row[axis]) : Number(row[axis] ?? Number.NaN),
+    y: Number(row[value] ?? Number.NaN),
+  }));
+  const isOrdered = points.every(({ x }, index) => !(x < points[index - 1]?.x));
+  const isLine =
+    isTime(columns[axis]) ||
+    (isNumeric(columns[axis]) &&
+      (series !== NO_SERIES || (isOrdered && rows.length > MAX_BAR_COUNT)));
+  const drawn = points.filter(({ x, y }) => Number.isFinite(y) && (!isLine || Number.isFinite(x)));
+  if (drawn.length < points.length) {
+    notes.push(`Rows without a finite value: ${formatNumber(points.length - drawn.length)}.`);
+  }
+  plot?.destroy();
+  plot = null;
+  getElement("plot").replaceChildren();
+  if (!hasUniquePoints(rows, axis, series)) {
+    notes.push("Several rows fall on one point. Choose other columns, or aggregate them in SQL.");
+  } else if (isLine) {
+    const lines = [...Map.groupBy(drawn, (point) => point.seriesName)];
+    if (lines.length > SERIES_COLORS.length) {
+      notes.push(`The first ${SERIES_COLORS.length} of ${lines.length} series.`);
+    }
+    drawLines(columns[axis], lines.slice(0, SERIES_COLORS.length));
+  } else {
+    if (drawn.length > MAX_BAR_COUNT) {
+      notes.push(`The first ${MAX_BAR_COUNT} of ${formatNumber(drawn.length)} rows.`);
+    }
+    const bars = drawn.slice(0, MAX_BAR_COUNT).map(({ label, seriesName, y }) => ({
+      label: series === NO_SERIES ? label : `${label} · ${seriesName}`,
+      value: y,
+      text: formatNumber(y),
+    }));
+    getElement("plot").append(createBars(bars));
+  }
+  getElement("chart-note").textContent = notes.join(" ");
+}
+
+/** Reads PostgreSQL's text form. A value without an offset is drawn as if it were in UTC. */
+function parseSeconds(text) {
+  const [, day, time = "00:00:00", hours = "+00", minutes = ":00"] =
+    /^(\d{4}-\d\d-\d\d)(?: ([\d:.]+)(?:([+-]\d\d)(:\d\d)?)?)?$/.exec(text) ?? [];
+  return Date.parse(`${day}T${time}${hours}${minutes}`) / 1000;
+}
+
+/** `lines` holds pairs of a series name and its points. */
+function drawLines(axisColumn, lines) {
+  if (lines.length === 0) {
+    return;
+  }
+  const tables = lines.map(([, points]) => {
+    const sorted = points.toSorted((left, right) => left.x - right.x);
+    return [sorted.map(({ x }) => x), sorted.map(({ y }) => y)];
+  });
+  const style = {
+    stroke: getComputedStyle(getElement("chart-note")).color,
+    grid: { stroke: "#8883" },
+  };
+  const formatTime = (_plot, seconds) =>
+    seconds === null ? "–" : new Date(seconds * 1000).toISOString().slice(0, 19).replace("T", " ");
+  const zoneSuffix = axisColumn.type.endsWith("with time zone") ? " (UTC)" : "";
+  const options = {
+    width: getElement("plot").clientWidth,
+    height: PLOT_HEIGHT,
+    tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), "Etc/UTC"),
+    scales: { x: { time: isTime(axisColumn) } },
+    axes: [
+      { ...style, ...(isTime(axisColumn) && { values: formatTimeTicks, space: 80 }) },
+      {
+        ...style,
+        values: (_plot, ticks) => ticks.map(formatExactly),
+        size: (_plot, labels) =>
+          24 + AXIS_CHARACTER_WIDTH * Math.max(1, ...(labels ?? []).map((label) => label.length)),
+      },
+    ],
+    series: [
+      { label: axisColumn.name + zoneSuffix, ...(isTime(axisColumn) && { value: formatTime }) },
+      ...lines.map(([label], index) => ({
+        label,
+        stroke: SERIES_COLORS[index],
+        width: 2,
+        value: (_plot, y) => (Number.isFinite(y) ? formatExactly(y) : "–"),
+      })),
+    ],
+  };
+  plot = new uPlot(options, uPlot.join(tables), getElement("plot"));
+}
+
+/** Shows the date only where it changes, and the time only if ticks are under a day apart. */
+function formatTimeTicks(_plot, ticks, _axisIndex, _space, intervalSeconds) {
+  const texts = ticks.map((seconds) => new Date(seconds * 1000).toISOString());
+  return texts.map((text, index) => {
+    const day = text.slice(0, 10);
+    const time = text.slice(11, intervalSeconds < 60 ? 19 : 16);
+    const isSameDay = texts[index - 1]?.startsWith(day);
+    return intervalSeconds >= 86_400 ? day : isSameDay ? time : `${time}\n${day}`;
+  });
+}
+
+function formatExactly(number) {
+  return number.toLocaleString("en-US", { maximumSignificantDigits: 15 });
+}
+
+new ResizeObserver(([{ contentRect }]) => {
+  if (contentRect.width > 0) {
+    plot?.setSize({ width: contentRect.width, height: PLOT_HEIGHT });
+  }
+}).observe(getElement("plot"));

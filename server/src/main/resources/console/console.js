@@ -1,58 +1,76 @@
-import { queryObjects, setCredentials } from "./api.js";
-import { refreshCluster } from "./cluster.js";
-import { getElement } from "./elements.js";
-import { submitQuery } from "./query.js";
+import { refreshActivity } from "./activity.js";
+import { getSession, logIn, logOut } from "./api.js";
+import { refreshCluster, showUnknownHealth } from "./cluster.js";
+import { getElement, handleClick, handleSubmit } from "./elements.js";
+import { refreshLearning } from "./learning.js";
+import { startQueryPage } from "./query.js";
 
 const REFRESH_INTERVAL_MILLISECONDS = 2000;
 
-async function logIn() {
-  setCredentials(getElement("user").value, getElement("password").value);
-  try {
-    const [table] = await queryObjects(
-      "SELECT quote_ident(table_name) AS name FROM information_schema.tables WHERE table_schema = 'public' ORDER BY 1 LIMIT 1",
-    );
-    getElement("sql").value = `SELECT * FROM ${table?.name ?? "system.nodes"} LIMIT 100`;
-  } catch (error) {
-    getElement("login-error").textContent = error.message;
-    return;
-  }
+/** The function that refreshes each page while it is visible. */
+const PAGES = new Map([
+  ["query", async () => {}],
+  ["activity", refreshActivity],
+  ["learning", refreshLearning],
+  ["cluster", refreshCluster],
+]);
+
+function getCurrentPage() {
+  return PAGES.has(location.hash.slice(1)) ? location.hash.slice(1) : "query";
+}
+
+function startConsole() {
   getElement("login").remove();
   getElement("navigation").hidden = false;
+  getElement("user-name").textContent = getSession().user;
   window.addEventListener("hashchange", showPage);
   showPage();
-  pollCluster();
+  startQueryPage();
+  setTimeout(pollPage, REFRESH_INTERVAL_MILLISECONDS);
 }
 
 function showPage() {
-  const currentPage = location.hash === "#cluster" ? "cluster" : "query";
-  for (const page of ["query", "cluster"]) {
-    getElement(`${page}-page`).hidden = page !== currentPage;
-    getElement(`${page}-link`).ariaCurrent = page === currentPage ? "page" : null;
+  for (const page of PAGES.keys()) {
+    getElement(`${page}-page`).hidden = page !== getCurrentPage();
+    getElement(`${page}-link`).ariaCurrent = page === getCurrentPage() ? "page" : null;
   }
-  if (currentPage === "cluster") {
-    refreshCluster();
+  refreshPage();
+}
+
+async function refreshPage() {
+  const page = getCurrentPage();
+  let message = "";
+  try {
+    await PAGES.get(page)();
+  } catch (error) {
+    const cause = error.name === "TimeoutError" ? "the broker does not answer" : error.message;
+    message = `These figures are out of date: ${cause}`;
+    showUnknownHealth();
+  }
+  getElement(`${page}-page`).classList.toggle("stale", message !== "");
+  if (page === getCurrentPage()) {
+    getElement("page-error").textContent = message;
   }
 }
 
-async function pollCluster() {
-  if (!getElement("cluster-page").hidden && !document.hidden) {
-    await refreshCluster();
+async function pollPage() {
+  if (!document.hidden) {
+    await refreshPage();
   }
-  setTimeout(pollCluster, REFRESH_INTERVAL_MILLISECONDS);
+  setTimeout(pollPage, REFRESH_INTERVAL_MILLISECONDS);
 }
 
-function handleSubmit(formId, action) {
-  getElement(formId).addEventListener("submit", (event) => {
-    event.preventDefault();
-    action();
-  });
-}
-
-handleSubmit("login", logIn);
-handleSubmit("query-form", submitQuery);
-getElement("log-out").addEventListener("click", () => location.reload());
-getElement("sql").addEventListener("keydown", (event) => {
-  if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
-    getElement("query-form").requestSubmit();
+handleClick("log-out", logOut);
+handleSubmit("login", async () => {
+  try {
+    await logIn(getElement("user").value, getElement("password").value);
+    startConsole();
+  } catch (error) {
+    getElement("login-error").textContent = error.message;
   }
 });
+if (getSession()) {
+  startConsole();
+} else {
+  getElement("login").hidden = false;
+}

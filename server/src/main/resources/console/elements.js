@@ -1,3 +1,5 @@
+const MAX_UNWRAPPED_LENGTH = 60;
+
 export function getElement(id) {
   return document.getElementById(id);
 }
@@ -10,17 +12,37 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+export function createButton(className, text, action) {
+  const button = createElement("button", className, text);
+  button.type = "button";
+  button.addEventListener("click", action);
+  return button;
+}
+
+export function handleClick(id, action) {
+  getElement(id).addEventListener("click", action);
+}
+
+export function handleSubmit(formId, action) {
+  getElement(formId).addEventListener("submit", (event) => {
+    event.preventDefault();
+    action();
+  });
+}
+
 export function isNumeric(column) {
   return /^(smallint|integer|bigint|real|double precision|numeric(\(.*\))?)$/.test(column.type);
 }
 
+/** A value may be an element. */
 export function createTable({ columns, rows }) {
   const createCell = (tag, value, index) => {
     const cell = createElement(
       tag,
       isNumeric(columns[index]) ? "number" : "",
-      String(value ?? "NULL"),
+      value instanceof Element ? value : String(value ?? "NULL"),
     );
+    cell.classList.toggle("long", String(value).length > MAX_UNWRAPPED_LENGTH);
     cell.classList.toggle("null", value === null);
     return cell;
   };
@@ -37,7 +59,7 @@ export function createTable({ columns, rows }) {
 
 export function formatNumber(value) {
   const digits =
-    Math.abs(value) < 1 ? { maximumSignificantDigits: 2 } : { maximumFractionDigits: 1 };
+    Math.abs(value) < 100 ? { maximumSignificantDigits: 3 } : { maximumFractionDigits: 0 };
   return Number(value).toLocaleString("en-US", digits);
 }
 

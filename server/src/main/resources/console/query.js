@@ -1,77 +1,138 @@
-import { runQuery } from "./api.js";
-import { createBars, createChart } from "./chart.js";
-import { createTable, formatBytes, formatCount, formatNumber, getElement } from "./elements.js";
+import { fetchResult, runQuery } from "./api.js";
+import { showChart } from "./chart.js";
+import { clearErrorMarker, getStatement, markError, replaceText, startEditor } from "./editor.js";
+import {
+  createTable,
+  formatCount,
+  formatNumber,
+  getElement,
+  handleClick,
+  handleSubmit,
+} from "./elements.js";
+import { addToHistory, clearHistory, showHistory } from "./history.js";
+import { showPruning } from "./pruning.js";
+import { getFirstTableName, listCompletions, loadSchema, showSchema } from "./schema.js";
 
-const MAX_ROW_COUNT = 2500;
-const PRUNING_STEPS = [
-  ["Table", "chunks_total"],
-  ["Part synopses", "chunks_after_part_pruning"],
-  ["Segment synopses", "chunks_after_segment_pruning"],
-  ["Chunk synopses", "chunks_after_chunk_pruning"],
-  ["Filters and cache", "chunks_read"],
-];
+const MAX_ROW_COUNT = 10_000;
+const PAGE_ROW_COUNT = 100;
 
-export async function submitQuery() {
-  const button = getElement("run");
-  if (button.disabled) {
+/** Tells spreadsheets that a file is in UTF-8. */
+const BYTE_ORDER_MARK = "\ufeff";
+
+/** Aborts the running request; null if there is none. */
+let abortController = null;
+
+/** The shown result, the request that produced it, and the first row of the shown page. */
+let shown;
+
+export async function startQueryPage() {
+  startEditor(listCompletions);
+  showHistory();
+  handleSubmit("query-form", submitQuery);
+  handleClick("stop", () => abortController?.abort());
+  handleClick("download", downloadResult);
+  handleClick("previous-page", () => showRows(shown.firstRow - PAGE_ROW_COUNT));
+  handleClick("next-page", () => showRows(shown.firstRow + PAGE_ROW_COUNT));
+  handleClick("clear-history", clearHistory);
+  getElement("schema-filter").addEventListener("input", showSchema);
+  await loadSchema().catch((error) => getElement("schema").replaceChildren(error.message));
+  if (getStatement().sql === "" && getFirstTableName()) {
+    replaceText(`SELECT * FROM ${getFirstTableName()} LIMIT 100`);
+  }
+}
+
+/** Runs one request at a time. `action` takes an abort signal and returns the summary. */
+async function runRequest(progressText, action) {
+  if (abortController) {
     return;
   }
-  button.disabled = true;
+  setAbortController(new AbortController());
   getElement("query-error").textContent = "";
-  getElement("summary").textContent = "Running…";
-  for (const id of ["pruning-card", "chart", "rows"]) {
-    getElement(id).hidden = true;
-  }
+  getElement("summary").textContent = progressText;
   try {
+    getElement("summary").textContent = await action(abortController.signal);
+  } catch (error) {
+    const isStopped = abortController.signal.aborted;
+    getElement("summary").textContent = isStopped ? "Stopped" : "";
+    getElement("query-error").textContent = isStopped ? "" : describeError(error);
+  } finally {
+    setAbortController(null);
+  }
+}
+
+/** The browser reports every network failure as a TypeError. */
+function describeError(error) {
+  return error instanceof TypeError
+    ? `The connection to the broker failed: ${error.message}`
+    : error.message;
+}
+
+function setAbortController(controller) {
+  abortController = controller;
+  getElement("stop").disabled = controller === null;
+  getElement("run").disabled = getElement("download").disabled = controller !== null;
+}
+
+function submitQuery() {
+  return runRequest("Running…", async (signal) => {
+    const statement = getStatement();
     const settings = {
       "skipline.pruning": getElement("pruning").checked,
       "skipline.cache": getElement("cache").checked,
     };
-    showResult(await runQuery(getElement("sql").value, { settings, max_rows: MAX_ROW_COUNT }));
-  } catch (error) {
-    getElement("summary").textContent = "";
-    getElement("query-error").textContent = error.message;
-  } finally {
-    button.disabled = false;
-  }
+    clearErrorMarker();
+    addToHistory(statement.sql);
+    for (const id of ["pruning-card", "chart", "result"]) {
+      getElement(id).hidden = true;
+    }
+    try {
+      const result = await runQuery(statement.sql, { settings, max_rows: MAX_ROW_COUNT, signal });
+      shown = { sql: statement.sql, settings, result };
+      return showResult(result);
+    } catch (error) {
+      if (error.position) {
+        markError(statement, error.position);
+      }
+      throw error;
+    }
+  });
 }
 
 function showResult(result) {
+  if (result.rows) {
+    showRows(0);
+    showChart(result);
+  } else {
+    loadSchema();
+  }
+  showPruning(result.statistics);
   const outcome =
     result.command ??
     `${result.truncated ? "Only the first " : ""}${formatCount(result.row_count, "row")}`;
-  const milliseconds = formatNumber(result.elapsed_ms);
-  getElement("summary").textContent =
-    `${outcome} · ${milliseconds} ms · load version ${result.load_version}`;
-  if (result.rows) {
-    showSection("rows", [createTable(result)]);
-    showSection("chart", createChart(result));
-  }
-  if (result.statistics.chunks_total > 0) {
-    showPruning(result.statistics);
-  }
+  return `${outcome} · ${formatNumber(result.elapsed_ms)} ms · load version ${result.load_version}`;
 }
 
-function showSection(id, children) {
-  getElement(id).replaceChildren(...children);
-  getElement(id).hidden = children.length === 0;
+function showRows(firstRow) {
+  const { columns, rows, truncated } = shown.result;
+  const endRow = Math.min(rows.length, firstRow + PAGE_ROW_COUNT);
+  const range = `${formatNumber(Math.min(firstRow + 1, endRow))}–${formatNumber(endRow)}`;
+  shown.firstRow = firstRow;
+  getElement("page-range").textContent =
+    `${range} of ${truncated ? "the first " : ""}${formatNumber(rows.length)}`;
+  getElement("previous-page").disabled = firstRow === 0;
+  getElement("next-page").disabled = endRow === rows.length;
+  getElement("rows").replaceChildren(createTable({ columns, rows: rows.slice(firstRow, endRow) }));
+  getElement("result").hidden = false;
+  getElement("rows").scrollTop = 0;
 }
 
-function showPruning(statistics) {
-  const counts = PRUNING_STEPS.map(([, key]) => statistics[key]);
-  const steps = PRUNING_STEPS.map(([label], index) => {
-    const skippedCount = index === 0 ? 0 : counts[index - 1] - counts[index];
-    const prefix = skippedCount > 0 ? `skipped ${formatNumber(skippedCount)} → ` : "";
-    return { label, value: counts[index], text: prefix + formatNumber(counts[index]) };
+function downloadResult() {
+  const summary = getElement("summary").textContent;
+  return runRequest("Downloading…", async (signal) => {
+    const csv = await fetchResult(shown.sql, { settings: shown.settings, format: "csv", signal });
+    const url = URL.createObjectURL(new Blob([BYTE_ORDER_MARK, csv], { type: "text/csv" }));
+    Object.assign(document.createElement("a"), { href: url, download: "result.csv" }).click();
+    URL.revokeObjectURL(url);
+    return summary;
   });
-  getElement("pruning-steps").replaceChildren(createBars(steps));
-  const percentage = formatNumber((100 * statistics.rows_read) / statistics.rows_total);
-  getElement("read-summary").textContent = [
-    `Read ${formatNumber(statistics.rows_read)} of ${formatCount(statistics.rows_total, "row")} (${percentage}%)`,
-    formatBytes(statistics.bytes_read),
-    formatCount(statistics.nodes_contacted, "node"),
-    formatCount(statistics.cache_hits, "cache hit"),
-    ...statistics.projections.map((name) => `used ${name}`),
-  ].join(" · ");
-  getElement("pruning-card").hidden = false;
 }

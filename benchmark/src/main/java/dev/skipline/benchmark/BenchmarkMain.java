@@ -1,7 +1,7 @@
 package dev.skipline.benchmark;
 
 import dev.skipline.benchmark.driver.BenchCommand;
-import dev.skipline.server.CommandLines;
+import dev.skipline.cli.CommandLines;
 import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;

@@ -4,23 +4,27 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.DatasetOptions;
+import dev.skipline.benchmark.data.DimensionTable;
+import dev.skipline.benchmark.data.GeneratedTable;
 import dev.skipline.benchmark.data.LoadFile;
 import dev.skipline.benchmark.data.LoadFileFormat;
 import dev.skipline.benchmark.driver.BrokerOptions;
 import dev.skipline.benchmark.driver.DatasetLoader;
 import dev.skipline.benchmark.driver.Workers;
 import dev.skipline.benchmark.query.CallSchema;
-import dev.skipline.server.client.ConnectionUrl;
+import dev.skipline.cli.client.ConnectionUrl;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -89,6 +93,17 @@ final class GenerateCommand implements Callable<Integer> {
   private boolean createsSchema;
 
   @Option(
+      names = "--minimal-schema",
+      description = "Declares only time_column and cluster_by: no index and no rollup.")
+  private boolean hasMinimalSchema;
+
+  @Option(
+      names = "--dimension-tables",
+      description =
+          "Also generates the tables of towers, handsets and subscribers, which all mixes but the reference mix join.")
+  private boolean generatesDimensionTables;
+
+  @Option(
       names = "--load",
       description = "Loads each file into the cluster and deletes it. Safe to repeat.")
   private boolean loadsFiles;
@@ -103,7 +118,7 @@ final class GenerateCommand implements Callable<Integer> {
         shardIndex >= 0 && shardIndex < shardCount,
         "--shard must be at least 0 and less than --shards");
     checkArgument(
-        loadsFiles || outputDirectory != null || loadCount == 0,
+        loadsFiles || outputDirectory != null || (loadCount == 0 && !generatesDimensionTables),
         "pass --output-directory or --load");
     Path directory =
         outputDirectory == null
@@ -122,17 +137,41 @@ final class GenerateCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void generateLoads(DatasetLoader loader)
+  /** Creates or writes the schema, and the dimension tables if requested. */
+  private void generateSchema(DatasetLoader loader)
       throws IOException, SQLException, InterruptedException {
-    Dataset dataset = loader.dataset();
+    List<String> fullSchema = CallSchema.renderDdl(loader.dataset(), loader.table());
+    List<String> statements =
+        new ArrayList<>(hasMinimalSchema ? fullSchema.subList(0, 1) : fullSchema);
+    List<GeneratedTable> dimensions =
+        Stream.of(DimensionTable.values())
+            .filter(_ -> generatesDimensionTables)
+            .map(table -> table.createTable(loader.dataset(), loader.table()))
+            .toList();
+    dimensions.forEach(table -> statements.add(CallSchema.renderCreateTable(table)));
     if (createsSchema) {
-      loader.createSchema();
+      loader.executeStatements(statements);
     }
     if (!loadsFiles && outputDirectory != null) {
       Files.writeString(
-          outputDirectory.resolve("schema.sql"),
-          String.join(";\n", CallSchema.renderDdl(dataset, loader.table())) + ";\n");
+          outputDirectory.resolve("schema.sql"), String.join(";\n", statements) + ";\n");
     }
+    for (GeneratedTable table : dimensions) {
+      Path file = table.writeFile(loader.directory());
+      if (loadsFiles) {
+        try {
+          loader.loadTable(table, file);
+        } finally {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+
+  private void generateLoads(DatasetLoader loader)
+      throws IOException, SQLException, InterruptedException {
+    Dataset dataset = loader.dataset();
+    generateSchema(loader);
     int[] loadIndexes =
         IntStream.range(firstLoad, firstLoad + loadCount)
             .filter(index -> splitsLoads || index % shardCount == shardIndex)

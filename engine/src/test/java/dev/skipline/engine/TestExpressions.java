@@ -4,14 +4,14 @@ import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.type.DataType;
-import java.time.ZoneId;
+import dev.skipline.core.type.TimeZones;
 import java.util.Arrays;
 import java.util.List;
 
 /** Builds bound expressions and aggregates. */
 public final class TestExpressions {
   public static final ExpressionFactory FACTORY =
-      new ExpressionFactory(ZoneId.of("Asia/Kathmandu"), 0);
+      new ExpressionFactory(TimeZones.parseName("Asia/Kathmandu"), 0);
 
   private TestExpressions() {}
 

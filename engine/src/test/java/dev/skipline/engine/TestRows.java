@@ -1,11 +1,11 @@
 package dev.skipline.engine;
 
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.ValueOrder;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.SortKey;
 import java.math.BigDecimal;
 import java.util.ArrayList;

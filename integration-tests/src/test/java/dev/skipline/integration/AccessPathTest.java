@@ -3,6 +3,7 @@ package dev.skipline.integration;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static dev.skipline.integration.TestCluster.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -13,6 +14,8 @@ import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -163,6 +166,62 @@ class AccessPathTest {
         .isLessThan(ROW_COUNT / 5);
     assertThat(verifyAndCountRowsRead("SELECT site, max(amount)" + window))
         .isLessThan(ROW_COUNT / 5);
+  }
+
+  /** Only the query that evaluates the view's expression on the failing row raises its error. */
+  @ParameterizedTest
+  @ValueSource(strings = {"WITH (time_column = 'ts')", "WITH (time_column = 'day')", ""})
+  void rollupErrorLeavesItsLoadUncovered(String options) throws Exception {
+    cluster.executeSql("DROP TABLE IF EXISTS ratios");
+    cluster.executeSql(
+        "CREATE TABLE ratios (ts timestamp, day date, kind int, a int, b int) " + options);
+    String view =
+        "CREATE MATERIALIZED VIEW %s AS SELECT date_trunc('hour', ts), kind, count(*), sum(a) AS total, sum(a / b) AS ratio FROM ratios GROUP BY 1, 2";
+    cluster.executeSql(view.formatted("ratios_hourly"));
+    for (int load = 0; load < 4; load++) {
+      StringBuilder csv = new StringBuilder(",,1,7,1\n");
+      for (int row = 0; row < 4000; row++) {
+        LocalDateTime time = LocalDate.of(2026, 3, 1 + load).atStartOfDay().plusMinutes(row);
+        int divisor = load % 2 == 1 && row == 3999 ? 0 : 1 + row % 5;
+        csv.append("%s,%s,%d,%d,%d\n".formatted(time, time.toLocalDate(), row % 3, row, divisor));
+      }
+      try (Connection connection = cluster.connect()) {
+        executeSql(connection, "SET skipline.load_id = 'load" + load + "'");
+        TestCluster.copyCsv(connection, "ratios", csv.toString());
+      }
+    }
+    String totals = "SELECT kind, count(*), sum(a) FROM ratios %s GROUP BY 1 ORDER BY 1";
+    verifyWindows(totals);
+    assertThat(verifyAndCountRowsRead(totals.formatted(""))).isBetween(8002L, 9000L);
+    assertThatThrownBy(() -> cluster.queryRows("SELECT sum(a / b) FROM ratios"))
+        .hasMessageContaining("division by zero");
+    assertThatThrownBy(() -> cluster.executeSql(view.formatted("ratios_later")))
+        .hasMessageContaining("division by zero");
+    verifyAndCountRowsRead("SELECT sum(a / b) FROM ratios WHERE ts < '2026-03-04'");
+
+    // Compaction puts covered and uncovered loads into the same base parts.
+    cluster.waitUntilResult(
+        "SELECT pending_merges FROM system.compaction WHERE table_name = 'ratios'", "0");
+    verifyWindows(totals);
+    cluster.executeSql("ALTER TABLE ratios DROP LOAD 'load1'");
+    verifyWindows(totals);
+    cluster.executeSql(
+        "RESTORE REMOVAL "
+            + cluster.queryRows("SELECT max(removal_id) FROM system.removals").getFirst());
+    verifyWindows(totals);
+    assertThat(cluster.queryRows("SELECT count(*) FROM ratios WHERE kind >= 0"))
+        .containsExactly("16004");
+  }
+
+  private static void verifyWindows(String sql) throws Exception {
+    for (String window :
+        List.of(
+            "",
+            "WHERE ts IS NULL",
+            "WHERE ts BETWEEN '2026-03-02 10:20' AND '2026-03-05 07:00' AND kind <> 1",
+            "WHERE ts >= '2026-03-03'")) {
+      verifyAndCountRowsRead(sql.formatted(window));
+    }
   }
 
   @Test

@@ -2,11 +2,19 @@ package dev.skipline.integration;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.planner.database.Database;
+import dev.skipline.planner.database.Snapshot;
+import java.time.ZoneId;
+import java.time.zone.ZoneRules;
 import java.util.List;
+import java.util.TimeZone;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,7 +22,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ArchitectureTest {
   /** Each module may use those before it. */
   private static final List<String> MODULES =
-      List.of("core", "storage", "engine", "planner", "cluster", "server", "benchmark");
+      List.of(
+          "core",
+          "storage",
+          "engine",
+          "formats",
+          "sql",
+          "planner",
+          "rpc",
+          "catalog",
+          "worker",
+          "ingest",
+          "backup",
+          "broker",
+          "server",
+          "cli",
+          "benchmark");
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -35,9 +58,62 @@ class ArchitectureTest {
     }
   }
 
+  /** Without operators, cursors or a snapshot, they can only return data. */
+  @Test
+  void binderAndOptimizerExecuteNothing() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "..planner.binder..",
+            "..planner.optimizer..",
+            "..planner.plan..",
+            "..planner.fragment..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("..engine.operator..", "..engine.scan..", "..planner.access..")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(BatchCursor.class, Snapshot.class, Database.class)
+        .check(CLASSES);
+  }
+
+  /** An executor silently cancels a periodic task at its first failure. */
+  @Test
+  void nodesGuardTheirPeriodicTasks() {
+    List<JavaMethodCall> schedulingCalls =
+        CLASSES.stream()
+            .filter(type -> !type.getName().matches("dev\\.skipline\\.(benchmark|cli)\\..*"))
+            .flatMap(type -> type.getMethodCallsFromSelf().stream())
+            .filter(call -> call.getName().matches("schedule(WithFixedDelay|AtFixedRate)"))
+            .toList();
+    assertThat(schedulingCalls)
+        .isNotEmpty()
+        .allMatch(call ->
+            call.getOrigin().getMethodCallsFromSelf().stream()
+                .anyMatch(other -> other.getName().equals("guardPeriodicTask")));
+  }
+
+  /** They can differ among nodes, so all conversions use {@code ZoneDatabase}. */
+  @Test
+  void nothingUsesTheZoneRulesOfTheJdk() {
+    noClasses()
+        .should()
+        .callMethod(ZoneId.class, "of", String.class)
+        .orShould()
+        .callMethod(ZoneId.class, "systemDefault")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(TimeZone.class, ZoneRules.class)
+        .check(CLASSES);
+  }
+
   /** In core, expressions and functions define each other, as do types and vectors. */
   @ParameterizedTest
-  @ValueSource(strings = {"storage", "engine", "planner", "cluster", "server"})
+  @ValueSource(
+      strings = {
+        "storage", "engine", "planner", "catalog", "worker", "ingest", "backup", "broker", "server",
+        "cli"
+      })
   void packagesHaveNoCycles(String module) {
     slices().matching("dev.skipline." + module + ".(**)").should().beFreeOfCycles().check(CLASSES);
   }

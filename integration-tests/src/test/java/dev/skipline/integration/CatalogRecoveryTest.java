@@ -3,8 +3,8 @@ package dev.skipline.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
-import dev.skipline.cluster.catalog.state.CatalogCodec;
-import dev.skipline.cluster.catalog.state.CatalogSnapshot;
+import dev.skipline.catalog.state.CatalogCodec;
+import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.server.node.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,10 +71,8 @@ class CatalogRecoveryTest {
     List<Path> dataFiles = new ArrayList<>();
     for (String node : cluster.listNodeIds(Role.STORAGE)) {
       dataFiles.addAll(MoreFiles.listFiles(cluster.getDataDirectory(node).resolve("files")));
-      for (Path marker : MoreFiles.listFiles(cluster.getDataDirectory(node).resolve("markers"))) {
-        Files.writeString(marker, "corrupt");
-      }
     }
+    corruptMarkers();
 
     assertThat(runAdmin("restore", backup).errors()).contains("cannot restore without data loss");
     runAdmin("restore", "--accept-data-loss", backup).assertSuccess();
@@ -85,8 +83,34 @@ class CatalogRecoveryTest {
     CatalogSnapshot snapshot =
         CatalogCodec.decodeRecord(CatalogSnapshot.class, Files.readAllBytes(Path.of(backup)));
     assertThat(snapshot.nodeFiles().values())
-        .allMatch(files -> files.lastLossPosition() < 1_000_000, "no orphan was tombstoned");
+        .allMatch(
+            files ->
+                files.lastLossPosition() == files.registrationPosition()
+                    && files.tombstones().isEmpty(),
+            "no orphan was tombstoned");
     assertThat(dataFiles).allMatch(Files::exists);
+  }
+
+  @Test
+  void secondRestoreWithDataLossReusesNoVersionOrFileId() throws Exception {
+    for (int generation = 1; generation <= 2; generation++) {
+      wipeCatalog();
+      corruptMarkers();
+      runAdmin("restore", "--accept-data-loss", backup).assertSuccess();
+      cluster.killNodes("broker-1");
+      cluster.startNodes("broker-1");
+      cluster.copyCsv("numbers", generation + "00,2026-01-03\n");
+      assertThat(cluster.queryRows(QUERY))
+          .containsExactly("%d000000000001|3|%<d03".formatted(generation));
+    }
+  }
+
+  private void corruptMarkers() throws Exception {
+    for (String node : cluster.listNodeIds(Role.STORAGE)) {
+      for (Path marker : MoreFiles.listFiles(cluster.getDataDirectory(node).resolve("markers"))) {
+        Files.writeString(marker, "corrupt");
+      }
+    }
   }
 
   private void wipeCatalog() throws Exception {

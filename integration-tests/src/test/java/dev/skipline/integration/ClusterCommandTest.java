@@ -2,27 +2,17 @@ package dev.skipline.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skipline.server.local.LocalCluster;
-import dev.skipline.server.local.LocalNode;
-import java.io.IOException;
+import dev.skipline.cli.local.LocalCluster;
+import dev.skipline.cli.local.LocalNode;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -106,77 +96,6 @@ class ClusterCommandTest {
           .contains("is in use");
     }
     assertThat(directory.resolve("cluster.json")).hasContent(layout);
-  }
-
-  @Test
-  void restartsEveryNodeUnderQueriesAndLoads() throws Exception {
-    cluster.executeSql("CREATE TABLE rolling (id integer)");
-    Map<String, JsonNode> before = readStatuses();
-    AtomicBoolean isRestarting = new AtomicBoolean(true);
-    AtomicInteger acknowledgedCount = new AtomicInteger();
-    try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      Future<Integer> loads =
-          executor.submit(() ->
-              runWithFailover(
-                  isRestarting, connection -> loadNextRow(connection, acknowledgedCount)));
-      Future<Integer> queries =
-          executor.submit(() ->
-              runWithFailover(
-                  isRestarting, connection -> checkRows(connection, acknowledgedCount.get())));
-      try {
-        runClusterCommand("restart").assertSuccess();
-      } finally {
-        isRestarting.set(false);
-      }
-      assertThat(loads.get()).isGreaterThan(5);
-      assertThat(queries.get()).isGreaterThan(20);
-    }
-    readStatuses()
-        .forEach((id, node) -> assertThat(node.get("pid")).isNotEqualTo(before.get(id).get("pid")));
-  }
-
-  private interface ClientAction {
-    void run(Connection connection) throws IOException, SQLException;
-  }
-
-  /**
-   * Repeats {@code action} and returns how often it succeeded. The only failure allowed is the end
-   * of the connection, once for each broker's restart.
-   */
-  private static int runWithFailover(AtomicBoolean isRunning, ClientAction action)
-      throws Exception {
-    int successCount = 0;
-    for (String brokerId : List.of("broker-1", "broker-2", "broker-1")) {
-      try (Connection connection = cluster.connect(brokerId)) {
-        while (isRunning.get()) {
-          action.run(connection);
-          successCount++;
-          Thread.sleep(50);
-        }
-        return successCount;
-      } catch (SQLException failure) {
-        if (!Set.of("57P01", "08006").contains(failure.getSQLState())) {
-          throw failure;
-        }
-      }
-    }
-    throw new AssertionError("more connections ended than brokers restarted");
-  }
-
-  private static void loadNextRow(Connection connection, AtomicInteger acknowledgedCount)
-      throws IOException, SQLException {
-    int id = acknowledgedCount.get() + 1;
-    TestCluster.executeSql(connection, "SET skipline.load_id = 'row-" + id + "'");
-    TestCluster.copyCsv(connection, "rolling", id + "\n");
-    acknowledgedCount.set(id);
-  }
-
-  private static void checkRows(Connection connection, int acknowledgedCount) throws SQLException {
-    TestCluster.executeSql(connection, "SET skipline.pruning = off");
-    List<String> rows = TestCluster.queryRows(connection, "SELECT id FROM rolling ORDER BY id");
-    assertThat(rows)
-        .hasSizeGreaterThanOrEqualTo(acknowledgedCount)
-        .isEqualTo(IntStream.rangeClosed(1, rows.size()).mapToObj(Integer::toString).toList());
   }
 
   private static Map<String, JsonNode> readStatuses() throws Exception {

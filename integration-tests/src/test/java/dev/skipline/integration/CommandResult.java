@@ -66,7 +66,7 @@ public record CommandResult(int exitStatus, String output, String errors) {
         "-Xmx1g",
         "-cp",
         System.getProperty("java.class.path"),
-        isBenchmark ? "dev.skipline.benchmark.BenchmarkMain" : "dev.skipline.server.Main");
+        isBenchmark ? "dev.skipline.benchmark.BenchmarkMain" : "dev.skipline.cli.Main");
     Collections.addAll(command, arguments);
     return new ProcessBuilder(command);
   }

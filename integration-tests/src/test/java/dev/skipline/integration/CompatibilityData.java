@@ -2,6 +2,7 @@ package dev.skipline.integration;
 
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -27,6 +28,23 @@ final class CompatibilityData {
   static final int ROWS_PER_LOAD = 1500;
   static final int COUNTER_ROW_COUNT = 140_000;
   static final String PASSWORD = "compatibility";
+
+  /** The materialized view of {@code calls}. Archives have that table since protocol version 3. */
+  static final String CALLS_BY_KIND_QUERY =
+      """
+      SELECT kind, percentile_cont(0.9) WITHIN GROUP (ORDER BY latency) AS slow_latency,
+        percentile_disc(0.5) WITHIN GROUP (ORDER BY seconds) AS median_seconds,
+        count(DISTINCT account) AS account_count, count(DISTINCT host) AS host_count,
+        corr(seconds, latency), arg_max(host, seconds)
+      FROM calls GROUP BY 1
+      """;
+
+  /** The query for which the archived cluster has learned a rollup. */
+  static final String LEARNED_QUERY =
+      "SELECT site, count(*), sum(seconds), max(latency) FROM calls WHERE kind <> 'call' GROUP BY 1";
+
+  static final String LEARNING_THRESHOLD_ROWS = "300000000";
+  private static final int CALL_ROW_COUNT = 4000;
   private static final int ENTRIES_PER_CATALOG_SNAPSHOT = 2048;
   private static final List<String> WORDS =
       List.of("call", "dropped", "handover", "tower", "signal", "roaming", "échec", "通話");
@@ -110,6 +128,27 @@ final class CompatibilityData {
         .toList();
   }
 
+  /** Returns the rows of {@code calls}, in the form of {@link TestCluster#readRows}. */
+  static List<String> generateCalls() {
+    Random random = new Random(0);
+    return IntStream.range(0, CALL_ROW_COUNT)
+        .mapToObj(row -> {
+          int seconds = random.nextInt(200);
+          return String.format(
+              Locale.ROOT,
+              "%d|%s+00|%d|%s|%d|host-%d|%d|%d.25",
+              row,
+              formatTime(5, row),
+              row % 5,
+              chooseWords(1, random),
+              1000 + random.nextInt(800),
+              random.nextInt(300),
+              seconds,
+              seconds + random.nextInt(100));
+        })
+        .toList();
+  }
+
   static void loadRows(TestCluster cluster, int load) throws IOException, SQLException {
     try (Connection connection = cluster.connect()) {
       TestCluster.executeSql(
@@ -143,7 +182,7 @@ final class CompatibilityData {
   }
 
   /** Writes a data directory with the current build, and archives it. */
-  static void writeArchive(Path archive) throws IOException, InterruptedException, SQLException {
+  static void writeArchive(Path archive) throws Exception {
     try (TestCluster cluster = configureCluster()) {
       Path directory = cluster.getLocalCluster().getDirectory();
       Files.writeString(directory.resolve("password"), PASSWORD);
@@ -170,8 +209,7 @@ final class CompatibilityData {
     }
   }
 
-  private static void writeTables(TestCluster cluster)
-      throws IOException, InterruptedException, SQLException {
+  private static void writeTables(TestCluster cluster) throws Exception {
     cluster.executeSql(
         FIELDS.stream()
             .map(Field::definition)
@@ -193,6 +231,7 @@ final class CompatibilityData {
         GRANT READ TO analyst
         """);
     loadRows(cluster, 0);
+    writeCalls(cluster);
     try (Connection connection = cluster.connect()) {
       for (int entry = 0; entry < ENTRIES_PER_CATALOG_SNAPSHOT; entry++) {
         TestCluster.executeSql(connection, "ALTER TABLE events SET (retention_days = 0)");
@@ -229,5 +268,37 @@ final class CompatibilityData {
         .equals(List.of("0"))) {
       Thread.sleep(200);
     }
+  }
+
+  /** Creates {@code calls} with its materialized view and a pinned learned rollup. */
+  private static void writeCalls(TestCluster cluster) throws Exception {
+    cluster.executeSql(
+        """
+        CREATE TABLE calls (id integer, call_time timestamptz, site smallint, kind text,
+          account bigint, host text, seconds integer, latency double precision)
+          WITH (time_column = 'call_time')
+        """);
+    cluster.executeSql("CREATE MATERIALIZED VIEW calls_by_kind AS " + CALLS_BY_KIND_QUERY);
+    cluster.copyCsv("calls", String.join("\n", generateCalls()).replace('|', ','));
+    cluster.executeSql("ALTER SYSTEM SET skipline.learning_threshold_rows = '20000'");
+    try (Connection connection = cluster.connect()) {
+      TestCluster.executeSql(connection, "SET skipline.cache = off");
+      StorageFaults.waitUntil(
+          "a learned rollup answers " + LEARNED_QUERY,
+          () -> {
+            TestCluster.queryRows(connection, LEARNED_QUERY);
+            return TestCluster.queryRows(connection, "EXPLAIN ANALYZE " + LEARNED_QUERY).stream()
+                .anyMatch(row -> row.startsWith("projections: [learned_"));
+          });
+    }
+    cluster.executeSql(
+        "ALTER TABLE calls ALTER LEARNED ROLLUP " + getLearnedRollupName(cluster) + " SET PINNED");
+    // A cluster that opens the archive must learn nothing from the test's queries.
+    cluster.executeSql(
+        "ALTER SYSTEM SET skipline.learning_threshold_rows = '" + LEARNING_THRESHOLD_ROWS + "'");
+  }
+
+  static String getLearnedRollupName(TestCluster cluster) throws IOException, SQLException {
+    return Iterables.getOnlyElement(cluster.queryRows("SELECT name FROM system.learned_rollups"));
   }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -16,18 +17,34 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every release must read, and continue to write, the data directories of earlier releases. */
 @Execution(ExecutionMode.SAME_THREAD)
 class CompatibilityTest {
   private static final String OUTPUT_PROPERTY = "skipline.compatibilityArchive";
+  private static final String ARCHIVED_REMOVAL =
+      " FROM system.removals WHERE 'load-2' = ANY (load_ids)";
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0.tar.zst", "protocol-2.tar.zst"})
-  void opensArchivedDataDirectory(String archiveName) throws Exception {
+  @CsvSource({
+    "0.1.0.tar.zst, 1, 5",
+    "protocol-2.tar.zst, 2, 5",
+    "protocol-3.tar.zst, 3, 6",
+    "protocol-4.tar.zst, 4, 6"
+  })
+  void opensArchivedDataDirectory(String archiveName, int protocolVersion, String loadVersion)
+      throws Exception {
     try (TestCluster cluster = CompatibilityData.extractArchive(archiveName)) {
       cluster.startAllNodes();
+      if (protocolVersion >= 3) {
+        assertCallsAndRemoval(cluster);
+      }
+      // Before version 3, the rollup's floating-point states are outdated, so it is rebuilt first.
+      assertThat(cluster.queryRows("SELECT sum(count) FROM events_hourly"))
+          .isEqualTo(cluster.queryRows("SELECT count(*) FROM events"));
+      cluster.waitUntilRowContains(
+          "EXPLAIN SELECT * FROM events_hourly", "Rollup scan on events_hourly");
       assertEvents(cluster, 0, 1);
       assertThat(
               cluster.queryRows(
@@ -38,16 +55,26 @@ class CompatibilityTest {
               cluster.queryRows(
                   "SELECT count(DISTINCT id), count(added) FROM counters WHERE word = 'word ' || id % 7"))
           .containsExactly(CompatibilityData.COUNTER_ROW_COUNT + "|0");
+      List<String> expectedNames =
+          new ArrayList<>(List.of("counters", "events", "admin", "analyst"));
+      if (protocolVersion >= 3) {
+        expectedNames.add("calls");
+      }
       assertThat(
               cluster.queryRows(
                   "SELECT tablename FROM pg_tables WHERE schemaname = 'public' UNION ALL SELECT name FROM system.users"))
-          .containsExactlyInAnyOrder("counters", "events", "admin", "analyst");
+          .containsExactlyInAnyOrderElementsOf(expectedNames);
       String[] members = cluster.listNodeIds(Role.CATALOG).toArray(String[]::new);
       for (String member : members) {
         assertThat(cluster.getDataDirectory(member))
             .isDirectoryNotContaining("glob:**/raft-corrupt-*")
             .isDirectoryRecursivelyContaining("glob:**/snapshot.*");
       }
+
+      // Indexes from before buckets are rewritten in the background.
+      cluster.waitUntilResult(
+          "SELECT DISTINCT bucket_count FROM system.parts WHERE projection_name = 'events_by_account'",
+          "1");
 
       // Without catalog disks, the same state must come from the commit markers.
       cluster.killNodes(members);
@@ -59,11 +86,18 @@ class CompatibilityTest {
 
       // The stored digest identifies a retry.
       CompatibilityData.loadRows(cluster, 1);
-      assertThat(cluster.queryRows("SELECT load_version()")).containsExactly("5");
+      assertThat(cluster.queryRows("SELECT load_version()")).containsExactly(loadVersion);
       CompatibilityData.loadRows(cluster, 3);
       assertEvents(cluster, 0, 1, 3);
       cluster.executeSql("ALTER TABLE events DROP LOAD 'load-0'");
       assertEvents(cluster, 1, 3);
+      if (protocolVersion >= 3) {
+        assertCallsAndRemoval(cluster);
+        cluster.executeSql(
+            "RESTORE REMOVAL "
+                + cluster.queryRows("SELECT removal_id" + ARCHIVED_REMOVAL).getFirst());
+        assertEvents(cluster, 1, 2, 3);
+      }
     }
   }
 
@@ -84,6 +118,27 @@ class CompatibilityTest {
       result = CommandResult.runSkipline("admin", "restore", "--data-directory", directory);
     } while (result.exitStatus() != 0 && System.nanoTime() - deadlineNanos < 0);
     result.assertSuccess();
+  }
+
+  /** Checks what archives hold since protocol version 3. It does not wait for a rebuild. */
+  private static void assertCallsAndRemoval(TestCluster cluster) throws Exception {
+    try (Connection connection = cluster.connect()) {
+      TestCluster.executeSql(connection, "SET TIME ZONE 'UTC'; SET skipline.cache = off");
+      assertProjectionMatchesBase(
+          connection, "calls_by_kind", CompatibilityData.CALLS_BY_KIND_QUERY);
+      assertProjectionMatchesBase(
+          connection,
+          CompatibilityData.getLearnedRollupName(cluster),
+          CompatibilityData.LEARNED_QUERY);
+      assertThat(TestCluster.queryRows(connection, "SELECT * FROM calls ORDER BY id"))
+          .isEqualTo(CompatibilityData.generateCalls());
+    }
+    assertThat(cluster.queryRows("SELECT mode FROM system.learned_rollups"))
+        .containsExactly("pinned");
+    assertThat(cluster.queryRows("SELECT threshold_rows FROM system.learning_settings"))
+        .containsExactly(CompatibilityData.LEARNING_THRESHOLD_ROWS);
+    assertThat(cluster.queryRows("SELECT table_name, cause, row_count" + ARCHIVED_REMOVAL))
+        .containsExactly("events|drop_load|" + CompatibilityData.ROWS_PER_LOAD);
   }
 
   private static void assertEvents(TestCluster cluster, int... loads) throws Exception {

@@ -26,6 +26,7 @@ class DistributionTest {
             "--directory=" + installation,
             "--file=" + System.getProperty("skipline.archive"))
         .assertSuccess();
+    assertThat(installation.resolve("THIRD-PARTY.txt")).content().contains("ace-builds", "netty");
     try {
       assertThat(runScript(installation, "bin/skipline demo"))
           .contains("towers 4410-4490", "handset model", "psql postgresql://");
@@ -34,6 +35,9 @@ class DistributionTest {
                   installation,
                   "SKIPLINE_URL=$(bin/skipline cluster url --data-directory data/demo) bin/skipline sql --format csv -c 'SELECT count(*) > 1000000 AS loaded FROM calls'"))
           .isEqualTo("loaded\nt\n");
+      assertThat(installation.resolve("data/demo/logs/broker-1.log"))
+          .content()
+          .contains("is ready");
     } finally {
       runScript(installation, "bin/skipline cluster stop --data-directory data/demo");
     }

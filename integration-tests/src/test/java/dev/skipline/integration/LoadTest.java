@@ -288,6 +288,16 @@ class LoadTest {
     runLoad("sharded", "--load-id=a", "--shards=2", "--shard=1", "--parallel=1", second, first)
         .assertSuccess();
     assertContent("sharded", calls);
+
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var otherShard = threads.submit(() -> runLoad("sharded", "--load-id=b", "--shards=3", first));
+      assertThat(
+              List.of(
+                  runLoad("sharded", "--load-id=b", "--shards=2", "--shard=1", third),
+                  otherShard.get()))
+          .allSatisfy(
+              result -> assertThat(result.errors()).contains("disagree", "2 shards", "3 shards"));
+    }
   }
 
   @Test
@@ -301,7 +311,9 @@ class LoadTest {
         .contains("bad.csv, row 3, column \"duration\", value \"4s\"");
     assertContent("rejected", List.of());
 
-    assertThat(runLoad("rejected", "--per-file", bad, good).exitStatus()).isEqualTo(1);
+    CommandResult perFile = runLoad("rejected", "--per-file", bad, good);
+    assertThat(perFile.exitStatus()).isEqualTo(1);
+    assertThat(perFile.errors()).contains("(SQLSTATE 22P02)");
     assertContent("rejected", calls.subList(0, 50));
     runLoad("rejected", "--per-file", writeCsv("bad.csv", calls.subList(50, 100)), good)
         .assertSuccess();
@@ -378,10 +390,22 @@ class LoadTest {
     }
     cluster.waitUntilResult(
         "SELECT pending_merges FROM system.compaction WHERE table_name = 'compacted'", "0");
-    // Four days, counting those of the late rows, times three projections.
+    // Four days, counting those of the late rows, times three projections. The two full days of the
+    // base layout and the index can keep two parts that add too little to a larger one.
+    assertThat(cluster.queryRows("SELECT 1 FROM system.parts WHERE table_name = 'compacted'"))
+        .hasSizeBetween(12, 20);
+    // Any part but a day's smallest exceeds 256 KiB, and the smaller ones add under three quarters.
     assertThat(
-            cluster.queryRows("SELECT count(*) FROM system.parts WHERE table_name = 'compacted'"))
-        .containsExactly("12");
+            cluster.queryRows(
+                """
+                SELECT * FROM (
+                  SELECT projection_name, day, bytes,
+                    sum(bytes) OVER (PARTITION BY projection_name, day ORDER BY bytes, part_id) - bytes AS added_bytes
+                  FROM (SELECT projection_name, day, part_id, sum(byte_count) AS bytes
+                        FROM system.segments WHERE table_name = 'compacted' GROUP BY 1, 2, 3) parts) merges
+                WHERE added_bytes > 0 AND (bytes <= 256 * 1024 OR added_bytes >= 0.75 * bytes)
+                """))
+        .isEmpty();
     assertContent("compacted", concatenate(loads.values()));
 
     cluster.executeSql("ALTER TABLE compacted DROP LOAD 'hour3'");
@@ -401,6 +425,21 @@ class LoadTest {
   }
 
   @Test
+  void commitsWholeLoadWhenEveryNodeHasLostItsRuns() throws Exception {
+    createTable("resorted");
+    // Several pieces, so that more than one node has runs.
+    List<Call> calls = generateCalls(0, 600_000);
+    try (Connection connection = cluster.connect()) {
+      connection.setAutoCommit(false);
+      TestCluster.copyCsv(connection, "resorted", formatCsv(calls));
+      cluster.killNodes("storage-1", "storage-2", "storage-3", "storage-4");
+      cluster.startAllNodes();
+      connection.commit();
+    }
+    assertContent("resorted", calls);
+  }
+
+  @Test
   void neverCommitsPartOfLoadWhenNodesFail() throws Exception {
     createTable("interrupted");
     List<Call> calls = generateCalls(0, 600_000);
@@ -415,12 +454,14 @@ class LoadTest {
               .copyIn("COPY interrupted FROM STDIN WITH (FORMAT csv)");
       copy.writeToCopy(csv, 0, csv.length);
       copy.endCopy();
-      // The restart loses the sorted runs, which are temporary files.
+      // The restart loses the sorted runs, and too few nodes return to replace them.
       cluster.killNodes("storage-1", "storage-2", "storage-3", "storage-4");
-      cluster.startAllNodes();
+      cluster.startNodes("storage-1", "storage-2");
       assertThatThrownBy(connection::commit)
           .isInstanceOfSatisfying(
               SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("58000"));
+    } finally {
+      cluster.startAllNodes();
     }
     assertContent("interrupted", List.of());
 

@@ -1,12 +1,17 @@
 package dev.skipline.integration;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A range of loopback ports below the ephemeral range, reserved against other tests on this machine
@@ -44,7 +49,26 @@ public final class PortBlock implements AutoCloseable {
   static PortBlock reserveFixed() throws IOException {
     FileChannel lockFile = openLockFile(FIXED_PORT);
     lockFile.lock();
+    // A killed node's sockets can outlive its command line, and a new cluster skips ports in use.
+    long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+    for (int port = FIXED_PORT; port < FIXED_PORT + SIZE; port++) {
+      while (!isPortFree(port)) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          lockFile.close();
+          throw new IOException("port " + port + " of the fixed block is in use");
+        }
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+      }
+    }
     return new PortBlock(FIXED_PORT, lockFile);
+  }
+
+  private static boolean isPortFree(int port) {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException inUse) {
+      return false;
+    }
   }
 
   public static PortBlock reserve() throws IOException {

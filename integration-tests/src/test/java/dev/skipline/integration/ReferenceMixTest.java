@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.driver.ConnectionPool;
 import dev.skipline.benchmark.driver.ScanFigures;
-import dev.skipline.benchmark.query.Query;
 import dev.skipline.benchmark.query.SqlRenderer;
+import dev.skipline.benchmark.query.StructuredQuery;
 import dev.skipline.benchmark.verify.Answers;
 import dev.skipline.benchmark.verify.ReferenceEvaluator;
 import dev.skipline.benchmark.workload.Workload;
@@ -101,7 +101,8 @@ class ReferenceMixTest {
     try (Connection connection = cluster.connect()) {
       TestCluster.executeSql(connection, "SET skipline.cache = off");
       for (int index = 0; index < 100; index++) {
-        Query query = new Workload(DATASET, querySeed).createQuery(index, LOAD_COUNT).query();
+        StructuredQuery query =
+            new Workload(DATASET, querySeed).createQuery(index, LOAD_COUNT).query();
         String sql = new SqlRenderer().renderQuery(query, "calls");
         var actual = Answers.parseRows(query, ConnectionPool.executeSql(connection, sql));
         assertThat(

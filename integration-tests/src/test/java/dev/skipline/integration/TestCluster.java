@@ -3,10 +3,10 @@ package dev.skipline.integration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skipline.server.client.ConnectionUrl;
-import dev.skipline.server.local.ClusterOptions;
-import dev.skipline.server.local.LocalCluster;
-import dev.skipline.server.local.LocalNode;
+import dev.skipline.cli.client.ConnectionUrl;
+import dev.skipline.cli.local.ClusterOptions;
+import dev.skipline.cli.local.LocalCluster;
+import dev.skipline.cli.local.LocalNode;
 import dev.skipline.server.node.Role;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 
@@ -40,6 +41,12 @@ public final class TestCluster implements AutoCloseable {
           "catalog:-XX:TieredStopAtLevel=1",
           "-XX:ActiveProcessorCount=2",
           "-ea:dev.skipline...");
+
+  private static final List<String> SERVER_OPTIONS = List.of("--warm-up-seconds=0");
+
+  static {
+    System.setProperty("skipline.nodeClassPath", PackedClassPath.VALUE);
+  }
 
   private final PortBlock ports;
   private final Thread shutdownHook = new Thread(this::destroyCluster);
@@ -90,7 +97,7 @@ public final class TestCluster implements AutoCloseable {
             0,
             ports.getFirstPort(),
             Stream.concat(JVM_OPTIONS.stream(), jvmOptions.stream()).toList(),
-            serverOptions);
+            Stream.concat(SERVER_OPTIONS.stream(), serverOptions.stream()).toList());
     Path directory = Files.createTempDirectory("skipline-" + findCallerName() + "-");
     TestCluster cluster = new TestCluster(ports, LocalCluster.configure(directory, options));
     Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
@@ -190,11 +197,29 @@ public final class TestCluster implements AutoCloseable {
 
   /** Waits until {@code sql} returns the single row {@code expected}. */
   public void waitUntilResult(String sql, String expected) throws Exception {
+    assertThat(pollRows(sql, List.of(expected)::equals)).containsExactly(expected);
+  }
+
+  /** Waits until a row of {@code sql} contains the text {@code expected}. */
+  public void waitUntilRowContains(String sql, String expected) throws Exception {
+    Predicate<String> matches = row -> row.contains(expected);
+    assertThat(pollRows(sql, rows -> rows.stream().anyMatch(matches))).anyMatch(matches);
+  }
+
+  /**
+   * Returns the second of two consecutive results that satisfy {@code condition}, or the last one
+   * at the timeout.
+   */
+  private List<String> pollRows(String sql, Predicate<List<String>> condition) throws Exception {
     long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(3);
-    while (!queryRows(sql).equals(List.of(expected)) && System.nanoTime() < deadlineNanos) {
+    while (true) {
+      boolean wasSatisfied = condition.test(queryRows(sql));
+      List<String> rows = queryRows(sql);
+      if ((wasSatisfied && condition.test(rows)) || System.nanoTime() - deadlineNanos > 0) {
+        return rows;
+      }
       Thread.sleep(200);
     }
-    assertThat(queryRows(sql)).containsExactly(expected);
   }
 
   /** Sends SIGKILL and waits for the exits. */

@@ -45,6 +45,18 @@ class TopGroupsTest {
               .isEqualTo(TestCluster.queryRows(unpruned, sql));
         }
       }
+      String filtered =
+          "SELECT id + flag / 9, count(DISTINCT amount) FROM t GROUP BY 1 HAVING %s ORDER BY 2 DESC, 1 LIMIT 20";
+      for (String condition :
+          List.of("count(*) >= 3", "count(*) % 3 = 0", "count(*) < 100", "count(*) > 300")) {
+        String sql = filtered.formatted(condition);
+        assertThat(TestCluster.queryRows(connection, sql))
+            .as(sql)
+            .isEqualTo(TestCluster.queryRows(unpruned, sql));
+      }
+      assertThat(countRowsRead(cluster, filtered.formatted("count(*) >= 4")))
+          .as("a sample and two passes")
+          .isBetween(2L * ROW_COUNT + 1, 3L * ROW_COUNT - 1);
       assertThat(
               countRowsRead(
                   cluster, "SELECT id, count(*) FROM t GROUP BY 1 ORDER BY 2 DESC LIMIT 5"))
@@ -62,7 +74,7 @@ class TopGroupsTest {
         Connection connection = cluster.connect();
         Connection unpruned = cluster.connect()) {
       cluster.executeSql(
-          "CREATE TABLE d (time timestamp, steady text, drifting int, amount numeric(10, 2), huge bigint, sparse int) WITH (time_column = 'time')");
+          "CREATE TABLE d (time timestamp, steady text, drifting int, amount numeric(10, 2), huge bigint, sparse int, serial int) WITH (time_column = 'time')");
       cluster.executeSql(
           "CREATE MATERIALIZED VIEW daily AS SELECT date_trunc('day', time), drifting, count(*), sum(amount) FROM d GROUP BY 1, 2");
       cluster.copyCsv("d", generateDriftingCsv());
@@ -71,6 +83,11 @@ class TopGroupsTest {
           List.of(
               "count(*)",
               "count(sparse)",
+              "count(DISTINCT amount)",
+              "count(DISTINCT time) FILTER (WHERE amount > 3)",
+              "count(DISTINCT serial)",
+              "count(DISTINCT serial % 5000)",
+              "count(sparse), count(DISTINCT serial)",
               "sum(amount)",
               "sum(-amount)",
               "sum(huge)",
@@ -93,6 +110,17 @@ class TopGroupsTest {
       assertThat(countRowsRead(cluster, template.formatted("drifting")))
           .as("candidates that a day has omitted are read again")
           .isBetween(ROW_COUNT + 1L, 2L * ROW_COUNT);
+      String distinct =
+          "SELECT drifting, count(DISTINCT serial) FROM d GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 7";
+      assertThat(TestCluster.queryRows(connection, distinct))
+          .isEqualTo(TestCluster.queryRows(unpruned, distinct));
+      assertThat(
+              cluster.queryRows(
+                  "SELECT projections FROM system.queries WHERE bounded_top_groups > 0 AND query = '"
+                      + distinct
+                      + "'"))
+          .as("the row counts of the rollup bound the distinct counts")
+          .containsExactly("daily");
     }
   }
 
@@ -118,7 +146,8 @@ class TopGroupsTest {
                       : Integer.toString(rank % 5 == 0 ? (rank + 5000 * day) % 20_000 : rank),
                   Integer.toString(rank % 7 == day ? -40 : random.nextInt(20)),
                   Long.toString(rank % 900 == 17 ? random.nextLong() : 1000),
-                  rank % 11 == day && rank < 30 ? "" : "7"))
+                  rank % 11 == day && rank < 30 ? "" : "7",
+                  Integer.toString(row)))
           .append('\n');
     }
     return csv.toString();

@@ -1,31 +1,30 @@
 package dev.skipline.benchmark.catalog;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.skipline.cluster.catalog.CatalogConnection;
-import dev.skipline.cluster.catalog.CatalogProtocol;
-import dev.skipline.cluster.catalog.NodeMetrics;
-import dev.skipline.cluster.catalog.marker.MarkerStore;
-import dev.skipline.cluster.catalog.state.CatalogCommand;
-import dev.skipline.cluster.catalog.state.StorageNodeInfo;
-import dev.skipline.cluster.maintenance.StorageMembership;
-import dev.skipline.cluster.placement.Placement;
-import dev.skipline.cluster.read.ReadProtocol;
-import dev.skipline.cluster.read.ReadService;
-import dev.skipline.cluster.rpc.ClusterSecret;
-import dev.skipline.cluster.rpc.Empty;
-import dev.skipline.cluster.rpc.NodeAddress;
-import dev.skipline.cluster.rpc.RpcClient;
-import dev.skipline.cluster.rpc.RpcServer;
-import dev.skipline.cluster.store.FileService;
-import dev.skipline.cluster.store.FileStore;
-import dev.skipline.cluster.store.LocalFile;
-import dev.skipline.cluster.store.Scrubber;
+import dev.skipline.catalog.CatalogConnection;
+import dev.skipline.catalog.CatalogProtocol;
+import dev.skipline.catalog.NodeMetrics;
+import dev.skipline.catalog.files.FileProtocol;
+import dev.skipline.catalog.files.LocalFile;
+import dev.skipline.catalog.marker.MarkerService;
+import dev.skipline.catalog.placement.Placement;
+import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.cli.local.LocalCluster;
 import dev.skipline.core.error.SqlException;
-import dev.skipline.server.local.LocalCluster;
+import dev.skipline.engine.spill.SpillSpace;
+import dev.skipline.rpc.ClusterSecret;
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcServer;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.StoredFile;
+import dev.skipline.worker.membership.StorageMembership;
+import dev.skipline.worker.read.ReadProtocol;
+import dev.skipline.worker.read.ReadService;
+import dev.skipline.worker.store.FileStore;
+import dev.skipline.worker.store.Scrubber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +47,6 @@ final class SimulatedStorage implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final Map<Integer, Queue<FileId>> filesByNode = new ConcurrentHashMap<>();
-  private final Map<NodeAddress, Integer> nodeIds = new ConcurrentHashMap<>();
   private final Queue<Thread> senders = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> closers = new ConcurrentLinkedQueue<>();
 
@@ -66,36 +64,49 @@ final class SimulatedStorage implements AutoCloseable {
   void startNode(int index, List<NodeAddress> members, ClusterSecret secret) throws IOException {
     RpcServer server = new RpcServer(secret);
     RpcClient rpc = new RpcClient(secret);
-    MarkerStore.registerHandlers(server, directory.resolve("simulated-" + index));
+    CatalogConnection catalog =
+        new CatalogConnection(rpc, members, StorageMembership.RETRY_INTERVAL);
+    MarkerService markers =
+        new MarkerService(
+            directory.resolve("simulated-" + index), server, rpc, catalog, null, null);
     server.registerBlocking(
-        StorageMembership.GET_INVENTORY,
+        FileProtocol.GET_INVENTORY,
         nodeId ->
-            new StorageMembership.Inventory(nodeId, List.copyOf(getFiles(nodeId)), List.of()));
+            new FileProtocol.Inventory(
+                nodeId, List.copyOf(getFiles(nodeId)), List.of(), List.of()));
     closers.add(
-        new ReadService(server, rpc, manifests, scrubber, ReadProtocol.HELD_RESULT_TIMEOUT, _ -> {})
+        new ReadService(
+                server,
+                rpc,
+                manifests,
+                scrubber,
+                SpillSpace.NONE,
+                ReadProtocol.HELD_RESULT_TIMEOUT,
+                _ -> {})
             ::close);
     server.registerBlocking(
-        FileService.COPY,
+        FileProtocol.COPY,
         request -> {
-          getFiles(requireNonNull(nodeIds.get(request.target()))).add(request.id());
+          getFiles(request.target().id()).add(request.id());
           return Empty.INSTANCE;
         });
     NodeAddress address = new NodeAddress(LocalCluster.HOST, server.listen(LocalCluster.HOST, 0));
-    CatalogConnection catalog =
-        new CatalogConnection(rpc, members, StorageMembership.RETRY_INTERVAL);
+    // Unlike a search for the leader, this waits until the catalog is initialized.
+    catalog.callLeader(CatalogProtocol.GET_HEALTH, Empty.INSTANCE, TIMEOUT);
+    markers.joinIncarnation(catalog.findLeader(TIMEOUT).update().lineage());
     int nodeId =
         (int)
             catalog.submitCommand(
                 new CatalogCommand.RegisterNode(null, address, "zone-" + index % ZONE_COUNT),
                 TIMEOUT);
-    nodeIds.put(address, nodeId);
     var heartbeat =
         new CatalogProtocol.Heartbeat(
-            catalog.findLeader(TIMEOUT).update().clusterId(),
+            markers.getIncarnationId(),
             nodeId,
             address,
             0,
-            new NodeMetrics(0, 0, 1, Long.MAX_VALUE, 0),
+            0,
+            new NodeMetrics(0, 0, 1, Long.MAX_VALUE, 0, 0, 0),
             Map.of());
     Thread sender = Thread.startVirtualThread(() -> sendHeartbeats(catalog, heartbeat));
     senders.add(sender);
@@ -131,7 +142,7 @@ final class SimulatedStorage implements AutoCloseable {
       } catch (SqlException _) {
         // The report counts the nodes that the leader has marked as down.
       }
-      LockSupport.parkNanos(StorageMembership.HEARTBEAT_INTERVAL.toNanos());
+      LockSupport.parkNanos(CatalogProtocol.HEARTBEAT_INTERVAL.toNanos());
     }
   }
 

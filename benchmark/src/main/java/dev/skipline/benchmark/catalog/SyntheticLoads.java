@@ -1,9 +1,9 @@
 package dev.skipline.benchmark.catalog;
 
-import dev.skipline.cluster.catalog.OpenWrite;
-import dev.skipline.cluster.catalog.state.Commit;
-import dev.skipline.cluster.placement.Placement;
-import dev.skipline.cluster.store.LocalFile;
+import dev.skipline.catalog.OpenWrite;
+import dev.skipline.catalog.files.LocalFile;
+import dev.skipline.catalog.placement.Placement;
+import dev.skipline.catalog.state.Commit;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
@@ -61,7 +61,8 @@ record SyntheticLoads(int segmentCount, int chunksPerSegment, SimulatedStorage s
           new LocalFile(
               new FileId(write.writeId(), segment),
               random.nextLong(SEGMENT_BYTES / 2, SEGMENT_BYTES * 3 / 2),
-              random.nextInt());
+              random.nextInt(),
+              0);
       summaries.add(
           SegmentSummary.create(
               file.byteCount(), file.checksum(), SCHEMA.columns(), rowCounts, List.of(synopses)));

@@ -6,18 +6,22 @@ import static dev.skipline.benchmark.data.CallFields.CITY;
 import static dev.skipline.benchmark.data.CallFields.IMEI;
 import static dev.skipline.benchmark.data.CallFields.REGION;
 import static dev.skipline.benchmark.data.CallFields.SESSION_ID;
+import static dev.skipline.benchmark.data.CallFields.SUBSCRIBER_ID;
 import static dev.skipline.benchmark.query.SqlRenderer.join;
 
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.Field;
-import dev.skipline.benchmark.data.RowBlock;
+import dev.skipline.benchmark.data.GeneratedBlock;
+import dev.skipline.benchmark.data.GeneratedTable;
 import dev.skipline.benchmark.data.ValueType;
 import dev.skipline.benchmark.driver.Workers;
 import dev.skipline.benchmark.query.CallSchema;
 import dev.skipline.benchmark.query.CallSchema.Rollup;
+import dev.skipline.benchmark.query.Dialect;
 import dev.skipline.benchmark.query.Output;
-import dev.skipline.benchmark.query.Query;
+import dev.skipline.benchmark.query.PortableSql;
 import dev.skipline.benchmark.query.SqlRenderer;
+import dev.skipline.benchmark.query.StructuredQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -31,6 +35,11 @@ import org.jspecify.annotations.Nullable;
  * ClickHouse, embedded through chdb. journal/peer-comparison.md has the layouts that were tried.
  */
 final class ClickHouseEngine extends PeerEngine {
+  /** PostgreSQL's semantics for NULL and for names, and no cache of filter results. */
+  private static final String PORTABLE_SQL_SETTINGS =
+      " SETTINGS join_use_nulls = 1, group_by_use_nulls = 1, cast_keep_nullable = 1,"
+          + " prefer_column_name_to_alias = 1, use_query_condition_cache = 0";
+
   private final int clientCount;
 
   ClickHouseEngine(Dataset dataset, PeerProcess process, int clientCount) {
@@ -39,19 +48,37 @@ final class ClickHouseEngine extends PeerEngine {
   }
 
   @Override
-  public void loadFiles(List<Path> files) throws IOException, SQLException, InterruptedException {
+  public void loadFiles(List<Path> files, Design design)
+      throws IOException, SQLException, InterruptedException {
     List<String> elements = new ArrayList<>();
     dataset
         .getFields()
-        .forEach(field -> elements.add(field + " " + getColumnType(field) + getCodec(field)));
+        .forEach(field -> elements.add(field + " " + getColumnType(field, isSparse(field))));
     addSkipIndexes(elements, "bloom_filter(0.001)", CALL_ID, IMEI, CALLEE_NUMBER, SESSION_ID);
+    if (design == Design.MINIMAL) {
+      addSkipIndexes(elements, "bloom_filter(0.001)", SUBSCRIBER_ID);
+    }
     addSkipIndexes(elements, "set(32)", REGION, CITY);
     executeStatement(
         "CREATE TABLE calls ("
             + String.join(", ", elements)
             + ") ENGINE = MergeTree PARTITION BY toDate(start_time)"
             + " ORDER BY (toStartOfHour(start_time), tower_id, start_time)"
-            + " SETTINGS index_granularity = 2048, min_compress_block_size = 16384, old_parts_lifetime = 1");
+            + " SETTINGS index_granularity = 8192, min_compress_block_size = 16384, old_parts_lifetime = 1");
+    if (design == Design.FULL) {
+      createProjections();
+    }
+    Workers.runTasks(
+        clientCount,
+        files.size(),
+        index ->
+            executeStatement(
+                "INSERT INTO calls SELECT * FROM file($path$"
+                    + files.get(index)
+                    + "$path$, Parquet)"));
+  }
+
+  private void createProjections() throws IOException, SQLException {
     executeStatement(
         "CREATE MATERIALIZED VIEW calls_by_subscriber ENGINE = MergeTree PARTITION BY toYYYYMM(start_time)"
             + " ORDER BY (subscriber_id, start_time) SETTINGS index_granularity = 1024 AS SELECT "
@@ -63,14 +90,26 @@ final class ClickHouseEngine extends PeerEngine {
               .formatted(
                   rollup.name(), join(rollup.dimensions(), Field::name), renderSummary(rollup)));
     }
-    Workers.runTasks(
-        clientCount,
-        files.size(),
-        index ->
-            executeStatement(
-                "INSERT INTO calls SELECT * FROM file($path$"
-                    + files.get(index)
-                    + "$path$, Parquet)"));
+  }
+
+  @Override
+  public void loadTable(GeneratedTable table, Path file) throws IOException, SQLException {
+    executeStatement(
+        "CREATE OR REPLACE TABLE %s (%s) ENGINE = MergeTree ORDER BY %s SETTINGS old_parts_lifetime = 1"
+            .formatted(
+                table.name(),
+                join(table.fields(), field -> field + " " + getColumnType(field, false)),
+                table.getSortKey()));
+    executeStatement(
+        "INSERT INTO %s SELECT * FROM file($path$%s$path$, Parquet)".formatted(table.name(), file));
+    executeStatement("OPTIMIZE TABLE " + table.name() + " FINAL");
+  }
+
+  @Override
+  public String renderSql(PortableSql sql) {
+    return sql.render(Dialect.CLICKHOUSE)
+        + PORTABLE_SQL_SETTINGS
+        + (sql.text().contains("GROUP BY") ? "" : ", aggregate_functions_null_for_empty = 1");
   }
 
   @Override
@@ -90,7 +129,7 @@ final class ClickHouseEngine extends PeerEngine {
   }
 
   @Override
-  public String renderQuery(Query query) {
+  public String renderQuery(StructuredQuery query) {
     // Without the setting, an aggregate of no rows is 0 instead of NULL.
     return super.renderQuery(query)
         + (query.getKeys().isEmpty() ? " SETTINGS aggregate_functions_null_for_empty = 1" : "");
@@ -109,27 +148,21 @@ final class ClickHouseEngine extends PeerEngine {
   }
 
   /** Only sparse columns are Nullable, which is slower; a block of rows reveals which they are. */
-  private String getColumnType(Field field) {
-    String type =
-        switch (field.type().kind()) {
-          case TIMESTAMP -> "DateTime64(3, 'UTC')";
-          default -> field.type().toSql();
-        };
-    if (LongStream.of(new RowBlock(dataset, 0, 0, 10_000).getCodes(field))
-        .anyMatch(code -> code == ValueType.NULL)) {
-      type = "Nullable(" + type + ")";
-    }
-    return hasDictionary(field) ? "LowCardinality(" + type + ")" : type;
+  private boolean isSparse(Field field) {
+    return LongStream.of(new GeneratedBlock(dataset, 0, 0, 10_000).getCodes(field))
+        .anyMatch(code -> code == ValueType.NULL);
   }
 
-  /** T64 scans two to three times as fast as the default LZ4, and is smaller. */
-  private static String getCodec(Field field) {
-    return switch (field.type().kind()) {
-      case SMALLINT, INTEGER, BIGINT, DECIMAL, DATE, TIMESTAMP -> " CODEC(T64)";
-      case BOOLEAN -> " CODEC(NONE)";
-      case TEXT -> hasDictionary(field) ? " CODEC(NONE)" : "";
-      case REAL, DOUBLE -> "";
-    };
+  /** Uncompressed columns scan fastest. The milliseconds rule out a 32-bit time column. */
+  private static String getColumnType(Field field, boolean isNullable) {
+    String type =
+        field.type().kind() == ValueType.Kind.TIMESTAMP
+            ? "DateTime64(3, 'UTC')"
+            : field.type().toSql();
+    if (isNullable) {
+      type = "Nullable(" + type + ")";
+    }
+    return (hasDictionary(field) ? "LowCardinality(" + type + ")" : type) + " CODEC(NONE)";
   }
 
   private static boolean hasDictionary(Field field) {
@@ -153,7 +186,7 @@ final class ClickHouseEngine extends PeerEngine {
 
     /** An unquoted fraction would be a Float64. */
     @Override
-    protected String renderLiteral(Field field, long code) {
+    public String renderLiteral(Field field, long code) {
       String literal = super.renderLiteral(field, code);
       return field.type().kind() == ValueType.Kind.DECIMAL ? "'" + literal + "'" : literal;
     }

@@ -6,8 +6,8 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.driver.Workers;
-import dev.skipline.benchmark.query.Query;
 import dev.skipline.benchmark.query.SqlRenderer;
+import dev.skipline.benchmark.query.StructuredQuery;
 import dev.skipline.benchmark.verify.Answers;
 import dev.skipline.benchmark.workload.Workload;
 import java.io.IOException;
@@ -115,10 +115,11 @@ final class Comparison {
             querySeed != null ? querySeed : System.currentTimeMillis(),
             OptionalInt.empty(),
             labelPrefix);
-    List<Query> warmupQueries = createQueries(workload, loadCount, cacheWarmupQueryCount);
-    List<Query> cachedMixQueries = createQueries(workload, loadCount, runCount * mixQueryCount);
+    List<StructuredQuery> warmupQueries = createQueries(workload, loadCount, cacheWarmupQueryCount);
+    List<StructuredQuery> cachedMixQueries =
+        createQueries(workload, loadCount, runCount * mixQueryCount);
     for (Engine engine : engines.values()) {
-      List<Query> queries = engine.selectCacheWarmup(warmupQueries, cachedMixQueries);
+      List<StructuredQuery> queries = engine.selectCacheWarmup(warmupQueries, cachedMixQueries);
       Workers.runTasks(
           clientCount,
           queries.size(),
@@ -206,13 +207,14 @@ final class Comparison {
   }
 
   private void printRow(
-      String title, Map<String, Engine> engines, List<Query> allQueries, boolean useCache)
+      String title, Map<String, Engine> engines, List<StructuredQuery> allQueries, boolean useCache)
       throws IOException, SQLException, InterruptedException {
     if (allQueries.isEmpty()) {
       return;
     }
     Map<String, List<Measurement>> measurements = new LinkedHashMap<>();
-    for (List<Query> queries : Lists.partition(allQueries, allQueries.size() / runCount)) {
+    for (List<StructuredQuery> queries :
+        Lists.partition(allQueries, allQueries.size() / runCount)) {
       Measurement first = null;
       for (Map.Entry<String, Engine> engine : engines.entrySet()) {
         Measurement measurement = measureQueries(engine.getValue(), queries, useCache);
@@ -250,7 +252,7 @@ final class Comparison {
                 .formatted(Collections.min(means.subList(1, means.size())) / means.getFirst()));
   }
 
-  private List<Query> createQueries(Workload workload, int loadCount, int queryCount) {
+  private List<StructuredQuery> createQueries(Workload workload, int loadCount, int queryCount) {
     long firstIndex = nextQueryIndex;
     nextQueryIndex += queryCount;
     return LongStream.range(firstIndex, nextQueryIndex)
@@ -258,7 +260,7 @@ final class Comparison {
         .toList();
   }
 
-  private Measurement measureQueries(Engine engine, List<Query> queries, boolean useCache)
+  private Measurement measureQueries(Engine engine, List<StructuredQuery> queries, boolean useCache)
       throws IOException, SQLException, InterruptedException {
     List<String> statements = queries.stream().map(engine::renderQuery).toList();
     List<Optional<List<List<@Nullable String>>>> answers =
@@ -280,9 +282,9 @@ final class Comparison {
   }
 
   private void compareAnswers(
-      List<Query> queries, Measurement expected, Measurement actual, String engineName) {
+      List<StructuredQuery> queries, Measurement expected, Measurement actual, String engineName) {
     for (int index = 0; index < queries.size(); index++) {
-      Query query = queries.get(index);
+      StructuredQuery query = queries.get(index);
       var expectedRows = expected.answers().get(index);
       var actualRows = actual.answers().get(index);
       if (expectedRows.isEmpty() || actualRows.isEmpty()) {

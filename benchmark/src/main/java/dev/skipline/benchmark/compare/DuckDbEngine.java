@@ -4,9 +4,12 @@ import static dev.skipline.benchmark.query.SqlRenderer.join;
 
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.Field;
+import dev.skipline.benchmark.data.GeneratedTable;
 import dev.skipline.benchmark.query.CallSchema;
 import dev.skipline.benchmark.query.CallSchema.Rollup;
+import dev.skipline.benchmark.query.Dialect;
 import dev.skipline.benchmark.query.Output;
+import dev.skipline.benchmark.query.PortableSql;
 import dev.skipline.benchmark.query.SqlRenderer;
 import dev.skipline.benchmark.query.TimeWindow;
 import java.io.IOException;
@@ -21,18 +24,19 @@ import java.util.List;
 final class DuckDbEngine extends PeerEngine {
   private final int clientCount;
 
-  DuckDbEngine(Dataset dataset, PeerProcess process, int clientCount) {
+  DuckDbEngine(Dataset dataset, PeerProcess process, int clientCount)
+      throws IOException, SQLException {
     super(dataset, process, new Renderer());
     this.clientCount = clientCount;
+    for (String setting : Dialect.DUCKDB_SETTINGS) {
+      process.executeSql(setting, false);
+    }
   }
 
   @Override
-  public void loadFiles(List<Path> files) throws IOException, SQLException {
+  public void loadFiles(List<Path> files, Design design) throws IOException, SQLException {
     executeStatement("SET threads = " + clientCount);
-    executeStatement(
-        "CREATE TABLE calls ("
-            + join(dataset.getFields(), field -> field + " " + field.type().toSql())
-            + ")");
+    executeStatement("CREATE TABLE calls (" + CallSchema.renderColumns(dataset.getFields()) + ")");
     String fileList = join(files, file -> "$path$" + file + "$path$");
     for (long day = dataset.getStartMillis(0) - 2 * Dataset.DAY_MILLIS;
         day < dataset.getStartMillis(files.size());
@@ -44,6 +48,26 @@ final class DuckDbEngine extends PeerEngine {
                   renderer.renderWindow(new TimeWindow(day, day + Dataset.DAY_MILLIS)),
                   "time_bucket(INTERVAL '6 hours', start_time), tower_id, start_time"));
     }
+    if (design == Design.FULL) {
+      createProjections();
+    }
+    executeStatement("SET threads = 1");
+  }
+
+  @Override
+  public void loadTable(GeneratedTable table, Path file) throws IOException, SQLException {
+    executeStatement(
+        "CREATE OR REPLACE TABLE %s AS FROM read_parquet($path$%s$path$) ORDER BY %s"
+            .formatted(table.name(), file, table.getSortKey()));
+    finishCompaction();
+  }
+
+  @Override
+  public String renderSql(PortableSql sql) {
+    return sql.render(Dialect.DUCKDB);
+  }
+
+  private void createProjections() throws IOException, SQLException {
     executeStatement(
         "CREATE TABLE calls_by_subscriber AS SELECT "
             + join(SUBSCRIBER_FIELDS, Field::name)
@@ -52,7 +76,6 @@ final class DuckDbEngine extends PeerEngine {
       executeStatement(
           "CREATE TABLE " + rollup.name() + " AS " + renderSummary(rollup) + " ORDER BY ALL");
     }
-    executeStatement("SET threads = 1");
   }
 
   @Override

@@ -20,8 +20,8 @@ import dev.skipline.benchmark.query.CallSchema.Rollup;
 import dev.skipline.benchmark.query.Condition;
 import dev.skipline.benchmark.query.Output;
 import dev.skipline.benchmark.query.Output.Aggregate;
-import dev.skipline.benchmark.query.Query;
 import dev.skipline.benchmark.query.SqlRenderer;
+import dev.skipline.benchmark.query.StructuredQuery;
 import dev.skipline.benchmark.query.TimeWindow;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -68,7 +68,7 @@ abstract class PeerEngine implements Engine {
   }
 
   @Override
-  public String renderQuery(Query query) {
+  public String renderQuery(StructuredQuery query) {
     if (query.conditions().stream()
         .flatMap(Condition::listFields)
         .anyMatch(SUBSCRIBER_ID::equals)) {
@@ -88,7 +88,7 @@ abstract class PeerEngine implements Engine {
   }
 
   /** Reads whole buckets from the summary table, and the window's edges from the base table. */
-  private String renderRollupQuery(Query query, Rollup rollup, TimeWindow interior) {
+  private String renderRollupQuery(StructuredQuery query, Rollup rollup, TimeWindow interior) {
     List<Aggregate> sums =
         query.getAggregates().stream()
             .flatMap(aggregate ->
@@ -143,7 +143,10 @@ abstract class PeerEngine implements Engine {
   private static String renderMerge(Aggregate aggregate) {
     return SUMS.contains(aggregate)
         ? "sum(" + CallSchema.getColumnName(aggregate) + ")"
-        : renderMerge(CallSchema.TOTAL_DURATION) + " / " + renderMerge(Output.ROW_COUNT);
+        : "CAST("
+            + renderMerge(CallSchema.TOTAL_DURATION)
+            + " AS DOUBLE) / "
+            + renderMerge(Output.ROW_COUNT);
   }
 
   private String renderSum(Aggregate aggregate) {
@@ -176,7 +179,8 @@ abstract class PeerEngine implements Engine {
 
   /** The cache is keyed by SQL text, so only identical queries matter. */
   @Override
-  public List<Query> selectCacheWarmup(List<Query> warmup, List<Query> measured) {
+  public List<StructuredQuery> selectCacheWarmup(
+      List<StructuredQuery> warmup, List<StructuredQuery> measured) {
     return warmup.stream().filter(new HashSet<>(measured)::contains).distinct().toList();
   }
 

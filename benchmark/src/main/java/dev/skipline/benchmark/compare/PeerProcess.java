@@ -94,12 +94,20 @@ final class PeerProcess implements AutoCloseable {
   }
 
   private static void installPackages(Path directory) throws IOException, InterruptedException {
-    Files.createDirectories(directory);
+    Path manifest = Files.createDirectories(directory).resolve("package.json");
+    // npm writes this file last. With it, a copied directory works where there is no registry.
+    boolean wasInstalled =
+        Files.exists(directory.resolve("node_modules/.package-lock.json"))
+            && Files.exists(manifest);
+    String installedManifest = wasInstalled ? Files.readString(manifest) : "";
     for (String name : List.of("package.json", "server.mjs")) {
       try (InputStream resource =
           requireNonNull(PeerProcess.class.getResourceAsStream("/peers/" + name))) {
         Files.copy(resource, directory.resolve(name), StandardCopyOption.REPLACE_EXISTING);
       }
+    }
+    if (Files.readString(manifest).equals(installedManifest)) {
+      return;
     }
     Process npm =
         new ProcessBuilder("npm", "install", "--loglevel=error", "--no-audit", "--no-fund")

@@ -1,15 +1,19 @@
 package dev.skipline.benchmark.compare;
 
 import dev.skipline.benchmark.data.Dataset;
+import dev.skipline.benchmark.data.GeneratedTable;
 import dev.skipline.benchmark.data.LoadFileFormat;
 import dev.skipline.benchmark.driver.ConnectionPool;
 import dev.skipline.benchmark.driver.DatasetLoader;
 import dev.skipline.benchmark.driver.Workers;
-import dev.skipline.benchmark.query.Query;
+import dev.skipline.benchmark.query.CallSchema;
+import dev.skipline.benchmark.query.Dialect;
+import dev.skipline.benchmark.query.PortableSql;
 import dev.skipline.benchmark.query.SqlRenderer;
-import dev.skipline.server.client.ConnectionUrl;
-import dev.skipline.server.local.LocalCluster;
-import dev.skipline.server.local.LocalNode;
+import dev.skipline.benchmark.query.StructuredQuery;
+import dev.skipline.cli.client.ConnectionUrl;
+import dev.skipline.cli.local.LocalCluster;
+import dev.skipline.cli.local.LocalNode;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -39,13 +43,32 @@ final class SkiplineEngine implements Engine {
         new DatasetLoader(dataset, urls, "calls", LoadFileFormat.PARQUET, cluster.getDirectory());
     cachedConnections = new ConnectionPool(urls, clientCount, List.of(), TIMEOUT);
     uncachedConnections =
-        new ConnectionPool(urls, clientCount, List.of("skipline.cache = off"), TIMEOUT);
+        new ConnectionPool(
+            urls,
+            clientCount,
+            List.of("skipline.cache = off", "statement_timeout = '2min'"),
+            TIMEOUT);
   }
 
   @Override
-  public void loadFiles(List<Path> files) throws IOException, SQLException, InterruptedException {
-    loader.createSchema();
+  public void loadFiles(List<Path> files, Design design)
+      throws IOException, SQLException, InterruptedException {
+    List<String> schema = CallSchema.renderDdl(loader.dataset(), loader.table());
+    loader.executeStatements(design == Design.FULL ? schema : schema.subList(0, 1));
     Workers.runTasks(clientCount, files.size(), index -> loader.loadFile(index, files.get(index)));
+  }
+
+  @Override
+  public void loadTable(GeneratedTable table, Path file)
+      throws IOException, SQLException, InterruptedException {
+    loader.executeStatements(List.of("DROP TABLE IF EXISTS " + table.name()));
+    loader.loadTable(table, file);
+    loader.awaitCompaction(table.name());
+  }
+
+  @Override
+  public String renderSql(PortableSql sql) {
+    return sql.render(Dialect.POSTGRESQL);
   }
 
   @Override
@@ -54,7 +77,7 @@ final class SkiplineEngine implements Engine {
   }
 
   @Override
-  public String renderQuery(Query query) {
+  public String renderQuery(StructuredQuery query) {
     return new SqlRenderer().renderQuery(query, "calls");
   }
 

@@ -1,10 +1,5 @@
 package dev.skipline.benchmark.data;
 
-import static dev.skipline.benchmark.data.Distribution.ofLogLogistic;
-import static dev.skipline.benchmark.data.Distribution.ofLogistic;
-import static dev.skipline.benchmark.data.Distribution.ofUniform;
-import static dev.skipline.benchmark.data.Distribution.ofWeights;
-import static dev.skipline.benchmark.data.Distribution.ofZipf;
 import static dev.skipline.benchmark.data.Field.ofDimension;
 import static dev.skipline.benchmark.data.Field.ofIdentifier;
 import static dev.skipline.benchmark.data.Field.ofMeasure;
@@ -16,6 +11,11 @@ import static dev.skipline.benchmark.data.Generators.sampleWhere;
 import static dev.skipline.benchmark.data.RandomBits.mix;
 import static dev.skipline.benchmark.data.RandomBits.toBernoulli;
 import static dev.skipline.benchmark.data.RandomBits.toBounded;
+import static dev.skipline.benchmark.data.ValueDistribution.ofLogLogistic;
+import static dev.skipline.benchmark.data.ValueDistribution.ofLogistic;
+import static dev.skipline.benchmark.data.ValueDistribution.ofUniform;
+import static dev.skipline.benchmark.data.ValueDistribution.ofWeights;
+import static dev.skipline.benchmark.data.ValueDistribution.ofZipf;
 import static dev.skipline.benchmark.data.ValueType.BIGINT;
 import static dev.skipline.benchmark.data.ValueType.BOOLEAN;
 import static dev.skipline.benchmark.data.ValueType.INTEGER;
@@ -27,6 +27,7 @@ import static dev.skipline.benchmark.data.ValueType.ofText;
 import dev.skipline.benchmark.data.ValueType.Kind;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The first 40 fields of a call record. All vendor and host names are invented. */
@@ -36,11 +37,12 @@ public final class CallFields {
   static final long DATA_SESSION = 1;
   static final long TEXT_MESSAGE = 2;
 
-  private static final long FIRST_SUBSCRIBER_ID = 1_000_000_000L;
-  private static final Distribution TOWER_RANKS = ofZipf(TOWER_COUNT, 0.8, 20);
-  private static final Distribution VENDOR_RANKS = ofZipf(16, 1.1, 1);
-  private static final Distribution DURATIONS = ofLogLogistic(75, 1.8);
-  private static final Distribution DROP_CAUSES = ofZipf(7, 1.2, 1);
+  static final int HANDSET_MODEL_COUNT = 3000;
+  static final long FIRST_SUBSCRIBER_ID = 1_000_000_000L;
+  private static final ValueDistribution TOWER_RANKS = ofZipf(TOWER_COUNT, 0.8, 20);
+  private static final ValueDistribution VENDOR_RANKS = ofZipf(16, 1.1, 1);
+  private static final ValueDistribution DURATIONS = ofLogLogistic(75, 1.8);
+  private static final ValueDistribution DROP_CAUSES = ofZipf(7, 1.2, 1);
   private static final ValueType VENDORS =
       ofLabels(
           "Aurel Borealis Cygnet Dovetail Ember Fennec Galena Halcyon Iridia Juniper Kestrel Lumen Mistral Nimbus Orrery Pallas");
@@ -63,7 +65,7 @@ public final class CallFields {
       ofDimension(
           "handset_model",
           ofText(CallFields::formatModel),
-          samplePerKey(SUBSCRIBER_ID, 1, ofZipf(3000, 1.1, 5)));
+          samplePerKey(SUBSCRIBER_ID, 1, ofZipf(HANDSET_MODEL_COUNT, 1.1, 5)));
   public static final Field CALL_TYPE =
       ofDimension(
           "call_type",
@@ -173,6 +175,10 @@ public final class CallFields {
 
   private CallFields() {}
 
+  public static Optional<Field> findField(String name) {
+    return ALL.stream().filter(field -> field.name().equals(name)).findFirst();
+  }
+
   private static Stream<Field> listLeadingFields() {
     return Stream.of(
         CALL_ID,
@@ -256,7 +262,7 @@ public final class CallFields {
   }
 
   /** Rows are in random order within their hour; 2% are late, most of them by a few hours. */
-  private static void generateStartTimes(RowBlock block, long[] codes) {
+  private static void generateStartTimes(GeneratedBlock block, long[] codes) {
     long hourStart = block.dataset().getStartMillis(block.loadIndex());
     for (int row = 0; row < codes.length; row++) {
       long bits = codes[row];
@@ -273,7 +279,7 @@ public final class CallFields {
    * One subscriber in 10,000 is a machine, and machines make 2% of the records. For the rest, a
    * squared uniform variate gives Zipf ranks with exponent 0.5.
    */
-  private static void generateSubscribers(RowBlock block, long[] codes) {
+  private static void generateSubscribers(GeneratedBlock block, long[] codes) {
     int subscriberCount = block.dataset().getSubscriberCount();
     for (int row = 0; row < codes.length; row++) {
       long bits = codes[row];
@@ -287,7 +293,7 @@ public final class CallFields {
   }
 
   /** An outage affects 100 adjacent towers for three hours; about one is active at any time. */
-  private static void generateOutages(RowBlock block, long[] codes) {
+  private static void generateOutages(GeneratedBlock block, long[] codes) {
     long[] towers = block.getCodes(TOWER_ID);
     long[] times = block.getCodes(START_TIME);
     long seed = block.dataset().seed();
@@ -297,7 +303,7 @@ public final class CallFields {
     }
   }
 
-  private static void generateDropCauses(RowBlock block, long[] codes) {
+  private static void generateDropCauses(GeneratedBlock block, long[] codes) {
     long[] dropped = block.getCodes(DROPPED);
     long[] outages = block.getCodes(IN_OUTAGE);
     for (int row = 0; row < codes.length; row++) {
@@ -307,7 +313,7 @@ public final class CallFields {
   }
 
   /** Eight digits identify the handset model and seven the device. */
-  private static void generateImeis(RowBlock block, long[] codes) {
+  private static void generateImeis(GeneratedBlock block, long[] codes) {
     long[] models = block.getCodes(HANDSET_MODEL);
     long[] subscribers = block.getCodes(SUBSCRIBER_ID);
     for (int row = 0; row < codes.length; row++) {
@@ -317,7 +323,7 @@ public final class CallFields {
     }
   }
 
-  private static void generateLongitudes(RowBlock block, long[] codes) {
+  private static void generateLongitudes(GeneratedBlock block, long[] codes) {
     long[] towers = block.getCodes(TOWER_ID);
     long[] latitudes = block.getCodes(LATITUDE);
     for (int row = 0; row < codes.length; row++) {

@@ -22,7 +22,7 @@ public record Dataset(long seed, int columnCount, int rowsPerLoad, LocalDate sta
 
   public static final int MIN_COLUMN_COUNT = 12;
   private static final int MAX_ROWS_PER_LOAD = 1_000_000_000;
-  private static final int BLOCK_ROW_COUNT = 4096;
+  static final int BLOCK_ROW_COUNT = 4096;
 
   public Dataset {
     checkArgument(
@@ -72,9 +72,9 @@ public record Dataset(long seed, int columnCount, int rowsPerLoad, LocalDate sta
     return Math.ceilDiv(getRowCount(loadIndex), BLOCK_ROW_COUNT);
   }
 
-  public RowBlock createBlock(int loadIndex, int blockIndex) {
+  public GeneratedBlock createBlock(int loadIndex, int blockIndex) {
     int firstRow = blockIndex * BLOCK_ROW_COUNT;
     int rowCount = Math.min(BLOCK_ROW_COUNT, getRowCount(loadIndex) - firstRow);
-    return new RowBlock(this, loadIndex, firstRow, rowCount);
+    return new GeneratedBlock(this, loadIndex, firstRow, rowCount);
   }
 }

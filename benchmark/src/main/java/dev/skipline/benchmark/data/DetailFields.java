@@ -8,11 +8,6 @@ import static dev.skipline.benchmark.data.CallFields.SUBSCRIBER_ID;
 import static dev.skipline.benchmark.data.CallFields.TEXT_MESSAGE;
 import static dev.skipline.benchmark.data.CallFields.TOWER_ID;
 import static dev.skipline.benchmark.data.CallFields.VOICE_CALL;
-import static dev.skipline.benchmark.data.Distribution.ofLogLogistic;
-import static dev.skipline.benchmark.data.Distribution.ofLogistic;
-import static dev.skipline.benchmark.data.Distribution.ofUniform;
-import static dev.skipline.benchmark.data.Distribution.ofWeights;
-import static dev.skipline.benchmark.data.Distribution.ofZipf;
 import static dev.skipline.benchmark.data.Generators.deriveFrom;
 import static dev.skipline.benchmark.data.Generators.sampleRows;
 import static dev.skipline.benchmark.data.Generators.sampleSparse;
@@ -20,6 +15,11 @@ import static dev.skipline.benchmark.data.Generators.sampleWhere;
 import static dev.skipline.benchmark.data.Generators.sampleWith;
 import static dev.skipline.benchmark.data.RandomBits.toBernoulli;
 import static dev.skipline.benchmark.data.RandomBits.toBounded;
+import static dev.skipline.benchmark.data.ValueDistribution.ofLogLogistic;
+import static dev.skipline.benchmark.data.ValueDistribution.ofLogistic;
+import static dev.skipline.benchmark.data.ValueDistribution.ofUniform;
+import static dev.skipline.benchmark.data.ValueDistribution.ofWeights;
+import static dev.skipline.benchmark.data.ValueDistribution.ofZipf;
 import static dev.skipline.benchmark.data.ValueType.BIGINT;
 import static dev.skipline.benchmark.data.ValueType.BOOLEAN;
 import static dev.skipline.benchmark.data.ValueType.DATE;
@@ -332,7 +332,7 @@ final class DetailFields {
                 : NULL);
   }
 
-  private Generator sampleAttribute(Field key, Distribution distribution) {
+  private Generator sampleAttribute(Field key, ValueDistribution distribution) {
     return Generators.samplePerKey(key, 100 + fields.size(), distribution);
   }
 

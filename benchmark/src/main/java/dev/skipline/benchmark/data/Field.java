@@ -15,7 +15,7 @@ public final class Field {
   /** Replaces each element of {@code codes}, initially 64 random bits, with that row's code. */
   @FunctionalInterface
   interface Generator {
-    void generateCodes(RowBlock block, long[] codes);
+    void generateCodes(GeneratedBlock block, long[] codes);
   }
 
   private final String name;

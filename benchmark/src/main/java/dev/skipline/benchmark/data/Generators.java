@@ -10,7 +10,7 @@ final class Generators {
   private Generators() {}
 
   /** An independent value in each row. */
-  static Generator sampleRows(Distribution distribution) {
+  static Generator sampleRows(ValueDistribution distribution) {
     return (_, codes) -> {
       for (int row = 0; row < codes.length; row++) {
         codes[row] = distribution.sample(codes[row]);
@@ -29,12 +29,12 @@ final class Generators {
   }
 
   /** One fixed value for each value of {@code key}; {@code salt} decorrelates its attributes. */
-  static Generator samplePerKey(Field key, int salt, Distribution distribution) {
+  static Generator samplePerKey(Field key, int salt, ValueDistribution distribution) {
     return deriveFrom(key, (code, _) -> distribution.sample(RandomBits.mix(salt, code)));
   }
 
   /** NULL except in a random {@code fraction} of the rows. */
-  static Generator sampleSparse(double fraction, Distribution distribution) {
+  static Generator sampleSparse(double fraction, ValueDistribution distribution) {
     return sampleRows(bits ->
         RandomBits.toBernoulli(bits, fraction)
             ? distribution.sample(RandomBits.mix(0, bits))
@@ -42,13 +42,13 @@ final class Generators {
   }
 
   /** NULL except where {@code parent} has the code {@code parentCode}. */
-  static Generator sampleWhere(Field parent, long parentCode, Distribution distribution) {
+  static Generator sampleWhere(Field parent, long parentCode, ValueDistribution distribution) {
     return deriveFrom(
         parent, (code, bits) -> code == parentCode ? distribution.sample(bits) : NULL);
   }
 
   /** NULL exactly where {@code parent} is NULL. */
-  static Generator sampleWith(Field parent, Distribution distribution) {
+  static Generator sampleWith(Field parent, ValueDistribution distribution) {
     return deriveFrom(parent, (_, bits) -> distribution.sample(bits));
   }
 }

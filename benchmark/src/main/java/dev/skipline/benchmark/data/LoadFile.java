@@ -1,5 +1,6 @@
 package dev.skipline.benchmark.data;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -30,8 +31,12 @@ public record LoadFile(Dataset dataset, int loadIndex, int fileIndex, int fileCo
     return getFirstBlock(fileIndex + 1) - getFirstBlock(fileIndex);
   }
 
-  RowBlock createBlock(int blockIndex) {
+  GeneratedBlock createBlock(int blockIndex) {
     return dataset.createBlock(loadIndex, getFirstBlock(fileIndex) + blockIndex);
+  }
+
+  Iterator<GeneratedBlock> iterateBlocks() {
+    return IntStream.range(0, getBlockCount()).mapToObj(this::createBlock).iterator();
   }
 
   public long countRows() {

@@ -30,7 +30,9 @@ public enum LoadFileFormat {
   public Path writeFile(LoadFile content, String table, Path directory) throws IOException {
     Path file = resolvePath(content, table, directory);
     switch (this) {
-      case PARQUET -> new ParquetLoadWriter().writeFile(content, file);
+      case PARQUET ->
+          new ParquetLoadWriter()
+              .writeFile(content.dataset().getFields(), content.iterateBlocks(), file);
       case CSV -> writeCsv(content, file);
     }
     return file;
@@ -42,7 +44,7 @@ public enum LoadFileFormat {
     try (Writer writer = Files.newBufferedWriter(file)) {
       writer.write(fields.stream().map(Field::name).collect(Collectors.joining(",", "", "\n")));
       for (int blockIndex = 0; blockIndex < content.getBlockCount(); blockIndex++) {
-        RowBlock block = content.createBlock(blockIndex);
+        GeneratedBlock block = content.createBlock(blockIndex);
         long[][] columns = fields.stream().map(block::getCodes).toArray(long[][]::new);
         StringBuilder lines = new StringBuilder();
         for (int row = 0; row < block.rowCount(); row++) {

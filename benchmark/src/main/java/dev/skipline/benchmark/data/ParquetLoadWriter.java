@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
@@ -28,8 +29,8 @@ import org.apache.parquet.schema.Type;
 import org.apache.parquet.schema.Types;
 
 /**
- * Writes one load as Parquet with parquet-java's default encodings and zstd level 3. It uses the
- * column-level API, which needs no Hadoop classes.
+ * Writes generated rows as Parquet with parquet-java's default encodings and zstd level 3. It uses
+ * the column-level API, which needs no Hadoop classes.
  */
 final class ParquetLoadWriter {
   static final int BLOCKS_PER_ROW_GROUP = 128;
@@ -38,11 +39,10 @@ final class ParquetLoadWriter {
 
   private final Map<Field, Long2ObjectOpenHashMap<Binary>> dimensionTexts = new HashMap<>();
 
-  void writeFile(LoadFile content, Path file) throws IOException {
-    List<Field> fields = content.dataset().getFields();
+  void writeFile(List<Field> fields, Iterator<GeneratedBlock> blocks, Path file)
+      throws IOException {
     MessageType schema =
         new MessageType("calls", fields.stream().map(ParquetLoadWriter::toParquetType).toList());
-    int blockCount = content.getBlockCount();
     try (ParquetFileWriter writer =
         new ParquetFileWriter(
             new LocalOutputFile(file),
@@ -54,7 +54,7 @@ final class ParquetLoadWriter {
             PROPERTIES.getStatisticsTruncateLength(),
             PROPERTIES.getPageWriteChecksumEnabled())) {
       writer.start();
-      for (int firstBlock = 0; firstBlock < blockCount; firstBlock += BLOCKS_PER_ROW_GROUP) {
+      while (blocks.hasNext()) {
         try (var pages =
                 new ColumnChunkPageWriteStore(
                     new ZstdCompressor(),
@@ -64,10 +64,9 @@ final class ParquetLoadWriter {
             ColumnWriteStore columns = PROPERTIES.newColumnWriteStore(schema, pages)) {
           List<ColumnWriter> columnWriters =
               schema.getColumns().stream().map(columns::getColumnWriter).toList();
-          int endBlock = Math.min(blockCount, firstBlock + BLOCKS_PER_ROW_GROUP);
           long rowCount = 0;
-          for (int blockIndex = firstBlock; blockIndex < endBlock; blockIndex++) {
-            RowBlock block = content.createBlock(blockIndex);
+          for (int count = 0; count < BLOCKS_PER_ROW_GROUP && blocks.hasNext(); count++) {
+            GeneratedBlock block = blocks.next();
             for (int index = 0; index < fields.size(); index++) {
               writeColumn(fields.get(index), block, columnWriters.get(index));
             }
@@ -86,7 +85,7 @@ final class ParquetLoadWriter {
     }
   }
 
-  private void writeColumn(Field field, RowBlock block, ColumnWriter writer) {
+  private void writeColumn(Field field, GeneratedBlock block, ColumnWriter writer) {
     ValueType type = field.type();
     LongFunction<Binary> encoder =
         code -> Binary.fromConstantByteArray(type.formatter().apply(code).getBytes(UTF_8));

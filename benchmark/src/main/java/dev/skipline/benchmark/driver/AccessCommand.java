@@ -8,8 +8,8 @@ import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.DatasetOptions;
 import dev.skipline.benchmark.data.LoadFileFormat;
 import dev.skipline.benchmark.query.Output;
-import dev.skipline.benchmark.query.Query;
 import dev.skipline.benchmark.query.SqlRenderer;
+import dev.skipline.benchmark.query.StructuredQuery;
 import dev.skipline.benchmark.query.TimeWindow;
 import dev.skipline.benchmark.verify.Answers;
 import dev.skipline.benchmark.workload.AccessPathSampler;
@@ -85,7 +85,11 @@ final class AccessCommand implements Callable<Integer> {
   private int wrongCount;
 
   private record Sample(
-      Query query, int resultRows, double latencyMillis, long rowsRead, long baselineRows) {
+      StructuredQuery query,
+      int resultRows,
+      double latencyMillis,
+      long rowsRead,
+      long baselineRows) {
     double getRatio() {
       return (double) rowsRead / (double) Math.max(1, baselineRows);
     }
@@ -130,7 +134,7 @@ final class AccessCommand implements Callable<Integer> {
     List<Sample> samples = new ArrayList<>();
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(durationSeconds);
     do {
-      Query query = path.queries().get();
+      StructuredQuery query = path.queries().get();
       String sql = renderQuery(query);
       long startNanos = System.nanoTime();
       int resultRows = ConnectionPool.executeSql(connection, sql).size();
@@ -188,7 +192,7 @@ final class AccessCommand implements Callable<Integer> {
     }
   }
 
-  private void verifyAnswer(Connection connection, Query query) throws SQLException {
+  private void verifyAnswer(Connection connection, StructuredQuery query) throws SQLException {
     String sql = renderQuery(query);
     try (Connection fullScan = brokers.getUrls().getFirst().connect()) {
       ConnectionPool.executeSql(fullScan, "SET skipline.cache = off; SET skipline.pruning = off");
@@ -208,8 +212,8 @@ final class AccessCommand implements Callable<Integer> {
   private void measureCache(Connection connection, Dataset dataset)
       throws IOException, SQLException, InterruptedException {
     int nextLoad = firstLoad + loadCount;
-    Query before = createQuarterQuery(dataset.getStartMillis(nextLoad));
-    Query after = createQuarterQuery(dataset.getStartMillis(nextLoad + 1));
+    StructuredQuery before = createQuarterQuery(dataset.getStartMillis(nextLoad));
+    StructuredQuery after = createQuarterQuery(dataset.getStartMillis(nextLoad + 1));
     Path directory = Files.createTempDirectory("skipline-bench-");
     try {
       DatasetLoader loader =
@@ -229,7 +233,8 @@ final class AccessCommand implements Callable<Integer> {
     }
   }
 
-  private void printCacheStep(Connection connection, String step, Query query) throws SQLException {
+  private void printCacheStep(Connection connection, String step, StructuredQuery query)
+      throws SQLException {
     System.out.printf(
         "%s: read %,d of the window's %,d rows%n",
         step,
@@ -238,21 +243,21 @@ final class AccessCommand implements Callable<Integer> {
     verifyAnswer(connection, query);
   }
 
-  private static Query createQuarterQuery(long endMillis) {
+  private static StructuredQuery createQuarterQuery(long endMillis) {
     return AccessPathSampler.createUncoveredHandsetAverage(
         new TimeWindow(endMillis - QUARTER_MILLIS, endMillis));
   }
 
-  private long countRowsRead(Connection connection, Query query) throws SQLException {
+  private long countRowsRead(Connection connection, StructuredQuery query) throws SQLException {
     return ScanFigures.parse(
             ConnectionPool.executeSql(connection, ScanFigures.EXPLAIN_PREFIX + renderQuery(query)))
         .rowsRead();
   }
 
-  private long countBaselineRows(Connection connection, Query query, Baseline baseline)
+  private long countBaselineRows(Connection connection, StructuredQuery query, Baseline baseline)
       throws SQLException {
-    Query count =
-        Query.ofGroups(
+    StructuredQuery count =
+        StructuredQuery.ofGroups(
             query.window(),
             baseline == Baseline.MATCHING_ROWS ? query.conditions() : List.of(),
             List.of(),
@@ -262,7 +267,7 @@ final class AccessCommand implements Callable<Integer> {
             ConnectionPool.executeSql(connection, renderQuery(count)).getFirst().getFirst()));
   }
 
-  private String renderQuery(Query query) {
+  private String renderQuery(StructuredQuery query) {
     return new SqlRenderer().renderQuery(query, brokers.getTable());
   }
 }

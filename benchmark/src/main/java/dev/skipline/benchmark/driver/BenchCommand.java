@@ -4,15 +4,18 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.skipline.benchmark.catalog.CatalogBenchmark;
 import dev.skipline.benchmark.compare.CompareCommand;
+import dev.skipline.benchmark.compare.ShapesCommand;
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.DatasetOptions;
 import dev.skipline.benchmark.data.LoadFileFormat;
 import dev.skipline.benchmark.fault.FaultsCommand;
 import dev.skipline.benchmark.history.HistoryCommand;
-import dev.skipline.benchmark.query.SqlRenderer;
-import dev.skipline.benchmark.workload.Workload;
-import dev.skipline.benchmark.workload.WorkloadQuery;
-import dev.skipline.server.client.ConnectionUrl;
+import dev.skipline.benchmark.mix.MixKind;
+import dev.skipline.benchmark.mix.MixOptions;
+import dev.skipline.benchmark.verify.DuckDbOracle;
+import dev.skipline.benchmark.workload.Mix;
+import dev.skipline.benchmark.workload.MixQuery;
+import dev.skipline.cli.client.ConnectionUrl;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,24 +27,29 @@ import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 
 /** The open-loop driver. The exit status is 1 after any error or wrong answer. */
 @Command(
     name = "bench",
-    description = "Runs the reference or incident mix against generated call records.",
+    description = "Runs a query mix against generated call records.",
+    modelTransformer = BenchCommand.SubcommandNamesAsValues.class,
     subcommands = {
       AccessCommand.class,
       CatalogBenchmark.class,
       ColdCommand.class,
       CompareCommand.class,
       FaultsCommand.class,
-      HistoryCommand.class
+      HistoryCommand.class,
+      ShapesCommand.class
     })
 public final class BenchCommand implements Callable<Integer> {
   @Mixin private BrokerOptions brokers;
   @Mixin private DatasetOptions datasetOptions;
+  @Mixin private MixOptions mixOptions;
 
   @Option(
       names = "--rate",
@@ -93,13 +101,6 @@ public final class BenchCommand implements Callable<Integer> {
   private boolean isIncident;
 
   @Option(
-      names = "--class",
-      paramLabel = "LABEL",
-      defaultValue = "",
-      description = "Runs one class or template alone, such as ad_hoc or ad_hoc.like.")
-  private String labelPrefix;
-
-  @Option(
       names = "--set",
       paramLabel = "NAME=VALUE",
       description = "A session setting, such as skipline.cache=off. Repeatable.")
@@ -141,9 +142,16 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Writes each query's time, latency and SQLSTATE as CSV.")
   private @Nullable Path timelineFile;
 
-  @Command(
-      name = "queries",
-      description = "Prints queries of the reference mix without running them.")
+  /** Lets {@code --mix} take the value {@code history}, which is also a subcommand. */
+  static final class SubcommandNamesAsValues implements IModelTransformer {
+    @Override
+    public CommandSpec transform(CommandSpec command) {
+      command.parser().allowSubcommandsAsOptionParameters(true);
+      return command;
+    }
+  }
+
+  @Command(name = "queries", description = "Prints queries of a mix without running them.")
   void printQueries(
       @Mixin DatasetOptions options,
       @Option(
@@ -158,12 +166,7 @@ public final class BenchCommand implements Callable<Integer> {
               defaultValue = "100",
               description = "The number of queries.")
           int queryCount,
-      @Option(
-              names = "--class",
-              paramLabel = "LABEL",
-              defaultValue = "",
-              description = "Prints one class or template.")
-          String label,
+      @Mixin MixOptions selectedMix,
       @Option(
               names = "--query-seed",
               paramLabel = "N",
@@ -171,11 +174,10 @@ public final class BenchCommand implements Callable<Integer> {
               description = "Determines the queries.")
           long seed) {
     checkArgument(loadCount > 0, "--loads must be positive");
-    Workload workload = new Workload(options.getDataset(), seed, OptionalInt.empty(), label);
+    Mix mix = selectedMix.createMix(options.getDataset(), seed, OptionalInt.empty());
     for (int index = 0; index < queryCount; index++) {
-      WorkloadQuery query = workload.createQuery(index, loadCount);
-      System.out.println(
-          new SqlRenderer().renderQuery(query.query(), "calls") + "; -- " + query.getLabel());
+      MixQuery query = mix.createMixQuery(index, loadCount);
+      System.out.println(query.sql().renderForTable("calls") + "; -- " + query.getLabel());
     }
   }
 
@@ -195,16 +197,21 @@ public final class BenchCommand implements Callable<Integer> {
         ConnectionPool connections = new ConnectionPool(urls, connectionCount, settings, timeout)) {
       ClusterMonitor monitor = new ClusterMonitor(monitorConnection, dataset, brokers.getTable());
       int loadCount = monitor.observeCluster().loadCount();
-      Workload workload =
-          new Workload(
+      Mix workload =
+          mixOptions.createMix(
               dataset,
               querySeed != null ? querySeed : System.currentTimeMillis(),
-              isIncident ? OptionalInt.of(loadCount - 1) : OptionalInt.empty(),
-              labelPrefix);
+              isIncident ? OptionalInt.of(loadCount - 1) : OptionalInt.empty());
+      if (mixOptions.getKind() != MixKind.REFERENCE) {
+        monitor.checkDimensionTables();
+        if (answerSampleCount > 0) {
+          DuckDbOracle.checkDriver();
+        }
+      }
       List<String> labels = workload.listLabels(loadCount, reportsTemplates);
       System.out.printf(
-          "%s mix, query seed %d: %,d rows, %d columns, %d loads; %d connections to %d brokers; settings %s%n",
-          isIncident ? "Incident" : "Reference",
+          "The %s mix, query seed %d: %,d rows, %d columns, %d loads; %d connections to %d brokers; settings %s%n",
+          isIncident ? "incident" : mixOptions.getKind(),
           workload.seed(),
           dataset.countRows(loadCount),
           dataset.columnCount(),
@@ -250,7 +257,8 @@ public final class BenchCommand implements Callable<Integer> {
     return isSuccessful ? 0 : 1;
   }
 
-  private static boolean verifyAnswers(Dataset dataset, RunRecord record) {
+  private static boolean verifyAnswers(Dataset dataset, RunRecord record)
+      throws IOException, SQLException, InterruptedException {
     List<String> wrongAnswers = SampleVerifier.findWrongAnswers(dataset, record);
     wrongAnswers.forEach(answer -> System.out.println("WRONG: " + answer));
     System.out.printf(
@@ -270,19 +278,19 @@ public final class BenchCommand implements Callable<Integer> {
     report.printErrors();
   }
 
-  private void printCpuPerClass(WorkloadRunner runner, Workload workload, List<String> labels)
+  private void printCpuPerClass(WorkloadRunner runner, Mix workload, List<String> labels)
       throws IOException, SQLException, InterruptedException {
     for (String label : labels) {
       RunRecord record =
           runner.runPlan(createClosedLoop(workload.selectLabel(label), classSeconds));
       System.out.printf(
-          "%-26s %9.3f ms CPU/query over %d queries%n",
+          "%-34s %9.3f ms CPU/query over %d queries%n",
           label, record.getCpuMillisPerQuery(), record.countSuccesses());
       new RunReport(record, System.out).printErrors();
     }
   }
 
-  private WorkloadRunner.Plan createClosedLoop(Workload workload, int seconds) {
+  private WorkloadRunner.Plan createClosedLoop(Mix workload, int seconds) {
     return new WorkloadRunner.Plan(
         workload, Duration.ofSeconds(seconds), 0, clientCount, Duration.ZERO, 0);
   }

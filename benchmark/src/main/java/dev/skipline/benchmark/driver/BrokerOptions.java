@@ -2,7 +2,7 @@ package dev.skipline.benchmark.driver;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.skipline.server.client.ConnectionUrl;
+import dev.skipline.cli.client.ConnectionUrl;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -3,6 +3,7 @@ package dev.skipline.benchmark.driver;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.skipline.benchmark.data.Dataset;
+import dev.skipline.benchmark.data.DimensionTable;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -55,6 +56,21 @@ final class ClusterMonitor {
 
   void recordLoadCount(int loadCount) {
     knownLoadCount.accumulateAndGet(loadCount, Math::max);
+  }
+
+  /** Throws unless each dimension table has the row count that the data set gives it. */
+  void checkDimensionTables() throws SQLException, InterruptedException {
+    for (DimensionTable dimension : DimensionTable.values()) {
+      String name = dimension.getName(table);
+      String rowCount = Integer.toString(dimension.getRowCount(dataset));
+      checkArgument(
+          !connections.executeSql("SELECT 1 FROM pg_class WHERE relname = '" + name + "'").isEmpty()
+              && rowCount.equals(
+                  connections.executeSql("SELECT count(*) FROM " + name).getFirst().getFirst()),
+          "this mix requires the table %s with %s rows; run generate --dimension-tables --load --loads 0 with the same data set options",
+          name,
+          rowCount);
+    }
   }
 
   Observation observeCluster() throws SQLException, InterruptedException {

@@ -6,14 +6,14 @@ import com.google.common.math.Quantiles;
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.DatasetOptions;
 import dev.skipline.benchmark.driver.StorageProcess.DiskReads;
-import dev.skipline.benchmark.query.Query;
 import dev.skipline.benchmark.query.SqlRenderer;
+import dev.skipline.benchmark.query.StructuredQuery;
 import dev.skipline.benchmark.verify.Answers;
 import dev.skipline.benchmark.workload.QueryClass;
 import dev.skipline.benchmark.workload.Workload;
-import dev.skipline.server.client.ConnectionUrl;
-import dev.skipline.server.local.LocalCluster;
-import dev.skipline.server.local.LocalNode;
+import dev.skipline.cli.client.ConnectionUrl;
+import dev.skipline.cli.local.LocalCluster;
+import dev.skipline.cli.local.LocalNode;
 import dev.skipline.server.node.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -129,7 +129,7 @@ final class ColdCommand implements Callable<Integer> {
     double warmMillis = 0;
     double neededBytes = 0;
     for (int index = 0; index < queryCount; index++) {
-      Query query = workload.createQuery(index, loadCount).query();
+      StructuredQuery query = workload.createQuery(index, loadCount).query();
       String sql = renderQuery(query);
       evictFiles(Set.of());
       Thread.sleep(QUERY_INTERVAL);
@@ -244,7 +244,7 @@ final class ColdCommand implements Callable<Integer> {
     return (double) (System.nanoTime() - startNanos) / 1e6;
   }
 
-  private static String renderQuery(Query query) {
+  private static String renderQuery(StructuredQuery query) {
     return new SqlRenderer().renderQuery(query, "calls");
   }
 }

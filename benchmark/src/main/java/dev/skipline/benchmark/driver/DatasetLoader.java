@@ -1,12 +1,13 @@
 package dev.skipline.benchmark.driver;
 
 import dev.skipline.benchmark.data.Dataset;
+import dev.skipline.benchmark.data.GeneratedTable;
 import dev.skipline.benchmark.data.LoadFile;
 import dev.skipline.benchmark.data.LoadFileFormat;
 import dev.skipline.benchmark.query.CallSchema;
-import dev.skipline.server.client.ConnectionUrl;
-import dev.skipline.server.load.LoadClient;
-import dev.skipline.server.load.LoadRequest;
+import dev.skipline.cli.client.ConnectionUrl;
+import dev.skipline.cli.load.LoadClient;
+import dev.skipline.cli.load.LoadRequest;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -26,8 +27,19 @@ public record DatasetLoader(
     Path directory) {
 
   public void createSchema() throws SQLException {
+    executeStatements(CallSchema.renderDdl(dataset, table));
+  }
+
+  /** Creates {@code target} and loads {@code file} as its only load. Safe to repeat. */
+  public void loadTable(GeneratedTable target, Path file)
+      throws IOException, SQLException, InterruptedException {
+    executeStatements(List.of(CallSchema.renderCreateTable(target)));
+    createClient(0).loadFiles(LoadRequest.of(target.name(), target.name(), file));
+  }
+
+  public void executeStatements(List<String> statements) throws SQLException {
     try (Connection connection = urls.getFirst().connect()) {
-      for (String statement : CallSchema.renderDdl(dataset, table)) {
+      for (String statement : statements) {
         ConnectionPool.executeSql(connection, statement);
       }
     }
@@ -66,8 +78,8 @@ public record DatasetLoader(
         LoadFile.listFiles(dataset, loadIndex, shardIndex, shardCount).stream()
             .map(file ->
                 new LoadRequest.InputFile(
-                    format.resolvePath(file, table, directory),
-                    _ ->
+                    format.resolvePath(file, table, directory).toString(),
+                    () ->
                         FileChannel.open(
                             format.writeFile(file, table, directory),
                             StandardOpenOption.READ,
@@ -78,6 +90,7 @@ public record DatasetLoader(
             new LoadRequest(
                 table,
                 dataset.getLoadId(table, loadIndex),
+                List.of(),
                 null,
                 files,
                 connectionCount,
@@ -87,10 +100,14 @@ public record DatasetLoader(
 
   /** Returns once background compaction has nothing left to merge in the table. */
   public void awaitCompaction() throws SQLException, InterruptedException {
+    awaitCompaction(table);
+  }
+
+  public void awaitCompaction(String tableName) throws SQLException, InterruptedException {
     try (Connection connection = urls.getFirst().connect()) {
       String sql =
           "SELECT 1 FROM system.compaction WHERE pending_merges > 0 AND table_name = '"
-              + table
+              + tableName
               + "'";
       while (!ConnectionPool.executeSql(connection, sql).isEmpty()) {
         Thread.sleep(500);

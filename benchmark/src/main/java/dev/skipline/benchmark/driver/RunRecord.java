@@ -1,6 +1,6 @@
 package dev.skipline.benchmark.driver;
 
-import dev.skipline.benchmark.query.Query;
+import dev.skipline.benchmark.workload.MixQuery;
 import dev.skipline.benchmark.workload.QueryClass;
 import java.util.List;
 import java.util.Queue;
@@ -53,7 +53,7 @@ record RunRecord(
 
   /** A reply, and the number of loads known to be committed before the query was sent. */
   record AnswerSample(
-      Query query,
+      MixQuery query,
       String sql,
       int minimumLoadCount,
       long endNanos,

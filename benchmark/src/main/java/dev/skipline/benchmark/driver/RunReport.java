@@ -12,6 +12,8 @@ import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -22,6 +24,9 @@ import java.util.stream.IntStream;
 /** Prints the figures of one run. */
 final class RunReport {
   private static final long AFTER_COMMIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Valid SQL that the server does not support, or that exceeds one of its fixed limits. */
+  private static final Set<String> REFUSAL_STATES = Set.of("0A000", "42883", "54000");
 
   private final RunRecord record;
   private final PrintStream output;
@@ -34,7 +39,7 @@ final class RunReport {
   /** Prints a row for each group of queries. The scan figures are means over the explained ones. */
   void printLatencies(Function<Execution, String> grouping) {
     output.printf(
-        "%-26s %7s %6s %8s %8s %8s %6s %8s %8s %9s %6s %7s%n",
+        "%-34s %7s %6s %8s %8s %8s %6s %8s %8s %9s %6s %7s%n",
         "",
         "queries",
         "errors",
@@ -52,7 +57,7 @@ final class RunReport {
         .collect(Collectors.groupingBy(grouping, LinkedHashMap::new, Collectors.toList()))
         .forEach((name, executions) ->
             output.printf(
-                "%-26s %7d %6d %8.1f %8.1f %8.1f %6s %8.3f %8.3f %9.2f %6.1f %7.2f%n",
+                "%-34s %7d %6d %8.1f %8.1f %8.1f %6s %8.3f %8.3f %9.2f %6.1f %7.2f%n",
                 name,
                 executions.size(),
                 executions.stream().filter(execution -> execution.error() != null).count(),
@@ -109,14 +114,15 @@ final class RunReport {
               shortQueries.stream().filter(execution -> execution.error() == null).toList(), 0.99));
     }
     if (!record.commits().isEmpty()) {
-      output.printf(
-          "%d loads committed in a mean of %.2f s; p99 of those classes %.1f ms during a load, %.1f ms in the 2 s after its commit%n",
-          record.commits().size(),
+      DoubleSummaryStatistics loadSeconds =
           record.commits().stream()
-                  .mapToLong(commit -> commit.acknowledgedNanos() - commit.startNanos())
-                  .average()
-                  .orElseThrow()
-              / 1e9,
+              .mapToDouble(commit -> (commit.acknowledgedNanos() - commit.startNanos()) / 1e9)
+              .summaryStatistics();
+      output.printf(
+          "%d loads committed in a mean of %.2f s and at most %.2f s; p99 of those classes %.1f ms during a load, %.1f ms in the 2 s after its commit%n",
+          record.commits().size(),
+          loadSeconds.getAverage(),
+          loadSeconds.getMax(),
           getPercentile(selectNearCommits(shortQueries, RunRecord.Commit::startNanos, 0), 0.99),
           getPercentile(
               selectNearCommits(
@@ -158,7 +164,7 @@ final class RunReport {
     }
   }
 
-  /** Prints the count, the latency and the first example of each SQLSTATE. */
+  /** Prints the count, the latency and the first example of each SQLSTATE, then the refusals. */
   void printErrors() {
     record.executions().stream()
         .filter(execution -> execution.error() != null)
@@ -170,6 +176,15 @@ final class RunReport {
                 getPercentile(failures, Execution::getElapsedMillis, 0.5),
                 getPercentile(failures, Execution::getElapsedMillis, 0.99),
                 failures.getFirst().error()));
+    record.executions().stream()
+        .filter(execution -> REFUSAL_STATES.contains(execution.getErrorCode()))
+        .collect(Collectors.groupingBy(Execution::label, TreeMap::new, Collectors.toList()))
+        .forEach((label, refusals) ->
+            output.printf(
+                "Refused: %s, %d times: %s%n",
+                label,
+                refusals.size(),
+                String.valueOf(refusals.getFirst().error()).lines().findFirst().orElseThrow()));
   }
 
   static void writeTimeline(List<RunRecord> records, Path file) throws IOException {

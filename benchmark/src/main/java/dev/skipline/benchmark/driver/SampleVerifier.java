@@ -1,46 +1,79 @@
 package dev.skipline.benchmark.driver;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skipline.benchmark.data.Dataset;
+import dev.skipline.benchmark.driver.RunRecord.AnswerSample;
+import dev.skipline.benchmark.query.StructuredQuery;
 import dev.skipline.benchmark.verify.Answers;
+import dev.skipline.benchmark.verify.DuckDbOracle;
 import dev.skipline.benchmark.verify.ReferenceEvaluator;
+import dev.skipline.benchmark.verify.TextAnswers;
+import java.io.IOException;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
-/** Checks the sampled answers of a run against the reference evaluator. */
+/** Checks the sampled answers of a run against the reference evaluator, or else against DuckDB. */
 final class SampleVerifier {
   private SampleVerifier() {}
+
+  @FunctionalInterface
+  private interface Oracle {
+    /** Describes how {@code sample} differs from the answer on loads [0, loadCount). */
+    Optional<String> findDifference(AnswerSample sample, int loadCount)
+        throws IOException, SQLException, InterruptedException;
+  }
 
   /**
    * An answer is right if it equals a full scan of a version that the query could have read: no
    * older than the loads known before it was sent, and no newer than the first poll after it.
    */
-  static List<String> findWrongAnswers(Dataset dataset, RunRecord record) {
+  static List<String> findWrongAnswers(Dataset dataset, RunRecord record)
+      throws IOException, SQLException, InterruptedException {
+    if (record.answerSamples().stream().allMatch(sample -> sample.query().structure() != null)) {
+      return compareSamples(
+          record,
+          (sample, loadCount) -> {
+            StructuredQuery query = requireNonNull(sample.query().structure());
+            return Answers.findDifference(
+                query,
+                ReferenceEvaluator.evaluateQuery(dataset, query, loadCount),
+                Answers.parseRows(query, sample.rows()));
+          });
+    }
+    try (var duckDb = new DuckDbOracle(dataset)) {
+      return compareSamples(
+          record,
+          (sample, loadCount) ->
+              TextAnswers.findDifference(
+                  duckDb.evaluateQuery(sample.query().sql(), sample.query().inputRows(), loadCount),
+                  sample.rows(),
+                  sample.query().sql().isOrdered()));
+    }
+  }
+
+  private static List<String> compareSamples(RunRecord record, Oracle oracle)
+      throws IOException, SQLException, InterruptedException {
     List<String> wrongAnswers = new ArrayList<>();
-    for (RunRecord.AnswerSample sample : record.answerSamples()) {
+    for (AnswerSample sample : record.answerSamples()) {
       int maximumLoadCount =
           record.observations().stream()
               .filter(observation -> observation.startNanos() > sample.endNanos())
               .findFirst()
               .orElseThrow()
               .loadCount();
-      var actual = Answers.parseRows(sample.query(), sample.rows());
-      IntFunction<Optional<String>> comparison =
-          loadCount ->
-              Answers.findDifference(
-                  sample.query(),
-                  ReferenceEvaluator.evaluateQuery(dataset, sample.query(), loadCount),
-                  actual);
-      Optional<String> difference = comparison.apply(sample.minimumLoadCount());
-      if (difference.isPresent()
-          && IntStream.rangeClosed(sample.minimumLoadCount() + 1, maximumLoadCount)
-              .mapToObj(comparison)
-              .allMatch(Optional::isPresent)) {
+      int loadCount = sample.minimumLoadCount();
+      Optional<String> difference = oracle.findDifference(sample, loadCount);
+      boolean isWrong = difference.isPresent();
+      while (isWrong && ++loadCount <= maximumLoadCount) {
+        isWrong = oracle.findDifference(sample, loadCount).isPresent();
+      }
+      if (isWrong) {
         wrongAnswers.add(
             "%s%n    with %d loads: %s"
-                .formatted(sample.sql(), sample.minimumLoadCount(), difference.get()));
+                .formatted(sample.sql(), sample.minimumLoadCount(), difference.orElseThrow()));
       }
     }
     return wrongAnswers;

@@ -3,9 +3,8 @@ package dev.skipline.benchmark.driver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import dev.skipline.benchmark.query.SqlRenderer;
-import dev.skipline.benchmark.workload.Workload;
-import dev.skipline.benchmark.workload.WorkloadQuery;
+import dev.skipline.benchmark.workload.Mix;
+import dev.skipline.benchmark.workload.MixQuery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +22,6 @@ final class WorkloadRunner {
   /** One query in this many is sent as EXPLAIN ANALYZE, in place of its plain form. */
   private static final int EXPLAIN_PERIOD = 20;
 
-  private final SqlRenderer renderer = new SqlRenderer();
   private final ConnectionPool connections;
   private final ClusterMonitor monitor;
   private final DatasetLoader loader;
@@ -38,7 +36,7 @@ final class WorkloadRunner {
    * @param loadInterval the time between loads; zero for none
    */
   record Plan(
-      Workload workload,
+      Mix workload,
       Duration duration,
       double rate,
       int clientCount,
@@ -97,8 +95,8 @@ final class WorkloadRunner {
       Plan plan, RunRecord record, long scheduledNanos, AtomicInteger sampleCount) {
     long queryIndex = nextQueryIndex.getAndIncrement();
     int loadCount = monitor.getKnownLoadCount();
-    WorkloadQuery query = plan.workload().createQuery(queryIndex, loadCount);
-    String sql = renderer.renderQuery(query.query(), loader.table());
+    MixQuery query = plan.workload().createMixQuery(queryIndex, loadCount);
+    String sql = query.sql().renderForTable(loader.table());
     boolean isExplained = queryIndex % EXPLAIN_PERIOD == 0;
     // Samples are evenly spaced in time, and chosen before the outcome is known.
     double dueSampleCount =
@@ -118,8 +116,7 @@ final class WorkloadRunner {
       } else if (isSampled) {
         record
             .answerSamples()
-            .add(
-                new RunRecord.AnswerSample(query.query(), sql, loadCount, System.nanoTime(), rows));
+            .add(new RunRecord.AnswerSample(query, sql, loadCount, System.nanoTime(), rows));
       }
     } catch (SQLException failure) {
       error = failure.getSQLState() + " " + failure.getMessage() + "\n    " + sql;

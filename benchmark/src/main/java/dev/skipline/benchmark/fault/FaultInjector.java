@@ -1,19 +1,24 @@
 package dev.skipline.benchmark.fault;
 
+import dev.skipline.benchmark.history.HistoryRecorder;
 import dev.skipline.server.node.Role;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** Injects the faults of one episode, lists them, and lifts them again. */
 final class FaultInjector {
   private final VirtualCluster cluster;
+  private final HistoryRecorder recorder;
   private final SplittableRandom random;
   private final VirtualHost leader;
   private final List<String> faults = new ArrayList<>();
+  private final Set<VirtualHost> disconnectedHosts = new HashSet<>();
   private final List<Action> undoActions = new ArrayList<>();
 
   @FunctionalInterface
@@ -21,14 +26,20 @@ final class FaultInjector {
     void run() throws IOException;
   }
 
-  FaultInjector(VirtualCluster cluster, SplittableRandom random) throws SQLException {
+  FaultInjector(VirtualCluster cluster, HistoryRecorder recorder, SplittableRandom random)
+      throws SQLException {
     this.cluster = cluster;
+    this.recorder = recorder;
     this.random = random;
     leader = cluster.findLeader();
   }
 
   VirtualCluster getCluster() {
     return cluster;
+  }
+
+  HistoryRecorder getRecorder() {
+    return recorder;
   }
 
   /** The catalog leader at the start of the episode. */
@@ -38,6 +49,12 @@ final class FaultInjector {
 
   List<String> listFaults() {
     return faults;
+  }
+
+  /** Returns the indexes of the brokers that were killed or isolated. */
+  List<Integer> listDisconnectedBrokers() {
+    List<VirtualHost> brokers = cluster.listHosts(Role.BROKER);
+    return brokers.stream().filter(disconnectedHosts::contains).map(brokers::indexOf).toList();
   }
 
   void recordFault(String description) {
@@ -65,6 +82,7 @@ final class FaultInjector {
 
   void killHosts(List<VirtualHost> hosts) {
     faults.add("kill " + hosts);
+    disconnectedHosts.addAll(hosts);
     VirtualHost.killProcesses(hosts);
   }
 
@@ -77,6 +95,7 @@ final class FaultInjector {
   /** Drops all packets between {@code hosts} and the other nodes. Clients still reach them. */
   void isolateHosts(List<VirtualHost> hosts) throws IOException {
     faults.add("isolate " + hosts);
+    disconnectedHosts.addAll(hosts);
     List<VirtualHost> others =
         cluster.listHosts().stream().filter(host -> !hosts.contains(host)).toList();
     dropPackets(hosts, others);
@@ -116,6 +135,52 @@ final class FaultInjector {
     }
   }
 
+  void damageAllCopies(Set<String> fileIds) throws IOException {
+    faults.add("damage all copies of " + fileIds.size() + " files");
+    for (VirtualHost host : cluster.listHosts(Role.STORAGE)) {
+      runWhilePaused(host, () -> host.getDisk().damageDataFiles(fileIds, random));
+    }
+  }
+
+  void overwriteDataFiles(VirtualHost host) throws IOException {
+    faults.add("overwrite files of " + host);
+    runWhilePaused(host, () -> host.getDisk().overwriteDataFiles(0.5, random));
+  }
+
+  void exhaustFileDescriptors(VirtualHost host) throws IOException {
+    faults.add("exhaust file descriptors of " + host);
+    String limit = host.limitOpenFiles("3");
+    undoActions.add(() -> host.limitOpenFiles(limit));
+  }
+
+  void swapDisks(VirtualHost first, VirtualHost second) throws IOException {
+    faults.add("swap disks of " + first + " and " + second);
+    VirtualHost.killProcesses(List.of(first, second));
+    first.getDisk().swapContents(second.getDisk());
+    cluster.startHost(first);
+    cluster.startHost(second);
+  }
+
+  /**
+   * Restarts {@code hosts} on empty directories, whose content is lost when the fault is lifted.
+   */
+  void hideVolumes(List<VirtualHost> hosts) throws IOException, InterruptedException {
+    faults.add("hide volumes of " + hosts);
+    VirtualHost.killProcesses(hosts);
+    for (VirtualHost host : hosts) {
+      host.getDisk().mountEmptyVolume();
+      cluster.startHost(host);
+    }
+    undoActions.add(() -> {
+      VirtualHost.killProcesses(hosts);
+      for (VirtualHost host : hosts) {
+        host.getDisk().unmountVolume();
+      }
+    });
+    // The nodes need some seconds to register before loads can reach them.
+    Thread.sleep(10_000);
+  }
+
   void corruptAnyFiles(VirtualHost host) throws IOException {
     faults.add("corrupt any files of " + host);
     restartAfter(host, () -> host.getDisk().damageFiles(".", 0.4, random));
@@ -140,7 +205,7 @@ final class FaultInjector {
   }
 
   /** Ends pauses, partitions, full disks and clock skew. Killed hosts stay down. */
-  void liftFaults() throws IOException {
+  void removeFaults() throws IOException {
     while (!undoActions.isEmpty()) {
       undoActions.removeLast().run();
     }

@@ -69,8 +69,17 @@ public final class FaultsCommand implements Callable<Integer> {
     EventTable table = options.createTable("events");
     try (HistoryFile history = new HistoryFile(historyFile, table)) {
       startAllHosts(cluster);
-      new HistoryRecorder(cluster.listUrls(), table, history, options.getRate())
-          .recordDuring(_ -> runRounds(cluster, history));
+      HistoryRecorder recorder =
+          new HistoryRecorder(cluster.listUrls(), table, history, options.getRate());
+      recorder.recordDuring(
+          _ -> runRounds(cluster, recorder, history),
+          _ -> recorder.cycleLearning(),
+          recorder::runReports);
+      try {
+        cluster.awaitZoneSpread();
+      } catch (TimeoutException failure) {
+        history.appendViolation("placement: " + failure.getMessage());
+      }
       try {
         cluster.awaitGarbageCollection();
       } catch (TimeoutException failure) {
@@ -106,7 +115,7 @@ public final class FaultsCommand implements Callable<Integer> {
     return new ProcessBuilder(command).inheritIO().start().waitFor();
   }
 
-  private void runRounds(VirtualCluster cluster, HistoryFile history)
+  private void runRounds(VirtualCluster cluster, HistoryRecorder recorder, HistoryFile history)
       throws IOException, SQLException, InterruptedException {
     SplittableRandom random = new SplittableRandom(options.getSeed());
     for (int round = 0; round < roundCount; round++) {
@@ -118,7 +127,7 @@ public final class FaultsCommand implements Callable<Integer> {
       cluster.backUpCatalog();
       Collections.shuffle(scenarios, random);
       for (Scenario scenario : scenarios) {
-        FaultInjector injector = new FaultInjector(cluster, random.split());
+        FaultInjector injector = new FaultInjector(cluster, recorder, random.split());
         try {
           runEpisode(scenario, injector, history);
         } catch (TimeoutException failure) {
@@ -137,7 +146,7 @@ public final class FaultsCommand implements Callable<Integer> {
     Thread.sleep(Duration.ofSeconds(1));
     scenario.injectFaults(injector);
     injector.runTraffic();
-    injector.liftFaults();
+    injector.removeFaults();
     for (VirtualHost host : injector.getCluster().listHosts()) {
       if (host.hasCrashed()) {
         history.appendViolation("recovery: " + host + " exited during " + injector.listFaults());
@@ -152,7 +161,8 @@ public final class FaultsCommand implements Callable<Integer> {
             history.getMicros(),
             scenario.toString(),
             injector.listFaults(),
-            scenario.requiresAvailability()));
+            scenario.requiresAvailability(),
+            injector.listDisconnectedBrokers()));
     System.out.printf(
         "%6.0f s %s %s: recovered in %.1f s%n",
         startMicros / 1e6,

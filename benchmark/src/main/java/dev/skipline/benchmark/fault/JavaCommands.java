@@ -1,6 +1,6 @@
 package dev.skipline.benchmark.fault;
 
-import dev.skipline.server.local.JvmOptions;
+import dev.skipline.cli.local.JvmOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

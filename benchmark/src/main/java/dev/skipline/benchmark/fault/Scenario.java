@@ -26,19 +26,26 @@ enum Scenario {
   PARTITION_STORAGE_NODES(true),
   WIPE_AND_ROLL_BACK_STORAGE(true),
   CORRUPT_STORAGE(true),
+  /** Intact files are copied over other files. */
+  OVERWRITE_STORAGE_FILES(true),
+  EXHAUST_FILE_DESCRIPTORS(true),
+  /** Two nodes of one zone restart at each other's addresses. */
+  SWAP_STORAGE_ADDRESSES(true),
+  /** All storage nodes run on empty mount points until their volumes return. */
+  HIDE_STORAGE_VOLUMES(false),
   FILL_STORAGE_DISKS(true),
   SKEW_CLOCKS(true),
   /** A node joins and receives its share of the files; then another is drained. */
   REPLACE_STORAGE_NODE(true),
   /** As above, while the draining node and the leader die and the new node is paused. */
   INTERRUPT_DRAIN(true),
-  PAUSE_LEADER(false),
+  PAUSE_LEADER(true),
   /** Some chunks have no reachable copy. */
   KILL_MOST_STORAGE_NODES(false),
-  KILL_BROKER(false),
+  KILL_BROKER(true),
   KILL_ALL(false),
-  ISOLATE_LEADER_AND_BROKER(false),
-  ISOLATE_ZONE(false),
+  ISOLATE_LEADER_AND_BROKER(true),
+  ISOLATE_ZONE(true),
   PARTITION_ONE_WAY(false),
   WIPE_CATALOG_MEMBER(false),
   ROLL_BACK_CATALOG_MEMBER(false),
@@ -48,10 +55,18 @@ enum Scenario {
   ROLL_BACK_WHOLE_CATALOG(false),
   /** All catalog disks are lost, and an operator restores the catalog. */
   RESTORE_CATALOG(false),
+  /** After a restore, a member returns with its disk from before it, and the leader dies. */
+  ROLL_BACK_ACROSS_RESTORE(false),
+  /** The other members must elect a leader while their disks are full. */
+  ELECT_ON_FULL_DISKS(false),
   CORRUPT_METADATA(false),
   FILL_CATALOG_DISK(false),
+  /** Every copy of the learned files is damaged. They can be computed again, so no query fails. */
+  LOSE_LEARNED_FILES(true),
   /** Three faults of different kinds on any nodes, a few seconds apart. */
-  MIXED(false);
+  MIXED(false),
+  /** A storage node and the leader die during a backup, and another node pauses in its restore. */
+  BACK_UP_AND_RESTORE(true);
 
   private final boolean requiresAvailability;
 
@@ -59,7 +74,7 @@ enum Scenario {
     this.requiresAvailability = requiresAvailability;
   }
 
-  /** Whether every query must succeed during the scenario. */
+  /** Whether every query must succeed, except on a broker that is killed or isolated. */
   boolean requiresAvailability() {
     return requiresAvailability;
   }
@@ -96,6 +111,24 @@ enum Scenario {
         injector.corruptDataFiles(pair.getFirst());
         injector.corruptDataFiles(pair.getLast());
       }
+      case OVERWRITE_STORAGE_FILES -> {
+        injector.overwriteDataFiles(pair.getFirst());
+        injector.overwriteDataFiles(pair.getLast());
+      }
+      case EXHAUST_FILE_DESCRIPTORS -> {
+        injector.exhaustFileDescriptors(pair.getFirst());
+        injector.exhaustFileDescriptors(pair.getLast());
+      }
+      case SWAP_STORAGE_ADDRESSES -> {
+        List<VirtualHost> zoneHosts =
+            injector.sampleElements(
+                cluster.listHosts(STORAGE).stream()
+                    .filter(host -> host.getZone().equals(pair.getFirst().getZone()))
+                    .toList(),
+                2);
+        injector.swapDisks(zoneHosts.getFirst(), zoneHosts.getLast());
+      }
+      case HIDE_STORAGE_VOLUMES -> injector.hideVolumes(cluster.listHosts(STORAGE));
       case FILL_STORAGE_DISKS -> {
         for (VirtualHost host :
             injector.sampleHosts(STORAGE, injector.sampleElements(List.of(2, 4), 1).getFirst())) {
@@ -120,7 +153,7 @@ enum Scenario {
         if (this == INTERRUPT_DRAIN) {
           injector.killHosts(List.of(pair.getFirst(), leader));
           injector.runTraffic();
-          injector.liftFaults();
+          injector.removeFaults();
         }
         cluster.removeDrainedHost(pair.getFirst());
       }
@@ -129,14 +162,30 @@ enum Scenario {
         for (VirtualHost member : cluster.listHosts(CATALOG)) {
           injector.rollBackDisk(member);
         }
-      }
-      case RESTORE_CATALOG -> {
-        injector.killHosts(cluster.listHosts(CATALOG));
-        for (VirtualHost member : cluster.listHosts(CATALOG)) {
-          injector.wipeDisk(member);
+        if (cluster.areCatalogSnapshotsFromBeforeRestore()) {
+          injector.recordFault("the disks are from before a restore, so an operator restores");
+          injector.runTraffic();
+          cluster.restoreCatalog(false);
         }
+      }
+      case RESTORE_CATALOG -> restoreCatalog(injector);
+      case ROLL_BACK_ACROSS_RESTORE -> {
+        List<VirtualHost> members = injector.sampleHosts(CATALOG, 2);
+        for (VirtualHost member : members) {
+          FaultInjector.takeSnapshot(member);
+        }
+        restoreCatalog(injector);
+        VirtualHost newLeader = cluster.findLeader();
+        injector.rollBackDisk(
+            members.getFirst().equals(newLeader) ? members.getLast() : members.getFirst());
         injector.runTraffic();
-        cluster.restoreCatalog(injector.sampleElements(List.of(true, false), 1).getFirst());
+        injector.killHosts(List.of(newLeader));
+      }
+      case ELECT_ON_FULL_DISKS -> {
+        for (VirtualHost member : cluster.listHosts(CATALOG)) {
+          injector.fillDisk(member);
+        }
+        injector.killHosts(List.of(leader));
       }
       case PAUSE_LEADER -> injector.pauseHost(leader);
       case KILL_MOST_STORAGE_NODES -> injector.killHosts(injector.sampleHosts(STORAGE, 5));
@@ -170,8 +219,21 @@ enum Scenario {
         injector.fillDisk(leader);
         injector.fillDisk(injector.sampleHost(BROKER));
       }
+      case LOSE_LEARNED_FILES -> injector.damageAllCopies(cluster.awaitLearnedFiles());
+      case BACK_UP_AND_RESTORE -> BackupEpisode.injectFaults(injector);
       case MIXED -> injectMixedFaults(injector);
     }
+  }
+
+  private static void restoreCatalog(FaultInjector injector)
+      throws IOException, InterruptedException, TimeoutException {
+    VirtualCluster cluster = injector.getCluster();
+    injector.killHosts(cluster.listHosts(CATALOG));
+    for (VirtualHost member : cluster.listHosts(CATALOG)) {
+      injector.wipeDisk(member);
+    }
+    injector.runTraffic();
+    cluster.restoreCatalog(injector.sampleElements(List.of(true, false), 1).getFirst());
   }
 
   private static void rollBackQuorum(FaultInjector injector)
@@ -185,7 +247,7 @@ enum Scenario {
     injector.runTraffic();
     injector.killHosts(List.of(injector.getLeader()));
     injector.rollBackDisk(followers.getLast());
-    injector.liftFaults();
+    injector.removeFaults();
     injector.runTraffic();
   }
 

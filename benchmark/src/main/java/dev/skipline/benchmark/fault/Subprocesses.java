@@ -10,13 +10,17 @@ import java.util.stream.Stream;
 public final class Subprocesses {
   private Subprocesses() {}
 
-  /** Runs a program to completion; a non-zero exit status is an IOException with its output. */
-  public static void runProgram(Object... arguments) throws IOException {
+  /**
+   * Runs a program and returns its output; a non-zero exit status is an IOException with its
+   * output.
+   */
+  public static String runProgram(Object... arguments) throws IOException {
     List<String> command = Stream.of(arguments).map(Object::toString).toList();
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     if (process.onExit().join().exitValue() != 0) {
       throw new IOException(String.join(" ", command) + " failed: " + output.strip());
     }
+    return output;
   }
 }

@@ -4,9 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
 import dev.skipline.benchmark.driver.ConnectionPool;
-import dev.skipline.server.Main;
-import dev.skipline.server.client.ConnectionUrl;
+import dev.skipline.cli.Main;
+import dev.skipline.cli.client.ConnectionUrl;
 import dev.skipline.server.node.Role;
 import dev.skipline.server.node.ServerCommand;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +33,13 @@ import org.jspecify.annotations.Nullable;
 /** Three catalog members, two brokers and, at first, six storage nodes on virtual hosts. */
 final class VirtualCluster {
   static final int SQL_PORT = 5433;
+
+  /** A part's ID is that of its manifest. */
+  private static final String LIVE_FILES = "SELECT part_id, segment_id FROM system.segments";
+
+  private static final String LIVE_AND_RETAINED_FILES =
+      LIVE_FILES + " UNION ALL SELECT file_id, file_id FROM system.retained_files";
+
   private static final int REPLICA_COUNT = 3;
   private static final int INITIAL_STORAGE_HOST_COUNT = 6;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(3);
@@ -47,6 +56,8 @@ final class VirtualCluster {
   private interface Condition {
     Optional<String> findProblem() throws IOException, SQLException;
   }
+
+  private long lastRestoreNanos = System.nanoTime();
 
   VirtualCluster(Path outputDirectory) throws IOException {
     this.outputDirectory = outputDirectory;
@@ -142,22 +153,41 @@ final class VirtualCluster {
           usesBackup ? new String[] {"restore", getBackupFile()} : new String[] {"restore"});
       return Optional.empty();
     });
+    lastRestoreNanos = System.nanoTime();
+  }
+
+  /** Returns whether no catalog member's snapshot knows the incarnation of the storage nodes. */
+  boolean areCatalogSnapshotsFromBeforeRestore() {
+    return listHosts(Role.CATALOG).stream()
+        .allMatch(member -> member.getDisk().isSnapshotOlderThan(lastRestoreNanos));
   }
 
   private String getBackupFile() {
     return outputDirectory.resolve("catalog-backup").toString();
   }
 
+  /** Runs a subcommand of {@code backup} on a directory that all hosts share. */
+  String runBackupCommand(String subcommand, String... options) throws IOException {
+    List<String> arguments =
+        new ArrayList<>(List.of(subcommand, outputDirectory.resolve("backups").toString()));
+    Collections.addAll(arguments, options);
+    return runCommand("backup", arguments);
+  }
+
   private void runAdminCommand(String... arguments) throws IOException {
+    runCommand("admin", List.of(arguments));
+  }
+
+  private String runCommand(String name, List<String> arguments) throws IOException {
     Path secretFile = Files.writeString(outputDirectory.resolve("secret"), secret);
     List<String> command =
         JavaCommands.buildCommand(
             List.of("-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"), Main.class);
-    command.add("admin");
-    Collections.addAll(command, arguments);
+    command.add(name);
+    command.addAll(arguments);
     Collections.addAll(
         command, "--catalog=" + getCatalogAddresses(), "--secret-file=" + secretFile);
-    Subprocesses.runProgram(command.toArray());
+    return Subprocesses.runProgram(command.toArray());
   }
 
   VirtualHost findLeader() throws SQLException {
@@ -183,13 +213,53 @@ final class VirtualCluster {
         findRecoveryProblem(hosts.stream().filter(host -> !absentHosts.contains(host)).toList()));
   }
 
-  /** Waits until the disks hold only live files. No client may be writing. */
-  void awaitGarbageCollection() throws InterruptedException, TimeoutException {
+  /** Waits until learned rollups or indexes have segments, and returns their IDs. */
+  Set<String> awaitLearnedFiles() throws InterruptedException, TimeoutException {
+    Set<String> fileIds = new HashSet<>();
     waitUntil(() -> {
-      Multiset<String> copies = countIntactCopies(hosts);
-      copies.removeAll(listLiveFileIds());
-      return copies.isEmpty() ? Optional.empty() : Optional.of("unused files remain: " + copies);
+      fileIds.addAll(
+          listFileIds(
+              "SELECT segment_id FROM system.segments WHERE projection_name LIKE 'learned\\_%'"));
+      return fileIds.isEmpty() ? Optional.of("nothing has been learned") : Optional.empty();
     });
+    return fileIds;
+  }
+
+  /** Waits until each of the three zones has an intact copy of every live or retained file. */
+  void awaitZoneSpread() throws InterruptedException, TimeoutException {
+    var hostsByZone = hosts.stream().collect(Collectors.groupingBy(VirtualHost::getZone));
+    waitUntil(() -> {
+      Set<String> fileIds = listFileIds(LIVE_AND_RETAINED_FILES);
+      for (var zone : hostsByZone.entrySet()) {
+        Set<String> missingIds =
+            Sets.difference(fileIds, countIntactCopies(zone.getValue()).elementSet());
+        if (!missingIds.isEmpty()) {
+          return Optional.of(zone.getKey() + " has no intact copy of the files " + missingIds);
+        }
+      }
+      return Optional.empty();
+    });
+  }
+
+  /**
+   * Waits until the disks hold only live and retained files, and after a purge of all removals only
+   * live files. No client may be writing.
+   */
+  void awaitGarbageCollection() throws InterruptedException, TimeoutException {
+    waitUntil(() -> findUnusedFiles(LIVE_AND_RETAINED_FILES));
+    waitUntil(() -> {
+      ConnectionUrl url = listUrls().getFirst();
+      for (var removal : executeSql(url, "SELECT removal_id FROM system.removals")) {
+        executeSql(url, "PURGE REMOVAL " + removal.getFirst());
+      }
+      return findUnusedFiles(LIVE_FILES);
+    });
+  }
+
+  private Optional<String> findUnusedFiles(String usedFilesQuery) throws IOException, SQLException {
+    Multiset<String> copies = countIntactCopies(hosts);
+    copies.removeAll(listFileIds(usedFilesQuery));
+    return copies.isEmpty() ? Optional.empty() : Optional.of("unused files remain: " + copies);
   }
 
   private void waitUntil(Condition condition) throws InterruptedException, TimeoutException {
@@ -227,18 +297,16 @@ final class VirtualCluster {
         return Optional.of("the catalog reports these nodes as serving: " + nodes);
       }
     }
-    Set<String> liveFileIds = listLiveFileIds();
+    Set<String> fileIds = listFileIds(LIVE_AND_RETAINED_FILES);
     Multiset<String> copies = countIntactCopies(presentHosts);
-    return liveFileIds.stream()
+    return fileIds.stream()
         .filter(id -> copies.count(id) < REPLICA_COUNT)
         .findAny()
         .map(id -> "file " + id + " has " + copies.count(id) + " intact copies");
   }
 
-  /** A part's ID is that of its manifest. */
-  private Set<String> listLiveFileIds() throws SQLException {
-    return executeSql(listUrls().getFirst(), "SELECT part_id, segment_id FROM system.segments")
-        .stream()
+  private Set<String> listFileIds(String query) throws SQLException {
+    return executeSql(listUrls().getFirst(), query).stream()
         .flatMap(List::stream)
         .map(Objects::requireNonNull)
         .collect(Collectors.toSet());

@@ -2,7 +2,7 @@ package dev.skipline.benchmark.fault;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skipline.server.Main;
+import dev.skipline.cli.Main;
 import dev.skipline.server.node.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -130,6 +130,16 @@ final class VirtualHost {
     if (process != null && process.isAlive()) {
       Subprocesses.runProgram("sh", "-c", "kill -" + signal + " " + process.pid());
     }
+  }
+
+  /** Sets the soft limit of the process's open files, and returns the previous one. */
+  String limitOpenFiles(String limit) throws IOException {
+    if (process == null || !process.isAlive()) {
+      return limit;
+    }
+    String limits = Files.readString(Path.of("/proc", Long.toString(process.pid()), "limits"));
+    Subprocesses.runProgram("prlimit", "--pid", process.pid(), "--nofile=" + limit + ":");
+    return limits.replaceFirst("(?s).*Max open files +(\\w+).*", "$1");
   }
 
   /** Shifts the wall clock within a second; the monotonic clock is unaffected. */

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +30,7 @@ final class ActivityMonitor {
   private final ClientContext context;
   private final String tableCondition;
   private final Map<Feature, Long> counts = new EnumMap<>(Feature.class);
-  private final Map<Integer, Set<List<@Nullable String>>> queriesByBroker = new HashMap<>();
+  private final Set<List<@Nullable String>> countedQueries = new HashSet<>();
   private final Set<String> compactedPartIds = new HashSet<>();
   private Map<String, String> nodeStates = Map.of();
   private Map<String, String> replicasBySegment = Map.of();
@@ -49,8 +48,8 @@ final class ActivityMonitor {
       try (Connection connection = context.openConnection(index % brokerCount)) {
         samplePlacement(connection);
         sampleRewrites(connection);
-        if (index / brokerCount % SAMPLES_PER_QUERY_SAMPLE == 0) {
-          sampleQueries(connection, index % brokerCount);
+        if (index % SAMPLES_PER_QUERY_SAMPLE == 0) {
+          sampleQueries(connection);
         }
       } catch (SQLException _) {
         continue; // The broker or the catalog is down.
@@ -62,7 +61,7 @@ final class ActivityMonitor {
     }
   }
 
-  private void sampleQueries(Connection connection, int broker) throws SQLException {
+  private void sampleQueries(Connection connection) throws SQLException {
     String conditions =
         QUERY_FEATURES.stream().map(Feature::getQueryCondition).collect(Collectors.joining(", "));
     Set<List<@Nullable String>> queries =
@@ -71,12 +70,12 @@ final class ActivityMonitor {
                 connection,
                 "SELECT %s, pid, start_time FROM system.queries WHERE state = 'finished' AND query LIKE 'SELECT load_version()%% FROM %s WHERE%%'"
                     .formatted(conditions, context.table().name())));
-    for (var query : Sets.difference(queries, queriesByBroker.getOrDefault(broker, Set.of()))) {
+    for (var query : Sets.difference(queries, countedQueries)) {
       for (int column = 0; column < QUERY_FEATURES.size(); column++) {
         addCount(QUERY_FEATURES.get(column), "t".equals(query.get(column)) ? 1 : 0);
       }
     }
-    queriesByBroker.put(broker, queries);
+    countedQueries.addAll(queries);
   }
 
   private void sampleRewrites(Connection connection) throws SQLException {

@@ -1,10 +1,12 @@
 package dev.skipline.benchmark.history;
 
-import dev.skipline.server.client.ConnectionUrl;
+import dev.skipline.cli.client.ConnectionUrl;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,6 +25,15 @@ record ClientContext(
     properties.setProperty("socketTimeout", "60");
     properties.setProperty("binaryTransfer", "false");
     return urls.get(broker).connect(properties);
+  }
+
+  /** Returns a context whose clients stop after {@code timeout}, even if these have stopped. */
+  ClientContext withTimeout(Duration timeout) {
+    CountDownLatch timeoutSignal = new CountDownLatch(1);
+    CompletableFuture.delayedExecutor(timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(timeoutSignal::countDown);
+    return new ClientContext(
+        urls, table, history, nextLoadNumber, multiConnectionLoadCount, timeoutSignal);
   }
 
   /** Waits for {@code millis}; returns false as soon as the clients are to stop. */

@@ -6,16 +6,19 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A query on the event table. Its first output column is the load version that it read. */
@@ -23,8 +26,11 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
   private static final int SITE_RANGE_WIDTH = 40;
   private static final int TOP_ROW_COUNT = 10;
   private static final int SAMPLED_GROUP_COUNT = 2000;
+  private static final int SKIPPED_ROW_COUNT = 50;
   private static final int DEVICE_MODULUS = 130_000;
   private static final long QUOTIENT_DIVIDEND = 1L << 44;
+  private static final long AMOUNT_STEP = 1L << 32;
+  private static final int LOCAL_OFFSET_SECONDS = 19_800;
   private static final List<Shape> SMALL_SHAPES =
       List.copyOf(EnumSet.range(Shape.TOTALS, Shape.ALL_ROWS));
 
@@ -64,7 +70,19 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
     SAMPLED_DEVICES,
     /** Likewise for remainders of the device, which every node's partial aggregate repeats. */
     SAMPLED_REMAINDERS,
-    DISTINCT_DEVICES
+    DISTINCT_DEVICES,
+    /** The rows whose amount is at least {@code key} steps, which bins of the amount serve. */
+    LARGE_AMOUNTS_BY_CATEGORY,
+    /** Hours of a zone with an offset of five and a half hours. */
+    BY_LOCAL_HOUR,
+    /** A set and a histogram. */
+    ACCOUNTS_AND_MEDIAN_SITE,
+    /** Totals of the rows with a greater amount than their account's previous one: a window. */
+    RISING_AMOUNTS,
+    /** Totals of the pairs of rows of one account and category: a partitioned join. */
+    ACCOUNT_PAIRS,
+    /** Totals of all but the rows with the least tokens: a sort by range. */
+    LATER_TOKENS
   }
 
   /** Totals of each load's retained rows. */
@@ -93,6 +111,42 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
         Selection.ALL,
         0,
         shape);
+  }
+
+  /** Draws a query with new literals, over the days that still receive loads or over all days. */
+  static EventQuery sampleReport(EventTable table, SplittableRandom random) {
+    long fromSecond =
+        (random.nextInt(6) == 0 ? table.getOldestSecond() : table.startSecond() - 3600)
+            + random.nextInt(5400);
+    long category = random.nextInt(EventTable.CATEGORY_COUNT);
+    long toSecond = table.getEndSecond();
+    return switch (random.nextInt(3)) {
+      case 0 ->
+          new EventQuery(
+              fromSecond,
+              toSecond,
+              Selection.ALL,
+              random.nextInt(16),
+              Shape.LARGE_AMOUNTS_BY_CATEGORY);
+      case 1 ->
+          new EventQuery(fromSecond, toSecond, Selection.CATEGORY, category, Shape.BY_LOCAL_HOUR);
+      default ->
+          new EventQuery(
+              fromSecond, toSecond, Selection.CATEGORY, category, Shape.ACCOUNTS_AND_MEDIAN_SITE);
+    };
+  }
+
+  /** Draws a query of a day whose operators exchange rows if they run on the storage nodes. */
+  static EventQuery sampleExchange(EventTable table, SplittableRandom random) {
+    long from =
+        table.startSecond() + random.nextInt((EventTable.DAY_COUNT - 1) * EventTable.DAY_SECONDS);
+    List<Shape> shapes = List.of(Shape.RISING_AMOUNTS, Shape.ACCOUNT_PAIRS, Shape.LATER_TOKENS);
+    return new EventQuery(
+        from,
+        from + EventTable.DAY_SECONDS,
+        Selection.ALL,
+        0,
+        shapes.get(random.nextInt(shapes.size())));
   }
 
   /** Draws a query; a token comes from a recent one of loads [0, loadCount). */
@@ -189,6 +243,23 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
           case SAMPLED_DEVICES -> "device" + sampledGroups;
           case SAMPLED_REMAINDERS -> "device % " + DEVICE_MODULUS + sampledGroups;
           case DISTINCT_DEVICES -> "count(DISTINCT device)" + source;
+          case RISING_AMOUNTS ->
+              "count(*), coalesce(sum(amount), 0) FROM (SELECT amount, lag(amount) OVER (PARTITION BY account ORDER BY token) previous%s) w WHERE amount > previous"
+                  .formatted(source);
+          case ACCOUNT_PAIRS ->
+              "count(*), coalesce(sum(a.amount), 0) FROM (SELECT *%s) a JOIN (SELECT *%s) b ON a.account = b.account AND a.category = b.category AND a.token < b.token"
+                  .formatted(source, source);
+          case LATER_TOKENS ->
+              "count(*), coalesce(sum(amount), 0) FROM (SELECT amount%s ORDER BY token OFFSET %d) s"
+                  .formatted(source, SKIPPED_ROW_COUNT);
+          case LARGE_AMOUNTS_BY_CATEGORY ->
+              "category, " + totals + " AND amount >= " + key * AMOUNT_STEP + " GROUP BY 2";
+          case BY_LOCAL_HOUR ->
+              "extract(hour FROM event_time AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Kolkata')::integer, "
+                  + totals
+                  + " GROUP BY 2";
+          case ACCOUNTS_AND_MEDIAN_SITE ->
+              "count(DISTINCT account), percentile_disc(0.5) WITHIN GROUP (ORDER BY site)" + source;
         };
   }
 
@@ -212,6 +283,29 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
               .map(Row::toCsv)
               .toList();
       case ALL_ROWS -> matches.map(Row::toCsv).toList();
+      case RISING_AMOUNTS ->
+          List.of(
+              formatTotals(
+                  groupByToken(matches, Row::account)
+                      .flatMap(rows ->
+                          IntStream.range(1, rows.size())
+                              .filter(
+                                  index -> rows.get(index).amount() > rows.get(index - 1).amount())
+                              .mapToObj(rows::get))));
+      case ACCOUNT_PAIRS ->
+          List.of(
+              formatTotals(
+                  groupByToken(matches, row -> List.of(row.account(), row.category()))
+                      .flatMap(rows ->
+                          IntStream.range(0, rows.size())
+                              .boxed()
+                              .flatMap(index ->
+                                  Collections.nCopies(rows.size() - 1 - index, rows.get(index))
+                                      .stream()))));
+      case LATER_TOKENS ->
+          List.of(
+              formatTotals(
+                  matches.sorted(Comparator.comparingLong(Row::token)).skip(SKIPPED_ROW_COUNT)));
       case EXTREMES_BY_CATEGORY ->
           selectGroups(matches.toList(), Row::category, Long::sum, EventTable.CATEGORY_COUNT);
       case TOP_QUOTIENTS ->
@@ -231,7 +325,32 @@ record EventQuery(long fromSecond, long toSecond, Selection selection, long key,
               SAMPLED_GROUP_COUNT);
       case DISTINCT_DEVICES ->
           List.of(Integer.toString(LongOpenHashSet.toSet(matches.mapToLong(Row::device)).size()));
+      case LARGE_AMOUNTS_BY_CATEGORY ->
+          groupRows(
+              matches.filter(row -> row.amount() >= key * AMOUNT_STEP),
+              Row::category,
+              category -> "c" + category);
+      case BY_LOCAL_HOUR ->
+          groupRows(
+              matches, row -> (row.second() + LOCAL_OFFSET_SECONDS) / 3600 % 24, Long::toString);
+      case ACCOUNTS_AND_MEDIAN_SITE -> List.of(formatAccountsAndMedian(matches.toList()));
     };
+  }
+
+  private static String formatAccountsAndMedian(List<Row> rows) {
+    int[] sites = rows.stream().mapToInt(Row::site).sorted().toArray();
+    return rows.stream().mapToInt(Row::account).distinct().count()
+        + ","
+        + (sites.length == 0 ? "null" : Integer.toString(sites[(sites.length - 1) / 2]));
+  }
+
+  /** Returns the rows of each key in the order of their tokens. */
+  private static Stream<List<Row>> groupByToken(Stream<Row> rows, Function<Row, Object> key) {
+    return rows
+        .sorted(Comparator.comparingLong(Row::token))
+        .collect(Collectors.groupingBy(key))
+        .values()
+        .stream();
   }
 
   /** Returns the {@code limit} groups for which {@code aggregate} of the amounts is greatest. */

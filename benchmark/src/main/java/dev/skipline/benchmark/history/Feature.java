@@ -8,6 +8,9 @@ public enum Feature {
   // Successful queries of the recording clients, from system.queries.
   INDEX_QUERIES("projections LIKE '%\\_by\\_%'"),
   ROLLUP_QUERIES("projections LIKE '%\\_hourly%' OR projections LIKE '%\\_daily%'"),
+  LEARNED_ROLLUP_QUERIES("projections LIKE '%learned\\_%'"),
+  DERIVED_KEY_QUERIES("projections LIKE '%learned\\_%' AND query LIKE '%amount >=%'"),
+  LEARNED_SET_QUERIES("projections LIKE '%learned\\_%' AND query LIKE '%percentile_disc%'"),
   CACHED_QUERIES("cache_hits > 0"),
   SHARED_CACHE_QUERIES("shared_cache_hits > 0"),
   WHOLE_HOUR_CACHE_QUERIES("cache_hits > 0 AND query LIKE '%substring(category%'"),
@@ -16,6 +19,9 @@ public enum Feature {
   BOUNDED_TOP_QUERIES("bounded_top_groups > 0"),
   DISTRIBUTED_MERGES("merge_partitions > 0"),
   COMBINED_GROUPINGS("combined_partials > 0"),
+  DISTRIBUTED_JOINS("exchange_tasks > 0 AND query LIKE '% JOIN %'"),
+  DISTRIBUTED_WINDOWS("exchange_tasks > 0 AND query LIKE '% OVER %'"),
+  DISTRIBUTED_SORTS("exchange_tasks > 0 AND query LIKE '% OFFSET %'"),
 
   // Changes between samples of the other system tables.
   COMPACTED_PARTS(null),

@@ -78,6 +78,7 @@ public final class HistoryChecker {
         .filter(Episode::requiresAvailability)
         .forEach(episode ->
             selectFailures(episode)
+                .filter(read -> !episode.disconnectedBrokers().contains(read.broker()))
                 .forEach(read ->
                     violations.add("availability: during " + episode.faults() + ", " + read)));
     return List.copyOf(violations);

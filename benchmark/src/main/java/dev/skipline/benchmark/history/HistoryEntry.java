@@ -71,6 +71,7 @@ public sealed interface HistoryEntry {
    *
    * @param endMicros when the faults were lifted
    * @param requiresAvailability whether every query in this interval must succeed
+   * @param disconnectedBrokers the indexes of the brokers whose queries may fail nevertheless
    */
   record Episode(
       long startMicros,
@@ -78,7 +79,8 @@ public sealed interface HistoryEntry {
       long recoveredMicros,
       String scenario,
       List<String> faults,
-      boolean requiresAvailability)
+      boolean requiresAvailability,
+      List<Integer> disconnectedBrokers)
       implements HistoryEntry {}
 
   /** A violation that is evident without the rest of the history. */

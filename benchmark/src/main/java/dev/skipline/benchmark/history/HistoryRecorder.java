@@ -5,11 +5,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 import dev.skipline.benchmark.data.RandomBits;
 import dev.skipline.benchmark.driver.ConnectionPool;
 import dev.skipline.benchmark.driver.Workers;
-import dev.skipline.server.client.ConnectionUrl;
+import dev.skipline.cli.client.ConnectionUrl;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
@@ -23,7 +26,14 @@ public final class HistoryRecorder {
   private static final int MAX_WRITE_PAUSE_MILLIS = 1200;
   private static final int SCHEMA_CHANGE_PAUSE_MILLIS = 8000;
   private static final int BULK_REPLACEMENT_PAUSE_MILLIS = 20_000;
+  private static final int LEARNING_ON_MILLIS = 40_000;
+  private static final int LEARNING_OFF_MILLIS = 20_000;
+  private static final int QUERIES_PER_REPORT = 40;
   private static final int QUERIES_PER_LARGE_GROUPING = 300;
+  private static final int MAX_EXCHANGE_PAUSE_MILLIS = 1500;
+
+  /** As long as the {@code load} command retries. */
+  private static final Duration FINAL_LOAD_TIMEOUT = Duration.ofSeconds(30);
 
   private final ClientContext context;
   private final int queriesPerSecond;
@@ -39,12 +49,16 @@ public final class HistoryRecorder {
 
   /**
    * Creates the table with its bulk loads, and records traffic until {@code foreground} returns.
-   * Then every broker must answer a full scan, which shows that every acknowledged load is still
-   * there.
+   * Then one more load must succeed, and every broker must answer a full scan, which shows that
+   * every acknowledged load is still there.
    */
-  public void recordDuring(Workers.Task foreground)
+  public void recordDuring(Workers.Task foreground, Workers.Task... extraClients)
       throws IOException, SQLException, InterruptedException {
+    RestoringClient restorer = new RestoringClient(context, createRandom(-2));
+    ChangingClient changer = new ChangingClient(context, createRandom(-5));
     try (var connection = context.openConnection(0)) {
+      restorer.createTable(connection);
+      changer.createTable(connection);
       for (String statement : context.table().renderDdl()) {
         ConnectionPool.executeSql(connection, statement);
       }
@@ -60,7 +74,11 @@ public final class HistoryRecorder {
         List.of(
             this::runLargeGroupings,
             _ -> replaceBulkLoads(bulkLoader),
-            _ -> new ActivityMonitor(context).recordActivity()));
+            _ -> new ActivityMonitor(context).recordActivity(),
+            _ -> restorer.runWrites(),
+            _ -> changer.runChanges()));
+    tasks.addAll(List.of(extraClients));
+    tasks.add(this::runExchanges);
     Workers.runTasks(
         tasks.size(),
         tasks.size(),
@@ -71,6 +89,10 @@ public final class HistoryRecorder {
             context.stopSignal().countDown();
           }
         });
+    if (!new WritingClient(context.withTimeout(FINAL_LOAD_TIMEOUT), createRandom(-4))
+        .runLoad(context.nextLoadNumber().getAndIncrement(), null)) {
+      context.history().appendViolation("recovery: the final load was not acknowledged");
+    }
     try (ReadingClient client = new ReadingClient(context)) {
       for (int broker = 0; broker < context.urls().size(); broker++) {
         if (!client.runQuery(
@@ -79,6 +101,70 @@ public final class HistoryRecorder {
         }
       }
     }
+  }
+
+  /**
+   * Makes the cluster learn from this small table, and drop what it has learned once a minute, so
+   * that faults also meet the caches and scans that rollups replace. It changes cluster settings.
+   */
+  public void cycleLearning() throws IOException, InterruptedException {
+    WritingClient client = new WritingClient(context, createRandom(-3));
+    long thresholdRows = (long) EventTable.BULK_DAY_AGES.size() * context.table().bulkRowCount();
+    boolean isLearning = false;
+    do {
+      isLearning = !isLearning;
+      for (String setting :
+          List.of(
+              "threshold_rows = " + thresholdRows, "budget_percent = " + (isLearning ? 45 : 0))) {
+        String statement = "ALTER SYSTEM SET skipline.learning_" + setting;
+        client.sendRequest(
+            statement, false, connection -> ConnectionPool.executeSql(connection, statement));
+      }
+    } while (context.continueAfter(isLearning ? LEARNING_ON_MILLIS : LEARNING_OFF_MILLIS));
+  }
+
+  public String getTableName() {
+    return context.table().name();
+  }
+
+  public long getMicros() {
+    return context.history().getMicros();
+  }
+
+  /**
+   * Records the rows of a restored table as a read of {@code version} of the event table between
+   * the two times, and drops it.
+   */
+  public void recordCopy(String copyName, long version, long startMicros, long endMicros)
+      throws IOException, SQLException {
+    EventQuery query = EventQuery.ofRetainedRows(context.table());
+    List<String> rows = new ArrayList<>();
+    try (var connection = context.openConnection(0);
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET " + ReadingClient.FULL_SCAN);
+      ReadingClient.readRows(
+          statement.executeQuery(query.renderSql(copyName)), new HashSet<>(), rows);
+      statement.execute("DROP TABLE " + copyName);
+    }
+    context
+        .history()
+        .appendEntry(
+            new HistoryEntry.Read(
+                startMicros,
+                endMicros,
+                0,
+                ReadingClient.FULL_SCAN,
+                query,
+                version,
+                HistoryEntry.Digest.of(query, rows)));
+  }
+
+  /** Sends recurring queries that only learned rollups can serve. */
+  public void runReports(int clientIndex) throws IOException, SQLException, InterruptedException {
+    runReads(
+        clientIndex,
+        QUERIES_PER_REPORT,
+        random -> EventQuery.sampleReport(context.table(), random));
   }
 
   private void runSmallQueries(int clientIndex)
@@ -95,6 +181,20 @@ public final class HistoryRecorder {
         clientIndex,
         QUERIES_PER_LARGE_GROUPING,
         random -> EventQuery.sampleLargeGrouping(context.table(), random));
+  }
+
+  /** The table is too small for these queries to leave the broker unless they are forced to. */
+  private void runExchanges(int clientIndex)
+      throws IOException, SQLException, InterruptedException {
+    SplittableRandom random = createRandom(clientIndex);
+    try (ReadingClient client = new ReadingClient(context)) {
+      while (context.continueAfter(random.nextInt(MAX_EXCHANGE_PAUSE_MILLIS))) {
+        client.runQuery(
+            random.nextInt(context.urls().size()),
+            "skipline.distribution = always",
+            EventQuery.sampleExchange(context.table(), random));
+      }
+    }
   }
 
   /** Sends queries at the recording's rate divided by {@code rateDivisor}, at most. */

@@ -52,15 +52,7 @@ final class ReadingClient implements AutoCloseable {
       statement.setFetchSize(FETCH_SIZE);
       startMicros = history.getMicros();
       ResultSet result = statement.executeQuery(query.renderSql(context.table().name()));
-      int columnCount = result.getMetaData().getColumnCount();
-      while (result.next()) {
-        versions.add(result.getLong(1));
-        StringJoiner row = new StringJoiner(",");
-        for (int column = 2; column <= columnCount; column++) {
-          row.add(result.getString(column));
-        }
-        rows.add(row.toString());
-      }
+      readRows(result, versions, rows);
     } catch (SQLException failure) {
       history.appendEntry(
           new HistoryEntry.FailedRead(
@@ -86,6 +78,20 @@ final class ReadingClient implements AutoCloseable {
             versions.stream().findAny().orElse(null),
             HistoryEntry.Digest.of(query, rows)));
     return true;
+  }
+
+  /** Adds each row without its first column, which is the version. */
+  static void readRows(ResultSet result, Set<Long> versions, List<String> rows)
+      throws SQLException {
+    int columnCount = result.getMetaData().getColumnCount();
+    while (result.next()) {
+      versions.add(result.getLong(1));
+      StringJoiner row = new StringJoiner(",");
+      for (int column = 2; column <= columnCount; column++) {
+        row.add(result.getString(column));
+      }
+      rows.add(row.toString());
+    }
   }
 
   /** Ends the previous transaction, and replaces a connection that an earlier fault has broken. */

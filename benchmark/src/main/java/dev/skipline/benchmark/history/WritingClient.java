@@ -58,9 +58,9 @@ final class WritingClient {
     }
   }
 
-  /** Retries until the load is acknowledged or the clients stop. */
-  void runLoad(int added, @Nullable Integer replaced) throws IOException, InterruptedException {
-    runWrite(
+  /** Retries the load; returns false if the clients stopped before it was acknowledged. */
+  boolean runLoad(int added, @Nullable Integer replaced) throws IOException, InterruptedException {
+    return runWrite(
         added,
         replaced,
         replaced == null ? "load " + added : "replace " + replaced + " with " + added,
@@ -91,15 +91,22 @@ final class WritingClient {
     return error == null;
   }
 
-  private void runWrite(
-      @Nullable Integer addedLoad, @Nullable Integer removedLoad, String action, Request request)
+  /** Returns false if the clients stopped before {@code request} succeeded. */
+  boolean sendUntilAcknowledged(String action, Request request)
       throws IOException, InterruptedException {
-    HistoryFile history = context.history();
-    long startMicros = history.getMicros();
     boolean isAcknowledged;
     do {
       isAcknowledged = sendRequest(action, false, request);
     } while (!isAcknowledged && context.continueAfter(200));
+    return isAcknowledged;
+  }
+
+  private boolean runWrite(
+      @Nullable Integer addedLoad, @Nullable Integer removedLoad, String action, Request request)
+      throws IOException, InterruptedException {
+    HistoryFile history = context.history();
+    long startMicros = history.getMicros();
+    boolean isAcknowledged = sendUntilAcknowledged(action, request);
     history.appendEntry(
         new HistoryEntry.Write(
             startMicros,
@@ -112,6 +119,7 @@ final class WritingClient {
     if (addedLoad != null) {
       liveLoads.add(addedLoad.intValue());
     }
+    return isAcknowledged;
   }
 
   /** Resends a live or a removed load, or other rows under a live ID. None may change the table. */

@@ -21,6 +21,7 @@ import static dev.skipline.benchmark.query.SqlRenderer.join;
 
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.Field;
+import dev.skipline.benchmark.data.GeneratedTable;
 import dev.skipline.benchmark.query.Output.Aggregate;
 import dev.skipline.benchmark.query.Output.TimeBucket;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ public final class CallSchema {
 
   public record Rollup(String name, TimeBucket bucket, List<Field> dimensions) {
     /** Returns whether this rollup can answer {@code query} for the buckets inside its window. */
-    public boolean covers(Query query) {
+    public boolean covers(StructuredQuery query) {
       return !query.getAggregates().isEmpty()
           && ROLLUP_AGGREGATES.containsAll(query.getAggregates())
           && query.conditions().stream()
@@ -84,11 +85,7 @@ public final class CallSchema {
     List<String> statements = new ArrayList<>();
     statements.add(
         "CREATE TABLE %s (%s) WITH (time_column = '%s', cluster_by = '%s')"
-            .formatted(
-                table,
-                join(dataset.getFields(), field -> field + " " + field.type().toSql()),
-                START_TIME,
-                TOWER_ID));
+            .formatted(table, renderColumns(dataset.getFields()), START_TIME, TOWER_ID));
     statements.add(
         "CREATE INDEX %s_by_subscriber ON %s (%s) INCLUDE (%s)"
             .formatted(table, table, SUBSCRIBER_ID, join(INDEX_INCLUDES, Field::name)));
@@ -108,6 +105,15 @@ public final class CallSchema {
                   renderer.renderGroupBy(1 + rollup.dimensions().size())));
     }
     return statements;
+  }
+
+  public static String renderCreateTable(GeneratedTable table) {
+    return "CREATE TABLE IF NOT EXISTS %s (%s) WITH (cluster_by = '%s')"
+        .formatted(table.name(), renderColumns(table.fields()), table.getSortKey());
+  }
+
+  public static String renderColumns(List<Field> fields) {
+    return join(fields, field -> field + " " + field.type().toSql());
   }
 
   /** Returns the name of the rollup column that stores {@code aggregate}. */

@@ -19,7 +19,7 @@ public class SqlRenderer {
   private static final DateTimeFormatter TIME_FORMAT =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss").withZone(ZoneOffset.UTC);
 
-  public String renderQuery(Query query, String table) {
+  public String renderQuery(StructuredQuery query, String table) {
     return "SELECT "
         + join(query.outputs(), this::renderOutput)
         + " FROM "
@@ -46,7 +46,7 @@ public class SqlRenderer {
     return sql.toString();
   }
 
-  public String renderGroupBy(Query query) {
+  public String renderGroupBy(StructuredQuery query) {
     return query.getAggregates().isEmpty() ? "" : renderGroupBy(query.getKeys().size());
   }
 
@@ -57,14 +57,14 @@ public class SqlRenderer {
   }
 
   /** Renders ORDER BY and LIMIT. */
-  public String renderOrderBy(Query query) {
+  public String renderOrderBy(StructuredQuery query) {
     return (query.ordering().isEmpty()
             ? ""
             : " ORDER BY " + join(query.ordering(), order -> renderOrder(query, order)))
-        + (query.limit() == Query.NO_LIMIT ? "" : " LIMIT " + query.limit());
+        + (query.limit() == StructuredQuery.NO_LIMIT ? "" : " LIMIT " + query.limit());
   }
 
-  protected String renderOrder(Query query, Query.Order order) {
+  protected String renderOrder(StructuredQuery query, StructuredQuery.Order order) {
     return (order.outputIndex() + 1) + (order.descending() ? " DESC" : "");
   }
 
@@ -95,7 +95,7 @@ public class SqlRenderer {
     };
   }
 
-  protected String renderCondition(Condition condition) {
+  public String renderCondition(Condition condition) {
     return switch (condition) {
       case Condition.In(Field field, List<Long> codes) when codes.size() > 1 ->
           field + " IN (" + join(codes, code -> renderLiteral(field, code)) + ")";
@@ -136,7 +136,7 @@ public class SqlRenderer {
     };
   }
 
-  protected String renderLiteral(Field field, long code) {
+  public String renderLiteral(Field field, long code) {
     String text = String.valueOf(field.type().decode(code));
     return switch (field.type().kind()) {
       case TEXT, DATE, TIMESTAMP -> "'" + text + "'";

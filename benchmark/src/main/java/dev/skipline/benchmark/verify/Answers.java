@@ -3,7 +3,7 @@ package dev.skipline.benchmark.verify;
 import dev.skipline.benchmark.data.CallFields;
 import dev.skipline.benchmark.data.ValueType;
 import dev.skipline.benchmark.query.Output;
-import dev.skipline.benchmark.query.Query;
+import dev.skipline.benchmark.query.StructuredQuery;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -23,7 +23,7 @@ public final class Answers {
 
   /** Converts rows of text, as any of the engines prints them, to the reference value classes. */
   public static List<List<@Nullable Object>> parseRows(
-      Query query, List<List<@Nullable String>> textRows) {
+      StructuredQuery query, List<List<@Nullable String>> textRows) {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (List<@Nullable String> textRow : textRows) {
       List<@Nullable Object> row = new ArrayList<>();
@@ -38,7 +38,9 @@ public final class Answers {
 
   /** Describes the first difference. Rows with equal sort keys may be in any order. */
   public static Optional<String> findDifference(
-      Query query, List<List<@Nullable Object>> expected, List<List<@Nullable Object>> actual) {
+      StructuredQuery query,
+      List<List<@Nullable Object>> expected,
+      List<List<@Nullable Object>> actual) {
     if (expected.size() != actual.size()) {
       return Optional.of("expected " + expected.size() + " rows, received " + actual.size());
     }
@@ -51,7 +53,7 @@ public final class Answers {
     var totalOrder =
         createComparator(
             IntStream.range(0, query.outputs().size())
-                .mapToObj(index -> new Query.Order(index, false))
+                .mapToObj(index -> new StructuredQuery.Order(index, false))
                 .toList());
     var actualRows = actual.stream().sorted(totalOrder).iterator();
     for (List<@Nullable Object> expectedRow : expected.stream().sorted(totalOrder).toList()) {
@@ -65,9 +67,9 @@ public final class Answers {
     return Optional.empty();
   }
 
-  static Comparator<List<@Nullable Object>> createComparator(List<Query.Order> ordering) {
+  static Comparator<List<@Nullable Object>> createComparator(List<StructuredQuery.Order> ordering) {
     return (left, right) -> {
-      for (Query.Order order : ordering) {
+      for (StructuredQuery.Order order : ordering) {
         int result = compareValues(left.get(order.outputIndex()), right.get(order.outputIndex()));
         if (result != 0) {
           return order.descending() ? -Integer.signum(result) : result;

@@ -4,13 +4,10 @@ import com.google.common.collect.Ordering;
 import dev.skipline.benchmark.data.CallFields;
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.Field;
-import dev.skipline.benchmark.data.RowBlock;
-import dev.skipline.benchmark.data.ValueType;
-import dev.skipline.benchmark.query.Condition;
+import dev.skipline.benchmark.data.GeneratedBlock;
+import dev.skipline.benchmark.query.GeneratedRowFilter;
 import dev.skipline.benchmark.query.Output;
-import dev.skipline.benchmark.query.Query;
-import dev.skipline.benchmark.query.TimeWindow;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import dev.skipline.benchmark.query.StructuredQuery;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,8 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
-import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,22 +27,24 @@ public final class ReferenceEvaluator {
   private static final int BLOCKS_PER_TASK = 64;
 
   private final Dataset dataset;
-  private final Query query;
+  private final StructuredQuery query;
+  private final GeneratedRowFilter filter;
   private final List<Output> keys;
   private final List<Output.Aggregate> aggregates;
 
   private record Task(int loadIndex, int firstBlock) {}
 
-  private ReferenceEvaluator(Dataset dataset, Query query) {
+  private ReferenceEvaluator(Dataset dataset, StructuredQuery query) {
     this.dataset = dataset;
     this.query = query;
+    filter = new GeneratedRowFilter(query.window(), query.conditions());
     keys = query.getKeys();
     aggregates = query.getAggregates();
   }
 
   /** Returns the answer over loads [0, loadCount), with the value classes of ValueType.decode. */
   public static List<List<@Nullable Object>> evaluateQuery(
-      Dataset dataset, Query query, int loadCount) {
+      Dataset dataset, StructuredQuery query, int loadCount) {
     ReferenceEvaluator evaluator = new ReferenceEvaluator(dataset, query);
     List<Task> tasks = evaluator.listTasks(loadCount);
     return evaluator.aggregates.isEmpty()
@@ -58,9 +55,7 @@ public final class ReferenceEvaluator {
   private List<Task> listTasks(int loadCount) {
     List<Task> tasks = new ArrayList<>();
     for (int load = 0; load < loadCount; load++) {
-      if (dataset.getStartMillis(load + 1) > query.window().fromMillis()
-          && dataset.getStartMillis(load) - Dataset.MAX_LATENESS_MILLIS
-              < query.window().toMillis()) {
+      if (filter.canMatchLoad(dataset, load)) {
         for (int block = 0; block < dataset.getBlockCount(load); block += BLOCKS_PER_TASK) {
           tasks.add(new Task(load, block));
         }
@@ -89,13 +84,13 @@ public final class ReferenceEvaluator {
   }
 
   private List<List<@Nullable Object>> aggregateRows(List<Task> tasks) {
-    Map<LongArrayList, Accumulator[]> groups = new ConcurrentHashMap<>();
+    Map<LongArrayList, ExpectedAggregate[]> groups = new ConcurrentHashMap<>();
     if (keys.isEmpty()) {
       groups.put(new LongArrayList(), createAccumulators());
     }
     tasks.parallelStream()
         .forEach(task -> {
-          Map<LongArrayList, Accumulator[]> taskGroups = new HashMap<>();
+          Map<LongArrayList, ExpectedAggregate[]> taskGroups = new HashMap<>();
           scanBlocks(task, (block, matches) -> aggregateBlock(block, matches, taskGroups));
           taskGroups.forEach(
               (key, added) -> groups.merge(key, added, ReferenceEvaluator::mergeAccumulators));
@@ -112,9 +107,9 @@ public final class ReferenceEvaluator {
   }
 
   private void aggregateBlock(
-      RowBlock block, int[] matches, Map<LongArrayList, Accumulator[]> groups) {
+      GeneratedBlock block, int[] matches, Map<LongArrayList, ExpectedAggregate[]> groups) {
     long[][] columns = getKeyCodes(block);
-    Accumulator[][] targets = new Accumulator[block.rowCount()][];
+    ExpectedAggregate[][] targets = new ExpectedAggregate[block.rowCount()][];
     for (int row : matches) {
       targets[row] = groups.computeIfAbsent(getKey(columns, row), _ -> createAccumulators());
     }
@@ -124,76 +119,26 @@ public final class ReferenceEvaluator {
       for (int row :
           aggregate.filter() == null
               ? matches
-              : filterRows(matches, bindCondition(aggregate.filter(), block))) {
+              : GeneratedRowFilter.selectMatches(block, matches, aggregate.filter())) {
         targets[row][index].addCode(codes[row]);
       }
     }
   }
 
   /** Passes each block that has matching rows to {@code consumer}, with those rows' indexes. */
-  private void scanBlocks(Task task, BiConsumer<RowBlock, int[]> consumer) {
+  private void scanBlocks(Task task, BiConsumer<GeneratedBlock, int[]> consumer) {
     int endBlock =
         Math.min(dataset.getBlockCount(task.loadIndex()), task.firstBlock() + BLOCKS_PER_TASK);
     for (int blockIndex = task.firstBlock(); blockIndex < endBlock; blockIndex++) {
-      RowBlock block = dataset.createBlock(task.loadIndex(), blockIndex);
-      int[] matches = new int[block.rowCount()];
-      Arrays.setAll(matches, row -> row);
-      for (Condition condition : query.conditions()) {
-        matches =
-            matches.length == 0 ? matches : filterRows(matches, bindCondition(condition, block));
-      }
+      GeneratedBlock block = dataset.createBlock(task.loadIndex(), blockIndex);
+      int[] matches = filter.findMatches(block);
       if (matches.length > 0) {
-        long[] times = block.getCodes(CallFields.START_TIME);
-        TimeWindow window = query.window();
-        consumer.accept(
-            block,
-            filterRows(
-                matches,
-                row -> times[row] >= window.fromMillis() && times[row] < window.toMillis()));
+        consumer.accept(block, matches);
       }
     }
   }
 
-  private static int[] filterRows(int[] rows, IntPredicate predicate) {
-    IntArrayList matches = new IntArrayList();
-    for (int row : rows) {
-      if (predicate.test(row)) {
-        matches.add(row);
-      }
-    }
-    return matches.toIntArray();
-  }
-
-  private static IntPredicate bindCondition(Condition condition, RowBlock block) {
-    return switch (condition) {
-      case Condition.In in -> bindTest(block, in.field(), new LongArrayList(in.codes())::contains);
-      case Condition.NotEqual(Field field, long excluded) ->
-          bindTest(block, field, code -> code != excluded);
-      case Condition.Range(Field field, Long minimum, Long maximum) ->
-          bindTest(
-              block,
-              field,
-              code -> (minimum == null || code >= minimum) && (maximum == null || code <= maximum));
-      case Condition.Like(Field field, String fragment, boolean isPrefix) -> {
-        LongPredicate test =
-            code -> {
-              String text = field.type().formatter().apply(code);
-              return isPrefix ? text.startsWith(fragment) : text.contains(fragment);
-            };
-        Map<Long, Boolean> results = new HashMap<>();
-        yield bindTest(block, field, code -> results.computeIfAbsent(code, test::test));
-      }
-      case Condition.NotNull(Field field) -> bindTest(block, field, _ -> true);
-      case Condition.Or or -> bindCondition(or.left(), block).or(bindCondition(or.right(), block));
-    };
-  }
-
-  private static IntPredicate bindTest(RowBlock block, Field field, LongPredicate test) {
-    long[] codes = block.getCodes(field);
-    return row -> codes[row] != ValueType.NULL && test.test(codes[row]);
-  }
-
-  private long[][] getKeyCodes(RowBlock block) {
+  private long[][] getKeyCodes(GeneratedBlock block) {
     long[][] columns = new long[keys.size()][];
     for (int index = 0; index < columns.length; index++) {
       columns[index] =
@@ -224,13 +169,14 @@ public final class ReferenceEvaluator {
     return row;
   }
 
-  private Accumulator[] createAccumulators() {
-    Accumulator[] accumulators = new Accumulator[aggregates.size()];
-    Arrays.setAll(accumulators, index -> new Accumulator(aggregates.get(index)));
+  private ExpectedAggregate[] createAccumulators() {
+    ExpectedAggregate[] accumulators = new ExpectedAggregate[aggregates.size()];
+    Arrays.setAll(accumulators, index -> new ExpectedAggregate(aggregates.get(index)));
     return accumulators;
   }
 
-  private static Accumulator[] mergeAccumulators(Accumulator[] targets, Accumulator[] sources) {
+  private static ExpectedAggregate[] mergeAccumulators(
+      ExpectedAggregate[] targets, ExpectedAggregate[] sources) {
     for (int index = 0; index < targets.length; index++) {
       targets[index].merge(sources[index]);
     }

@@ -18,7 +18,7 @@ import dev.skipline.benchmark.data.Field;
 import dev.skipline.benchmark.query.CallSchema;
 import dev.skipline.benchmark.query.Condition;
 import dev.skipline.benchmark.query.Output;
-import dev.skipline.benchmark.query.Query;
+import dev.skipline.benchmark.query.StructuredQuery;
 import dev.skipline.benchmark.query.TimeWindow;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +40,7 @@ public final class AccessPathSampler {
     WINDOW_ROWS
   }
 
-  public record AccessPath(String name, Baseline baseline, Supplier<Query> queries) {}
+  public record AccessPath(String name, Baseline baseline, Supplier<StructuredQuery> queries) {}
 
   public AccessPathSampler(Dataset dataset, int firstLoad, int loadCount) {
     this.dataset = dataset;
@@ -81,12 +81,13 @@ public final class AccessPathSampler {
   }
 
   /** Returns the average by handset under a predicate that no rollup with that key can evaluate. */
-  public static Query createUncoveredHandsetAverage(TimeWindow window) {
+  public static StructuredQuery createUncoveredHandsetAverage(TimeWindow window) {
     return createHandsetAverage(window, List.of(Condition.ofEqual(CALL_TYPE, 0)));
   }
 
-  private static Query createHandsetAverage(TimeWindow window, List<Condition> conditions) {
-    return Query.ofGroups(
+  private static StructuredQuery createHandsetAverage(
+      TimeWindow window, List<Condition> conditions) {
+    return StructuredQuery.ofGroups(
         window,
         conditions,
         List.of(new Output.Value(HANDSET_MODEL)),
@@ -98,7 +99,7 @@ public final class AccessPathSampler {
         name,
         Baseline.MATCHING_ROWS,
         () ->
-            Query.ofGroups(
+            StructuredQuery.ofGroups(
                 windows.get(),
                 List.of(clauses.sampleTowerRange(towerCount)),
                 List.of(new Output.Value(CALL_TYPE)),
@@ -111,12 +112,12 @@ public final class AccessPathSampler {
         name,
         Baseline.WINDOW_ROWS,
         () ->
-            Query.ofTopRows(
+            StructuredQuery.ofTopRows(
                 getLoadedWindow(),
                 List.of(Condition.ofEqual(key, clauses.sampleCode(key, sampleLoad()))),
                 fields,
                 0,
-                Query.NO_LIMIT));
+                StructuredQuery.NO_LIMIT));
   }
 
   private int sampleLoad() {

@@ -3,7 +3,7 @@ package dev.skipline.benchmark.workload;
 import dev.skipline.benchmark.data.CallFields;
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.Field;
-import dev.skipline.benchmark.data.RowBlock;
+import dev.skipline.benchmark.data.GeneratedBlock;
 import dev.skipline.benchmark.data.ValueType;
 import dev.skipline.benchmark.query.CallSchema;
 import dev.skipline.benchmark.query.Condition;
@@ -17,16 +17,16 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Draws fields, predicates and aggregates. Literals come from rows, so they share their skew. */
-final class ClauseSampler {
+public final class ClauseSampler {
   private final Dataset dataset;
   private final SplittableRandom random;
 
-  ClauseSampler(Dataset dataset, SplittableRandom random) {
+  public ClauseSampler(Dataset dataset, SplittableRandom random) {
     this.dataset = dataset;
     this.random = random;
   }
 
-  <T> T sampleElement(List<T> elements) {
+  public <T> T sampleElement(List<T> elements) {
     return elements.get(random.nextInt(elements.size()));
   }
 
@@ -48,11 +48,11 @@ final class ClauseSampler {
   }
 
   /** Returns a non-null code from a random row of a load, or of the next load that has one. */
-  long sampleCode(Field field, int loadIndex) {
+  public long sampleCode(Field field, int loadIndex) {
     for (int attempt = 0; ; attempt++) {
       int load = loadIndex + attempt / 1000;
       long code =
-          new RowBlock(dataset, load, random.nextInt(dataset.getRowCount(load)), 1)
+          new GeneratedBlock(dataset, load, random.nextInt(dataset.getRowCount(load)), 1)
               .getCodes(field)[0];
       if (code != ValueType.NULL) {
         return code;
@@ -65,7 +65,7 @@ final class ClauseSampler {
   }
 
   /** Returns a range of {@code towerCount} IDs that contains a tower drawn by its traffic. */
-  Condition sampleTowerRange(int towerCount) {
+  public Condition sampleTowerRange(int towerCount) {
     long first =
         Math.clamp(
             sampleCode(CallFields.TOWER_ID, 0) - random.nextInt(towerCount),

@@ -2,7 +2,7 @@ package dev.skipline.benchmark.workload;
 
 import java.util.Locale;
 
-/** The classes of the reference mix. */
+/** The classes of the reference mix, and the two of the other mixes. */
 public enum QueryClass {
   /** Panels over sliding windows. */
   DASHBOARD(45, 1000),
@@ -17,7 +17,11 @@ public enum QueryClass {
   /** Filters, string matches, groupings and top-N on any column. */
   AD_HOC(8, 10_000),
   /** Exact distinct counts and large groupings. */
-  HIGH_CARDINALITY(2, 10_000);
+  HIGH_CARDINALITY(2, 10_000),
+  /** In the other mixes, a query over at most a day, a week of a few towers, or one key. */
+  SHORT(0, 1000),
+  /** Any other query of those mixes. */
+  LONG(0, 10_000);
 
   private final int percent;
   private final int latencyLimitMillis;

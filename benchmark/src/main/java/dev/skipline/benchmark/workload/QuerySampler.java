@@ -26,16 +26,16 @@ import static dev.skipline.benchmark.query.Output.DROPPED_COUNT;
 import static dev.skipline.benchmark.query.Output.ROW_COUNT;
 
 import dev.skipline.benchmark.data.Dataset;
-import dev.skipline.benchmark.data.Distribution;
 import dev.skipline.benchmark.data.Field;
 import dev.skipline.benchmark.data.RandomBits;
+import dev.skipline.benchmark.data.ValueDistribution;
 import dev.skipline.benchmark.query.CallSchema;
 import dev.skipline.benchmark.query.Condition;
 import dev.skipline.benchmark.query.Output;
 import dev.skipline.benchmark.query.Output.Aggregate;
 import dev.skipline.benchmark.query.Output.TimeBucket;
 import dev.skipline.benchmark.query.Output.Value;
-import dev.skipline.benchmark.query.Query;
+import dev.skipline.benchmark.query.StructuredQuery;
 import dev.skipline.benchmark.query.TimeWindow;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,9 +45,9 @@ import java.util.stream.Stream;
 /** The query templates of each class. An instance draws one query. */
 final class QuerySampler {
   /** 400 dashboards of four panels each. */
-  private static final Distribution PANEL_RANKS = Distribution.ofZipf(1600, 1, 4);
+  private static final ValueDistribution PANEL_RANKS = ValueDistribution.ofZipf(1600, 1, 4);
 
-  private static final Distribution REPORT_RANKS = Distribution.ofZipf(300, 1, 1);
+  private static final ValueDistribution REPORT_RANKS = ValueDistribution.ofZipf(300, 1, 1);
   private static final Condition IS_DROPPED = Condition.ofEqual(DROPPED, 1);
   private static final List<Field> SMALL_DIMENSIONS =
       List.of(
@@ -86,6 +86,8 @@ final class QuerySampler {
       case LONG_RANGE -> sampleReport();
       case AD_HOC -> sampleAdHocQuery();
       case HIGH_CARDINALITY -> sampleHighCardinalityQuery();
+      case SHORT, LONG ->
+          throw new IllegalArgumentException("not a class of the reference mix: " + queryClass);
     };
   }
 
@@ -106,7 +108,8 @@ final class QuerySampler {
     return new WorkloadQuery(
         QueryClass.DASHBOARD,
         "towers",
-        Query.ofGroups(window, List.of(towers), keys, clauses.sampleStandardAggregates()));
+        StructuredQuery.ofGroups(
+            window, List.of(towers), keys, clauses.sampleStandardAggregates()));
   }
 
   /**
@@ -156,7 +159,7 @@ final class QuerySampler {
           new WorkloadQuery(
               QueryClass.SEARCH,
               "longest_calls",
-              Query.ofTopRows(
+              StructuredQuery.ofTopRows(
                   window,
                   List.of(towers),
                   List.of(DURATION_SECONDS, CALL_ID, START_TIME, TOWER_ID, SUBSCRIBER_ID),
@@ -166,7 +169,7 @@ final class QuerySampler {
           new WorkloadQuery(
               QueryClass.SEARCH,
               "worst_towers",
-              Query.ofTopGroups(
+              StructuredQuery.ofTopGroups(
                   window,
                   List.of(towers),
                   List.of(new Value(TOWER_ID)),
@@ -176,7 +179,7 @@ final class QuerySampler {
           new WorkloadQuery(
               QueryClass.SEARCH,
               "dropped_calls",
-              Query.ofTopRows(
+              StructuredQuery.ofTopRows(
                   window,
                   List.of(towers, IS_DROPPED),
                   List.of(
@@ -188,7 +191,7 @@ final class QuerySampler {
                       HANDSET_MODEL,
                       DROP_CAUSE),
                   1,
-                  Query.NO_LIMIT));
+                  StructuredQuery.NO_LIMIT));
     };
   }
 
@@ -206,7 +209,7 @@ final class QuerySampler {
           new WorkloadQuery(
               QueryClass.SUBSCRIBER,
               "usage",
-              Query.ofGroups(
+              StructuredQuery.ofGroups(
                   window,
                   conditions,
                   List.of(TimeBucket.DAY, new Value(CALL_TYPE)),
@@ -215,7 +218,7 @@ final class QuerySampler {
           new WorkloadQuery(
               QueryClass.SUBSCRIBER,
               "history",
-              Query.ofTopRows(
+              StructuredQuery.ofTopRows(
                   window,
                   conditions,
                   List.of(START_TIME, TOWER_ID, CALL_TYPE, DURATION_SECONDS, DROPPED),
@@ -225,7 +228,7 @@ final class QuerySampler {
           new WorkloadQuery(
               QueryClass.SUBSCRIBER,
               "details",
-              Query.ofTopRows(
+              StructuredQuery.ofTopRows(
                   window,
                   conditions,
                   List.of(
@@ -250,7 +253,7 @@ final class QuerySampler {
     return new WorkloadQuery(
         QueryClass.IDENTIFIER,
         field.name(),
-        Query.ofTopRows(
+        StructuredQuery.ofTopRows(
             window,
             List.of(condition),
             List.of(START_TIME, CALL_ID, TOWER_ID, SUBSCRIBER_ID, CALL_TYPE, DURATION_SECONDS),
@@ -273,7 +276,7 @@ final class QuerySampler {
     while (true) {
       List<Condition> conditions =
           isNew || report.sampleBoolean(0.6) ? List.of(report.sampleCondition(0)) : List.of();
-      Query query =
+      StructuredQuery query =
           sampleGrouping(
               report,
               window,
@@ -298,12 +301,13 @@ final class QuerySampler {
     while (conditions.size() < 3 && clauses.sampleBoolean(0.4)) {
       conditions.add(clauses.sampleCondition(sampleLoad(window)));
     }
-    Query query =
+    StructuredQuery query =
         switch (shape) {
           case "filter" ->
-              Query.ofGroups(window, conditions, List.of(), clauses.sampleArbitraryAggregates());
+              StructuredQuery.ofGroups(
+                  window, conditions, List.of(), clauses.sampleArbitraryAggregates());
           case "like" ->
-              Query.ofGroups(
+              StructuredQuery.ofGroups(
                   window,
                   conditions,
                   List.of(new Value(clauses.sampleField(SMALL_DIMENSIONS::contains))),
@@ -315,13 +319,13 @@ final class QuerySampler {
                     .distinct()
                     .map(Value::new)
                     .toList();
-            yield Query.ofTopGroups(
+            yield StructuredQuery.ofTopGroups(
                 window, conditions, keys, clauses.sampleArbitraryAggregates(), 100);
           }
           default -> {
             Field measure = clauses.sampleMeasure();
             conditions.add(new Condition.NotNull(measure));
-            yield Query.ofTopRows(
+            yield StructuredQuery.ofTopRows(
                 window,
                 conditions,
                 List.of(measure, CALL_ID, START_TIME, SUBSCRIBER_ID, clauses.sampleDimension()),
@@ -348,7 +352,7 @@ final class QuerySampler {
       return new WorkloadQuery(
           QueryClass.HIGH_CARDINALITY,
           "grouping",
-          Query.ofTopGroups(
+          StructuredQuery.ofTopGroups(
               window,
               conditions,
               List.of(new Value(identifier)),
@@ -362,7 +366,7 @@ final class QuerySampler {
     return new WorkloadQuery(
         QueryClass.HIGH_CARDINALITY,
         "distinct",
-        Query.ofGroups(
+        StructuredQuery.ofGroups(
             window,
             conditions,
             keys,
@@ -370,7 +374,8 @@ final class QuerySampler {
   }
 
   /** Draws an aggregate query that uses only the dimensions and aggregates of one rollup. */
-  private Query sampleStandardAggregate(ClauseSampler shape, TimeWindow window, TimeBucket bucket) {
+  private StructuredQuery sampleStandardAggregate(
+      ClauseSampler shape, TimeWindow window, TimeBucket bucket) {
     List<Field> dimensions = shape.sampleElement(CallSchema.listRollups(dataset)).dimensions();
     Field grouped = shape.sampleElement(dimensions);
     Field filtered = shape.sampleElement(dimensions);
@@ -381,7 +386,7 @@ final class QuerySampler {
   }
 
   /** Draws a time series, a time series for each value of {@code dimension}, or its top values. */
-  private static Query sampleGrouping(
+  private static StructuredQuery sampleGrouping(
       ClauseSampler shape,
       TimeWindow window,
       List<Condition> conditions,
@@ -389,12 +394,14 @@ final class QuerySampler {
       Field dimension,
       List<Aggregate> aggregates) {
     if (shape.sampleBoolean(0.3)) {
-      return Query.ofGroups(window, conditions, List.of(bucket), aggregates);
+      return StructuredQuery.ofGroups(window, conditions, List.of(bucket), aggregates);
     }
     if (SMALL_DIMENSIONS.contains(dimension) && shape.sampleBoolean(0.4)) {
-      return Query.ofGroups(window, conditions, List.of(bucket, new Value(dimension)), aggregates);
+      return StructuredQuery.ofGroups(
+          window, conditions, List.of(bucket, new Value(dimension)), aggregates);
     }
-    return Query.ofTopGroups(window, conditions, List.of(new Value(dimension)), aggregates, 50);
+    return StructuredQuery.ofTopGroups(
+        window, conditions, List.of(new Value(dimension)), aggregates, 50);
   }
 
   private ClauseSampler createShapeSampler(long shapeNumber) {

@@ -13,31 +13,38 @@ import java.util.SplittableRandom;
  * Draws the time range of one query. 80% of the ranges end in the last seven days, and the others
  * anywhere in the older data.
  */
-final class WindowSampler {
+public final class WindowSampler {
   private static final long WEEK_MILLIS = 7 * DAY_MILLIS;
 
   private final SplittableRandom random;
   private final long dataStartMillis;
   private final long dataEndMillis;
 
-  WindowSampler(Dataset dataset, int loadCount, SplittableRandom random) {
+  public WindowSampler(Dataset dataset, int loadCount, SplittableRandom random) {
     this.random = random;
     dataStartMillis = dataset.getStartMillis(0);
     dataEndMillis = dataset.getStartMillis(loadCount);
   }
 
   /** A recent window ends at the wall clock, within an hour after the data; 70% are unaligned. */
-  TimeWindow sampleSlidingWindow(long lengthMillis) {
+  public TimeWindow sampleSlidingWindow(long lengthMillis) {
     long end = isRecent() ? dataEndMillis + random.nextLong(HOUR_MILLIS) : sampleOlderTime();
     end -= end % (random.nextDouble() < 0.7 ? 1000 : HOUR_MILLIS);
     return new TimeWindow(end - lengthMillis, end);
   }
 
   /** A recent window lies within the last seven days; its bounds are multiples of the alignment. */
-  TimeWindow sampleFixedWindow(long lengthMillis, long alignmentMillis) {
+  public TimeWindow sampleFixedWindow(long lengthMillis, long alignmentMillis) {
     long slack = Math.min(WEEK_MILLIS, dataEndMillis - dataStartMillis) - lengthMillis;
     long end = isRecent() ? dataEndMillis - random.nextLong(Math.max(1, slack)) : sampleOlderTime();
     end = Math.ceilDiv(end, alignmentMillis) * alignmentMillis;
+    return new TimeWindow(end - lengthMillis, end);
+  }
+
+  /** The window ends at the first midnight after a time in the older half of the data. */
+  public TimeWindow sampleOldWindow(long lengthMillis) {
+    long time = dataStartMillis + random.nextLong((dataEndMillis - dataStartMillis) / 2);
+    long end = (time / DAY_MILLIS + 1) * DAY_MILLIS;
     return new TimeWindow(end - lengthMillis, end);
   }
 

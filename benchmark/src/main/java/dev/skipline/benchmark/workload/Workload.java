@@ -1,13 +1,15 @@
 package dev.skipline.benchmark.workload;
 
 import dev.skipline.benchmark.data.Dataset;
-import dev.skipline.benchmark.data.Distribution;
 import dev.skipline.benchmark.data.RandomBits;
-import java.util.Comparator;
+import dev.skipline.benchmark.data.ValueDistribution;
+import dev.skipline.benchmark.query.GeneratedRowFilter;
+import dev.skipline.benchmark.query.PortableSql;
+import dev.skipline.benchmark.query.SqlRenderer;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A seeded, unbounded sequence of queries. The saved dashboards and reports depend on the data
@@ -16,11 +18,13 @@ import java.util.stream.IntStream;
  * @param incidentLoad if present, 80% of the queries ask about 81 towers in this load's hour
  * @param labelPrefix only queries whose label starts with this are drawn
  */
-public record Workload(Dataset dataset, long seed, OptionalInt incidentLoad, String labelPrefix) {
+public record Workload(Dataset dataset, long seed, OptionalInt incidentLoad, String labelPrefix)
+    implements Mix {
   private static final int MAX_ATTEMPT_COUNT = 100_000;
-  private static final List<QueryClass> CLASSES = List.of(QueryClass.values());
-  private static final Distribution CLASS_INDEXES =
-      Distribution.ofWeights(CLASSES.stream().mapToDouble(QueryClass::percent).toArray());
+  private static final List<QueryClass> CLASSES =
+      Stream.of(QueryClass.values()).filter(queryClass -> queryClass.percent() > 0).toList();
+  private static final ValueDistribution CLASS_INDEXES =
+      ValueDistribution.ofWeights(CLASSES.stream().mapToDouble(QueryClass::percent).toArray());
 
   /** The whole reference mix. */
   public Workload(Dataset dataset, long seed) {
@@ -44,20 +48,19 @@ public record Workload(Dataset dataset, long seed, OptionalInt incidentLoad, Str
         "no query's label starts with \"" + labelPrefix + "\"; the classes are " + CLASSES);
   }
 
-  public Workload selectLabel(String prefix) {
-    return new Workload(dataset, seed, incidentLoad, prefix);
+  @Override
+  public MixQuery createMixQuery(long queryIndex, int loadCount) {
+    WorkloadQuery query = createQuery(queryIndex, loadCount);
+    return new MixQuery(
+        query.queryClass(),
+        query.shape(),
+        new PortableSql(new SqlRenderer().renderQuery(query.query(), "calls")),
+        new GeneratedRowFilter(query.query().window(), query.query().conditions()),
+        query.query());
   }
 
-  /** Returns the classes, or the labels of the templates, that occur in this workload. */
-  public List<String> listLabels(int loadCount, boolean listsTemplates) {
-    return IntStream.range(0, labelPrefix.isEmpty() ? 5000 : 300)
-        .mapToObj(index -> createQuery(index, loadCount))
-        .sorted(Comparator.comparing(WorkloadQuery::queryClass).thenComparing(WorkloadQuery::shape))
-        .map(query ->
-            listsTemplates || labelPrefix.contains(".")
-                ? query.getLabel()
-                : query.queryClass().toString())
-        .distinct()
-        .toList();
+  @Override
+  public Workload selectLabel(String prefix) {
+    return new Workload(dataset, seed, incidentLoad, prefix);
   }
 }

@@ -21,8 +21,8 @@ class DatasetTest {
 
   @Test
   void generatesAnyRowIndependently() {
-    RowBlock whole = new RowBlock(DATASET, 30, 0, 5000);
-    RowBlock tail = new RowBlock(DATASET, 30, 4321, 679);
+    GeneratedBlock whole = new GeneratedBlock(DATASET, 30, 0, 5000);
+    GeneratedBlock tail = new GeneratedBlock(DATASET, 30, 4321, 679);
     for (Field field : CallFields.ALL) {
       assertThat(whole.getCodes(field)).as(field.name()).endsWith(tail.getCodes(field));
     }
@@ -30,7 +30,7 @@ class DatasetTest {
 
   @Test
   void decodesDistinctCodesToDistinctValuesAndHasNoConstantField() {
-    RowBlock block = new RowBlock(DATASET, 30, 0, 20_000);
+    GeneratedBlock block = new GeneratedBlock(DATASET, 30, 0, 20_000);
     for (Field field : CallFields.ALL) {
       long[] codes =
           LongStream.of(block.getCodes(field))
@@ -47,7 +47,7 @@ class DatasetTest {
   @Test
   void delaysTwoPercentOfRows() {
     long start = DATASET.getStartMillis(50);
-    long[] times = new RowBlock(DATASET, 50, 0, 100_000).getCodes(CallFields.START_TIME);
+    long[] times = new GeneratedBlock(DATASET, 50, 0, 100_000).getCodes(CallFields.START_TIME);
     assertThat(LongStream.of(times).filter(time -> time < start).count()).isBetween(1800L, 2200L);
     assertThat(start - LongStream.of(times).min().orElseThrow())
         .isBetween(30 * Dataset.HOUR_MILLIS, Dataset.MAX_LATENESS_MILLIS);

@@ -150,10 +150,14 @@ class HistoryCheckerTest {
 
   @Test
   void detectsFailureOnlyWhereAvailabilityIsRequired() throws IOException {
-    entries.add(new HistoryEntry.Episode(400, 450, 460, "kill_all", List.of("kill"), false));
+    entries.add(
+        new HistoryEntry.Episode(400, 450, 460, "kill_all", List.of("kill"), false, List.of()));
     entries.add(new HistoryEntry.FailedRead(410, 420, 0, "", BY_LOAD, "08006"));
     assertThat(findViolations()).isEmpty();
-    entries.add(new HistoryEntry.Episode(500, 550, 560, "kill_leader", List.of("kill"), true));
+    entries.add(
+        new HistoryEntry.Episode(500, 550, 560, "kill_leader", List.of("kill"), true, List.of(1)));
+    entries.add(new HistoryEntry.FailedRead(510, 520, 1, "", BY_LOAD, "08006"));
+    assertThat(findViolations()).isEmpty();
     entries.add(new HistoryEntry.FailedRead(510, 520, 0, "", BY_LOAD, "08006"));
     assertViolation("availability");
   }

@@ -70,6 +70,6 @@ public class BlockKernelBenchmark extends Microbenchmark {
 
   @Benchmark
   public void convertToSortKeys() {
-    DenseKernels.convertToSortKeys(doubles, ROW_COUNT, longs);
+    DenseKernels.convertToSortKeys(doubles, ROW_COUNT, false, longs);
   }
 }

@@ -5,7 +5,7 @@ import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.type.DataType;
-import java.time.ZoneId;
+import dev.skipline.core.type.TimeZones;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Setup;
@@ -19,7 +19,7 @@ public class FilterTranslationBenchmark extends Microbenchmark {
 
   @Setup
   public void createPredicate() {
-    ExpressionFactory factory = new ExpressionFactory(ZoneId.of(zone), 0);
+    ExpressionFactory factory = new ExpressionFactory(TimeZones.parseName(zone), 0);
     Expression date =
         factory.createCast(new Expression.ColumnReference(1, DataType.TIMESTAMPTZ), DataType.DATE);
     // New York has a transition on this day.

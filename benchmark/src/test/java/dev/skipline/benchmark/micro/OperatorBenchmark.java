@@ -1,13 +1,13 @@
 package dev.skipline.benchmark.micro;
 
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.collect.GroupValues;
 import dev.skipline.engine.group.GroupTable;
-import dev.skipline.engine.memory.MemoryBudget;
-import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.partition.RowPacker;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.sort.RowSorter;

@@ -2,9 +2,9 @@ package dev.skipline.benchmark.micro;
 
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.LongVector;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;

@@ -20,6 +20,11 @@ import javax.crypto.spec.SecretKeySpec;
 /** What a server stores to check a SCRAM-SHA-256 login (RFC 5802, RFC 7677). */
 public final class ScramVerifier {
   private static final int ITERATION_COUNT = 4096;
+
+  /** An HTTP login derives the key on the broker, which takes about 50 ms at this count. */
+  private static final int MAX_ITERATION_COUNT = 100_000;
+
+  private static final int MAX_SALT_LENGTH = 1024;
   private static final int SALT_LENGTH = 16;
   private static final int KEY_LENGTH = 32;
   private static final String BASE64_KEY = "([A-Za-z0-9+/]{43}=)";
@@ -64,6 +69,19 @@ public final class ScramVerifier {
         new byte[KEY_LENGTH]);
   }
 
+  /** Parses a verifier that a client derived, and refuses parameters outside the limits. */
+  public static ScramVerifier parseUntrusted(String text) {
+    ScramVerifier verifier = parse(text);
+    if (!verifier.isWithinLimits()) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a SCRAM verifier needs 1 to %d iterations and a base 64 salt of 1 to %d bytes",
+          MAX_ITERATION_COUNT,
+          MAX_SALT_LENGTH);
+    }
+    return verifier;
+  }
+
   /** Parses the output of {@link #format}. */
   public static ScramVerifier parse(String text) {
     Matcher matcher = FORMAT.matcher(text);
@@ -98,6 +116,12 @@ public final class ScramVerifier {
   }
 
   public boolean matchesPassword(String password) {
+    if (!isWithinLimits()) {
+      throw SqlException.of(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "the stored SCRAM verifier, with %d iterations, is outside the limits; set the password again",
+          iterationCount);
+    }
     ScramVerifier derived =
         deriveVerifier(password, Base64.getDecoder().decode(encodedSalt), iterationCount);
     return MessageDigest.isEqual(derived.storedKey, storedKey);
@@ -117,6 +141,16 @@ public final class ScramVerifier {
   /** Returns the ServerSignature in base 64. */
   public String signMessage(String authMessage) {
     return encodeBase64(computeHmac(serverKey, authMessage));
+  }
+
+  private boolean isWithinLimits() {
+    try {
+      return iterationCount >= 1
+          && iterationCount <= MAX_ITERATION_COUNT
+          && Base64.getDecoder().decode(encodedSalt).length <= MAX_SALT_LENGTH;
+    } catch (IllegalArgumentException malformedSalt) {
+      return false;
+    }
   }
 
   private static ScramVerifier deriveVerifier(String password, byte[] salt, int iterationCount) {

@@ -40,7 +40,7 @@ record ArrayCodec<T>(
     void copyElements(ByteBuffer buffer, T array, int length);
   }
 
-  void writePrefix(MessageWriter output, T array, int length) {
+  void writePrefix(FieldOutput output, T array, int length) {
     ByteBuffer buffer =
         output.reserveBytes(Integer.BYTES + (long) length * elementBytes).putInt(length);
     writer.copyElements(buffer, array, length);
@@ -57,7 +57,7 @@ record ArrayCodec<T>(
   }
 
   Codec<T> toCodec() {
-    return new Codec<>(
+    return Codec.ofLeaf(
         (output, array) -> writePrefix(output, array, java.lang.reflect.Array.getLength(array)),
         this::readArray);
   }

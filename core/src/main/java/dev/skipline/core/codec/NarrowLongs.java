@@ -7,7 +7,7 @@ import java.util.Arrays;
 final class NarrowLongs {
   private NarrowLongs() {}
 
-  static void writeLongs(MessageWriter output, long[] values, int count) {
+  static void writeLongs(FieldOutput output, long[] values, int count) {
     long min = count == 0 ? 0 : values[0];
     long max = min;
     for (int i = 0; i < count; i++) {
@@ -18,6 +18,7 @@ final class NarrowLongs {
     int width = bitCount > 32 ? 8 : bitCount > 16 ? 4 : Math.ceilDiv(bitCount, 8);
     ByteBuffer buffer =
         output.reserveBytes(13 + (long) width * count).putInt(count).putLong(min).put((byte) width);
+    output.addOverhead((long) (Long.BYTES - width) * count);
     int start = buffer.position();
     switch (width) {
       case 1 -> {

@@ -29,8 +29,12 @@ public class SqlException extends RuntimeException {
     return new SqlException(state, String.format(Locale.ROOT, format, arguments));
   }
 
-  /** Unwraps the wrappers of futures and gives any other failure a SQLSTATE. */
+  /**
+   * Unwraps the wrappers of futures and gives any other failure a SQLSTATE, unless it is
+   * {@linkplain FatalErrors fatal}.
+   */
   public static SqlException from(Throwable failure) {
+    FatalErrors.exitIfFatal(failure);
     Throwable cause = failure.getCause();
     return switch (failure) {
       case SqlException error -> error;

@@ -1,5 +1,7 @@
 package dev.skipline.core.error;
 
+import dev.skipline.core.codec.Tag;
+
 /** PostgreSQL error codes that Skipline reports. */
 public enum SqlState {
   CONNECTION_FAILURE("08006"),
@@ -13,6 +15,8 @@ public enum SqlState {
   SUBSTRING_ERROR("22011"),
   DIVISION_BY_ZERO("22012"),
   INVALID_PRECEDING_OR_FOLLOWING_SIZE("22013"),
+  INVALID_ARGUMENT_FOR_NTILE_FUNCTION("22014"),
+  INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION("22016"),
   INVALID_REGULAR_EXPRESSION("2201B"),
   INVALID_ARGUMENT_FOR_LOGARITHM("2201E"),
   INVALID_ARGUMENT_FOR_POWER_FUNCTION("2201F"),
@@ -22,6 +26,7 @@ public enum SqlState {
   CHARACTER_NOT_IN_REPERTOIRE("22021"),
   INVALID_PARAMETER_VALUE("22023"),
   INVALID_ESCAPE_SEQUENCE("22025"),
+  NULL_VALUE_NOT_ALLOWED("22004"),
   INVALID_TEXT_REPRESENTATION("22P02"),
   INVALID_BINARY_REPRESENTATION("22P03"),
   BAD_COPY_FILE_FORMAT("22P04"),
@@ -49,6 +54,7 @@ public enum SqlState {
   DUPLICATE_ALIAS("42712"),
   GROUPING_ERROR("42803"),
   DATATYPE_MISMATCH("42804"),
+  INVALID_RECURSION("42P19"),
   WRONG_OBJECT_TYPE("42809"),
   CANNOT_COERCE("42846"),
   UNDEFINED_FUNCTION("42883"),
@@ -67,8 +73,7 @@ public enum SqlState {
   TOO_MANY_CONNECTIONS("53300"),
   PROGRAM_LIMIT_EXCEEDED("54000"),
   STATEMENT_TOO_COMPLEX("54001"),
-  /** Makes a broker choose another plan; no client receives it. */
-  TOO_MANY_GROUPS("54S01"),
+  @Tag(70)
   OBJECT_NOT_IN_PREREQUISITE_STATE("55000"),
   QUERY_CANCELED("57014"),
   ADMIN_SHUTDOWN("57P01"),
@@ -76,13 +81,27 @@ public enum SqlState {
   CLUSTER_UNAVAILABLE("58000"),
   IO_ERROR("58030"),
   UNDEFINED_FILE("58P01"),
+  DUPLICATE_FILE("58P02"),
   INTERNAL_ERROR("XX000"),
-  DATA_CORRUPTED("XX001");
+  DATA_CORRUPTED("XX001"),
+  NOT_NULL_VIOLATION("23502"),
+  DEPENDENT_OBJECTS_STILL_EXIST("2BP01"),
+  CONFIGURATION_LIMIT_EXCEEDED("53400"),
+  LOCK_NOT_AVAILABLE("55P03"),
+  INVALID_GRANT_OPERATION("0LP01"),
+  INVALID_SCHEMA_NAME("3F000"),
+  DUPLICATE_SCHEMA("42P06"),
+  INVALID_TABLE_DEFINITION("42P16");
 
   private final String code;
 
   SqlState(String code) {
     this.code = code;
+  }
+
+  /** Returns whether this is in the class of invalid, unsupported or oversized values. */
+  public boolean isValueError() {
+    return code.startsWith("22") || code.startsWith("0A") || code.startsWith("54");
   }
 
   public String getCode() {

@@ -3,12 +3,13 @@ package dev.skipline.core.expression;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.type.DataType;
-import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.TypeKind;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,9 @@ public enum AggregateFunction {
   VAR_POP,
   STDDEV_SAMP,
   STDDEV_POP,
-  /** Arguments: value, constant fraction, constant descending flag. */
+  /** Arguments: value, constant fraction or array of fractions, constant descending flag. */
   PERCENTILE_CONT,
-  /** Arguments: value, constant fraction, constant descending flag. */
+  /** Arguments: as for {@link #PERCENTILE_CONT}. */
   PERCENTILE_DISC,
   /** Arguments: value, constant separator, optional constant descending flag. */
   STRING_AGG,
@@ -36,8 +37,27 @@ public enum AggregateFunction {
   ARRAY_AGG,
   APPROX_COUNT_DISTINCT,
   /** Arguments: value, constant fraction. */
-  APPROX_PERCENTILE;
+  APPROX_PERCENTILE,
+  /** Arguments: value, constant descending flag. */
+  MODE,
+  /** Arguments: value, key. Returns the value of the row with the least key. */
+  ARG_MIN,
+  ARG_MAX,
+  /** This and the following functions take the arguments y and x. */
+  CORR,
+  COVAR_POP,
+  COVAR_SAMP,
+  REGR_AVGX,
+  REGR_AVGY,
+  REGR_COUNT,
+  REGR_INTERCEPT,
+  REGR_R2,
+  REGR_SLOPE,
+  REGR_SXX,
+  REGR_SXY,
+  REGR_SYY;
 
+  private static final Set<AggregateFunction> REGRESSIONS = EnumSet.range(CORR, REGR_SYY);
   private static final Map<String, AggregateFunction> BY_NAME = new HashMap<>();
 
   static {
@@ -56,22 +76,28 @@ public enum AggregateFunction {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  /** Whether this is {@code corr}, a covariance or a {@code regr_} function. */
+  public boolean isRegression() {
+    return REGRESSIONS.contains(this);
+  }
+
+  /** Whether the aggregated value is given by WITHIN GROUP. */
+  public boolean isOrderedSet() {
+    return this == PERCENTILE_CONT || this == PERCENTILE_DISC || this == MODE;
+  }
+
+  /** Returns how many leading arguments are evaluated for each row. The others are constants. */
+  public int getMaxValueCount() {
+    return isRegression() || this == ARG_MIN || this == ARG_MAX ? 2 : 1;
+  }
+
   /** Returns the types to which the arguments must be cast, or throws UNDEFINED_FUNCTION. */
   public List<DataType> resolveArgumentTypes(List<DataType> argumentTypes) {
     if (this == COUNT && argumentTypes.isEmpty()) {
       return argumentTypes;
     }
-    DataType valueType = argumentTypes.isEmpty() ? null : findValueType(argumentTypes.getFirst());
-    if (valueType != null) {
-      List<DataType> signature =
-          switch (this) {
-            case PERCENTILE_CONT, PERCENTILE_DISC ->
-                List.of(valueType, DataType.DOUBLE, DataType.BOOLEAN);
-            case APPROX_PERCENTILE -> List.of(valueType, DataType.DOUBLE);
-            case STRING_AGG -> List.of(valueType, DataType.TEXT, DataType.BOOLEAN);
-            case ARRAY_AGG -> List.of(valueType, DataType.BOOLEAN);
-            default -> List.of(valueType);
-          };
+    List<DataType> signature = argumentTypes.isEmpty() ? null : findSignature(argumentTypes);
+    if (signature != null) {
       int omittedCount = signature.size() - argumentTypes.size();
       if (omittedCount == 0 || (omittedCount == 1 && (this == STRING_AGG || this == ARRAY_AGG))) {
         return signature.subList(0, argumentTypes.size());
@@ -84,6 +110,31 @@ public enum AggregateFunction {
         argumentTypes.stream().map(DataType::toString).collect(Collectors.joining(", ")));
   }
 
+  private @Nullable List<DataType> findSignature(List<DataType> argumentTypes) {
+    DataType valueType = findValueType(argumentTypes.getFirst());
+    if (valueType == null) {
+      return null;
+    }
+    if (getMaxValueCount() == 2) {
+      DataType secondType = findValueType(argumentTypes.getLast());
+      return secondType == null ? null : List.of(valueType, secondType);
+    }
+    return switch (this) {
+      case PERCENTILE_CONT, PERCENTILE_DISC -> {
+        if (argumentTypes.size() < 2 || argumentTypes.get(1).kind() != TypeKind.ARRAY) {
+          yield List.of(valueType, DataType.DOUBLE, DataType.BOOLEAN);
+        }
+        yield valueType.kind() == TypeKind.ARRAY
+            ? null
+            : List.of(valueType, DataType.ofArray(DataType.DOUBLE), DataType.BOOLEAN);
+      }
+      case APPROX_PERCENTILE -> List.of(valueType, DataType.DOUBLE);
+      case STRING_AGG -> List.of(valueType, DataType.TEXT, DataType.BOOLEAN);
+      case ARRAY_AGG, MODE -> List.of(valueType, DataType.BOOLEAN);
+      default -> List.of(valueType);
+    };
+  }
+
   /** Returns the result type, or throws UNDEFINED_FUNCTION. */
   public DataType resolveResultType(List<DataType> argumentTypes) {
     List<DataType> resolved = resolveArgumentTypes(argumentTypes);
@@ -92,7 +143,11 @@ public enum AggregateFunction {
     }
     DataType valueType = resolved.getFirst();
     return switch (this) {
-      case COUNT, APPROX_COUNT_DISTINCT -> DataType.BIGINT;
+      case COUNT, APPROX_COUNT_DISTINCT, REGR_COUNT -> DataType.BIGINT;
+      case PERCENTILE_CONT, PERCENTILE_DISC -> {
+        DataType type = this == PERCENTILE_CONT ? DataType.DOUBLE : valueType;
+        yield resolved.get(1).kind() == TypeKind.ARRAY ? DataType.ofArray(type) : type;
+      }
       case SUM ->
           switch (valueType.kind()) {
             case SMALLINT, INTEGER -> DataType.BIGINT;
@@ -111,24 +166,32 @@ public enum AggregateFunction {
   }
 
   private @Nullable DataType findValueType(DataType argumentType) {
-    boolean isText = argumentType.getRepresentation() == Representation.TEXT;
+    boolean isText =
+        argumentType.kind() == TypeKind.TEXT || argumentType.kind() == TypeKind.UNKNOWN;
     boolean isUnknown = argumentType.kind() == TypeKind.UNKNOWN;
-    DataType type = argumentType.kind() == TypeKind.UNKNOWN ? DataType.TEXT : argumentType;
+    DataType type = isUnknown ? DataType.TEXT : argumentType;
+    if (type.kind() == TypeKind.WIDE_DECIMAL) {
+      // A function that only compares values takes them as they are stored.
+      return findValueType(DataType.UUID) != null ? type : findValueType(DataType.NUMERIC);
+    }
     boolean isNumber =
         switch (type.kind()) {
           case SMALLINT, INTEGER, BIGINT, DECIMAL, NUMERIC, REAL, DOUBLE -> true;
           default -> false;
         };
     return switch (this) {
-      case COUNT, APPROX_COUNT_DISTINCT, PERCENTILE_DISC -> type;
+      case COUNT, APPROX_COUNT_DISTINCT, PERCENTILE_DISC, MODE, ARG_MIN, ARG_MAX -> type;
       case SUM, AVG -> isNumber || type.kind() == TypeKind.INTERVAL ? type : null;
       case MIN, MAX -> type.kind() == TypeKind.BOOLEAN ? null : type;
       case BOOL_AND, BOOL_OR ->
           isUnknown || type.kind() == TypeKind.BOOLEAN ? DataType.BOOLEAN : null;
       case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP -> isNumber ? type : null;
-      case PERCENTILE_CONT, APPROX_PERCENTILE -> isNumber || isUnknown ? DataType.DOUBLE : null;
+      // The conversion to a double keeps the order, so only the selected values need it.
+      case PERCENTILE_CONT ->
+          isUnknown || type.kind() == TypeKind.NUMERIC ? DataType.DOUBLE : isNumber ? type : null;
       case STRING_AGG -> isText ? DataType.TEXT : null;
       case ARRAY_AGG -> type.kind() == TypeKind.ARRAY ? null : type;
+      default -> isNumber || isUnknown ? DataType.DOUBLE : null;
     };
   }
 }

@@ -1,12 +1,18 @@
 package dev.skipline.core.expression;
 
+import static dev.skipline.core.vector.ScratchArrays.takeUninitializedDoubles;
+import static dev.skipline.core.vector.ScratchArrays.takeUninitializedInts;
+import static dev.skipline.core.vector.ScratchArrays.takeUninitializedLongs;
+
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.function.FlagKernels;
 import dev.skipline.core.function.Kernels;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import java.util.ArrayList;
@@ -23,6 +29,11 @@ final class BranchFreeConditionals {
   /** Returns null unless {@code call} is such a conditional. */
   static @Nullable ExpressionEvaluator compileCall(Call call) {
     List<Expression> arguments = call.arguments();
+    if (call.function().equals("coalesce")
+        && isPrimitive(call)
+        && arguments.stream().skip(1).allMatch(BranchFreeConditionals::isCheap)) {
+      return compileCoalesce(CallCompiler.compileAll(arguments));
+    }
     boolean isCase = call.function().equals("case");
     if (!(isCase || call.function().equals("and") || call.function().equals("or"))
         || arguments.isEmpty()
@@ -56,6 +67,7 @@ final class BranchFreeConditionals {
               ">",
               ">=",
               "in",
+              "in_set",
               "and",
               "or",
               "not",
@@ -93,7 +105,7 @@ final class BranchFreeConditionals {
       LongVector left, LongVector right, long decisive, int rowCount) {
     long[] leftValues = replaceNulls(left, decisive ^ 1, rowCount);
     long[] rightValues = replaceNulls(right, decisive ^ 1, rowCount);
-    long[] output = new long[rowCount];
+    long[] output = takeUninitializedLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {
       output[row] =
           (leftValues[row] & rightValues[row]) | (decisive & (leftValues[row] | rightValues[row]));
@@ -116,11 +128,27 @@ final class BranchFreeConditionals {
     if (nulls == null) {
       return values;
     }
-    long[] output = new long[rowCount];
+    long[] output = FlagKernels.convertToLongs(nulls, rowCount);
     for (int row = 0; row < rowCount; row++) {
-      output[row] = blendBits(nulls[row] ? 1 : 0, replacement, values[row]);
+      output[row] = blendBits(output[row], replacement, values[row]);
     }
     return output;
+  }
+
+  private static ExpressionEvaluator compileCoalesce(ExpressionEvaluator[] operands) {
+    return (columns, rowCount) -> {
+      Vector result = operands[0].evaluate(columns, rowCount);
+      for (int index = 1; index < operands.length && result.nulls() != null; index++) {
+        long[] conditions = FlagKernels.convertToLongs(result.nulls(), rowCount);
+        result =
+            blendVectors(
+                conditions,
+                operands[index].evaluate(columns, rowCount),
+                Kernels.shareValues(result, rowCount, null),
+                rowCount);
+      }
+      return result;
+    };
   }
 
   private static ExpressionEvaluator compileCase(ExpressionEvaluator[] operands) {
@@ -153,11 +181,11 @@ final class BranchFreeConditionals {
     ExpressionEvaluator indexEvaluator = compileCase(CallCompiler.compileAll(arguments));
     return (columns, rowCount) -> {
       long[] indexes = ((LongVector) indexEvaluator.evaluate(columns, rowCount)).values();
-      int[] rows = new int[rowCount];
+      int[] rows = takeUninitializedInts(rowCount);
       for (int row = 0; row < rowCount; row++) {
         rows[row] = (int) indexes[row];
       }
-      return results.selectRows(rows, rowCount);
+      return ScratchArrays.selectRows(results, rows, rowCount);
     };
   }
 
@@ -167,7 +195,7 @@ final class BranchFreeConditionals {
     if (ifTrue instanceof LongVector longs) {
       long[] trueValues = longs.values();
       long[] falseValues = ((LongVector) ifFalse).values();
-      long[] output = new long[rowCount];
+      long[] output = takeUninitializedLongs(rowCount);
       for (int row = 0; row < rowCount; row++) {
         output[row] = blendBits(conditions[row], trueValues[row], falseValues[row]);
       }
@@ -175,7 +203,7 @@ final class BranchFreeConditionals {
     }
     double[] trueValues = ((DoubleVector) ifTrue).values();
     double[] falseValues = ((DoubleVector) ifFalse).values();
-    double[] output = new double[rowCount];
+    double[] output = takeUninitializedDoubles(rowCount);
     for (int row = 0; row < rowCount; row++) {
       output[row] =
           Double.longBitsToDouble(

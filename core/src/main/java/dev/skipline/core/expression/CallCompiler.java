@@ -1,31 +1,66 @@
 package dev.skipline.core.expression;
 
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Call;
+import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.Expression.Parameter;
 import dev.skipline.core.function.FloorQuotient;
 import dev.skipline.core.function.FunctionDefinition;
 import dev.skipline.core.function.FunctionRegistry;
 import dev.skipline.core.function.Kernel;
+import dev.skipline.core.join.KeyLookup;
+import dev.skipline.core.join.KeySet;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.vector.BatchLimits;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles calls. Conditionals evaluate an operand only for the rows that reach it. */
 final class CallCompiler {
+  /** Later operands of COALESCE keep only their non-NULL rows, which bounds their total size. */
+  private static final int MAX_UNCOMPACTED_OPERANDS = 4;
+
+  private static final int MAX_REMEMBERED_RANGES = 512;
+
+  /** Their kernels hold the constants after the first argument as an index. */
+  private static final Set<String> INDEXING_FUNCTIONS =
+      Set.of("in", KeySet.FUNCTION, KeyLookup.FUNCTION);
+
   private CallCompiler() {}
 
-  static ExpressionEvaluator compileCall(Call call) {
+  static ExpressionEvaluator compileNode(Expression expression) {
+    Cancellation.checkCurrent();
+    return switch (expression) {
+      case ColumnReference(int column, _) -> (columns, _) -> columns.apply(column);
+      case Constant constant -> new ConstantEvaluator(constant);
+      case Parameter parameter ->
+          throw SqlException.of(
+              SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", parameter.number());
+      case Call call -> compileCall(call);
+    };
+  }
+
+  private static ExpressionEvaluator compileCall(Call call) {
     FloorQuotient quotient = FloorQuotient.matchCall(call);
     if (quotient != null && call.type().kind() == TypeKind.DECIMAL) {
-      ExpressionEvaluator dividend = ExpressionEvaluator.compile(quotient.dividend());
+      ExpressionEvaluator dividend = compileNode(quotient.dividend());
       return (columns, rowCount) ->
           quotient.divideVector(dividend.evaluate(columns, rowCount), rowCount);
     }
@@ -33,18 +68,24 @@ final class CallCompiler {
     if (branchFree != null) {
       return branchFree;
     }
+    ExpressionEvaluator conditional = compileConditional(call, () -> compileAll(call.arguments()));
+    return conditional != null ? conditional : compileFunction(call);
+  }
+
+  static @Nullable ExpressionEvaluator compileConditional(
+      Call call, Supplier<ExpressionEvaluator[]> operands) {
     return switch (call.function()) {
-      case "and" -> compileLogical(compileAll(call.arguments()), 0);
-      case "or" -> compileLogical(compileAll(call.arguments()), 1);
-      case "case" -> compileCase(compileAll(call.arguments()), call.type());
-      case "coalesce" -> compileCoalesce(compileAll(call.arguments()), call.type());
-      default -> compileFunction(call);
+      case "and" -> compileLogical(operands.get(), 0);
+      case "or" -> compileLogical(operands.get(), 1);
+      case "case" -> compileCase(operands.get(), call.type());
+      case "coalesce" -> compileCoalesce(operands.get(), call.type());
+      default -> null;
     };
   }
 
   static ExpressionEvaluator[] compileAll(List<Expression> expressions) {
     ExpressionEvaluator[] evaluators = new ExpressionEvaluator[expressions.size()];
-    Arrays.setAll(evaluators, i -> ExpressionEvaluator.compile(expressions.get(i)));
+    Arrays.setAll(evaluators, i -> compileNode(expressions.get(i)));
     return evaluators;
   }
 
@@ -59,34 +100,57 @@ final class CallCompiler {
       }
     }
     Kernel kernel = definition.kernelFactory().apply(call);
-    // The kernel of IN holds its list of constants as a set.
+
     ExpressionEvaluator[] operands =
         compileAll(
-            call.function().equals("in") ? call.arguments().subList(0, 1) : call.arguments());
+            INDEXING_FUNCTIONS.contains(call.function())
+                ? call.arguments().subList(0, 1)
+                : call.arguments());
+    // Each row may scan a constant, so a long one also limits the rows between cancellation checks.
+    long constantTextBytes = sumLongConstants(call.arguments().subList(0, operands.length));
     return (columns, rowCount) -> {
+      TaskMemory memory = TaskMemory.getCurrent();
+      long mark = memory.getUsedBytes();
+      long argumentBytes = 0;
       Vector[] arguments = new Vector[operands.length];
       for (int i = 0; i < operands.length; i++) {
         arguments[i] = operands[i].evaluate(columns, rowCount);
+        argumentBytes +=
+            call.arguments().get(i) instanceof Call
+                ? arguments[i].estimateOwnBytes()
+                : (long) Long.BYTES * rowCount;
+        BatchLimits.checkBytes(argumentBytes + constantTextBytes * rowCount);
+        memory.setUsedBytes(mark + argumentBytes);
       }
-      return kernel.apply(arguments, rowCount);
+      Cancellation.checkCurrent();
+      Vector result = kernel.apply(arguments, rowCount);
+      memory.setUsedBytes(mark);
+      return result;
     };
+  }
+
+  private static long sumLongConstants(List<Expression> arguments) {
+    long length = 0;
+    for (Expression argument : arguments) {
+      if (argument instanceof Constant(String text, _) && text.length() > 1024) {
+        length += text.length();
+      }
+    }
+    return length;
   }
 
   /** Groups the rows by the argument at {@code index}, and compiles the call for each group. */
   private static ExpressionEvaluator compilePerValue(Call call, int index) {
     Expression argument = call.arguments().get(index);
-    ExpressionEvaluator argumentEvaluator = ExpressionEvaluator.compile(argument);
+    ExpressionEvaluator argumentEvaluator = compileNode(argument);
     return (columns, rowCount) -> {
       Vector values = argumentEvaluator.evaluate(columns, rowCount);
-      Map<@Nullable Object, IntArrayList> groups = new HashMap<>();
-      for (int row = 0; row < rowCount; row++) {
-        groups.computeIfAbsent(values.getValue(row), _ -> new IntArrayList()).add(row);
-      }
+      Map<@Nullable Object, IntArrayList> groups = groupRows(values, rowCount);
       BranchMerger merger = new BranchMerger(call.type(), rowCount);
       groups.forEach((value, rows) -> {
         List<Expression> arguments = new ArrayList<>(call.arguments());
         arguments.set(index, new Constant(value, argument.type()));
-        RowSelection selection = new RowSelection(rows.elements(), rows.size(), rowCount);
+        BatchRows selection = new BatchRows(rows.elements(), rows.size(), rowCount);
         merger.setRows(
             selection,
             selection.evaluate(
@@ -96,11 +160,32 @@ final class CallCompiler {
     };
   }
 
+  private static Map<@Nullable Object, IntArrayList> groupRows(Vector values, int rowCount) {
+    Map<@Nullable Object, IntArrayList> groups = new HashMap<>();
+    // Rows from one dictionary entry share a byte range, which is found without decoding it.
+    Long2ObjectMap<IntArrayList> groupsByRange = new Long2ObjectOpenHashMap<>();
+    for (int row = 0; row < rowCount; row++) {
+      long range =
+          values instanceof TextVector text && !text.isNull(row)
+              ? (long) text.starts()[row] << Integer.SIZE | text.ends()[row]
+              : -1;
+      IntArrayList rows = groupsByRange.get(range);
+      if (rows == null) {
+        rows = groups.computeIfAbsent(values.getValue(row), _ -> new IntArrayList());
+        if (range >= 0 && groupsByRange.size() < MAX_REMEMBERED_RANGES) {
+          groupsByRange.put(range, rows);
+        }
+      }
+      rows.add(row);
+    }
+    return groups;
+  }
+
   /** An operand whose value is {@code decisive} decides the result: 0 for AND, 1 for OR. */
   private static ExpressionEvaluator compileLogical(ExpressionEvaluator[] operands, long decisive) {
     return (columns, rowCount) -> {
       boolean[] sawNull = null;
-      RowSelection undecided = RowSelection.ofAll(rowCount);
+      BatchRows undecided = BatchRows.ofAll(rowCount);
       for (int operand = 0; operand < operands.length && undecided.count() > 0; operand++) {
         Vector values = undecided.evaluate(operands[operand], columns);
         boolean[] nulls = values.nulls();
@@ -127,12 +212,12 @@ final class CallCompiler {
   private static ExpressionEvaluator compileCase(ExpressionEvaluator[] operands, DataType type) {
     return (columns, rowCount) -> {
       BranchMerger merger = new BranchMerger(type, rowCount);
-      RowSelection undecided = RowSelection.ofAll(rowCount);
+      BatchRows undecided = BatchRows.ofAll(rowCount);
       for (int when = 0; when + 1 < operands.length && undecided.count() > 0; when += 2) {
         boolean[] matches = findMatches(undecided.evaluate(operands[when], columns), 1);
-        RowSelection matched = undecided.filterRows(matches, true);
+        BatchRows matched = undecided.filterRows(matches, true);
         if (matched.count() > 0) {
-          merger.setRows(matched, matched.evaluate(operands[when + 1], columns));
+          merger.setRows(matched.trimArray(), matched.evaluate(operands[when + 1], columns));
           undecided = undecided.filterRows(matches, false);
         }
       }
@@ -147,15 +232,24 @@ final class CallCompiler {
       ExpressionEvaluator[] operands, DataType type) {
     return (columns, rowCount) -> {
       BranchMerger merger = new BranchMerger(type, rowCount);
-      RowSelection undecided = RowSelection.ofAll(rowCount);
+      BatchRows undecided = BatchRows.ofAll(rowCount);
       for (int operand = 0; operand < operands.length && undecided.count() > 0; operand++) {
         Vector values = undecided.evaluate(operands[operand], columns);
-        merger.setRows(undecided, values);
         boolean[] nulls = values.nulls();
         if (nulls == null) {
+          merger.setRows(undecided, values);
           break;
         }
-        undecided = undecided.filterRows(nulls, true);
+        BatchRows remaining = undecided.filterRows(nulls, true);
+        if (operand < MAX_UNCOMPACTED_OPERANDS) {
+          merger.setRows(undecided, values);
+        } else {
+          BatchRows present = BatchRows.ofAll(undecided.count()).filterRows(nulls, false);
+          merger.setRows(
+              undecided.filterRows(nulls, false).trimArray(),
+              values.selectRows(present.rows(), present.count()));
+        }
+        undecided = remaining;
       }
       return merger.build();
     };

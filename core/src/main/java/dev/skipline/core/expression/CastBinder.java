@@ -6,6 +6,7 @@ import static dev.skipline.core.type.TypeKind.TEXT;
 import static dev.skipline.core.type.TypeKind.TIMESTAMPTZ;
 import static dev.skipline.core.type.TypeKind.UNKNOWN;
 
+import com.google.common.base.CharMatcher;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Call;
@@ -15,9 +16,9 @@ import dev.skipline.core.expression.Expression.Parameter;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Decimals;
 import dev.skipline.core.type.TextFormat;
-import dev.skipline.core.type.TimeZones;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.type.ZoneOffsets;
 import java.math.BigDecimal;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -25,15 +26,21 @@ import java.util.Objects;
 
 /** Creates casts and resolves untyped literals, for one time zone and statement time. */
 final class CastBinder {
+  private final ZoneOffsets zone;
   private final Constant zoneName;
   private final Constant now;
   private boolean hasReadCurrentTime;
   private final TextFormat format;
 
-  CastBinder(ZoneId zone, long nowMicros) {
-    zoneName = new Constant(TimeZones.toCanonicalName(zone), DataType.TEXT);
+  CastBinder(ZoneOffsets zone, ZoneOffsets literalZone, long nowMicros) {
+    this.zone = zone;
+    zoneName = new Constant(zone.getCanonicalId(), DataType.TEXT);
     now = new Constant(nowMicros, DataType.TIMESTAMPTZ);
-    format = new TextFormat(zone);
+    format = new TextFormat(literalZone);
+  }
+
+  CastBinder withLiteralZone(ZoneOffsets literalZone) {
+    return new CastBinder(zone, literalZone, (Long) Objects.requireNonNull(now.value()));
   }
 
   static Expression foldCall(String name, List<Expression> arguments, DataType type) {
@@ -47,6 +54,10 @@ final class CastBinder {
             value.signum() == 0 ? 0 : value.precision() - value.scale(), value.scale());
     return new Constant(
         type.kind() == DECIMAL ? (Object) value.unscaledValue().longValue() : value, type);
+  }
+
+  ZoneOffsets getZone() {
+    return zone;
   }
 
   Constant getZoneName() {
@@ -67,6 +78,10 @@ final class CastBinder {
     if (source.equals(target)) {
       return operand;
     }
+    Expression bound = InfiniteBounds.castBound(operand, target);
+    if (bound != null) {
+      return bound;
+    }
     if (source.kind() == UNKNOWN && !(operand instanceof ColumnReference)) {
       DataType parsedType = target.kind() == TEXT ? DataType.TEXT : target;
       return createCast(resolveUnknown(operand, parsedType), target);
@@ -77,7 +92,8 @@ final class CastBinder {
     if (operand instanceof Constant constant && TypeRules.isBinaryCompatible(source, target)) {
       return new Constant(constant.value(), target);
     }
-    if (source.kind() == TIMESTAMPTZ && target.kind().isDateTime()) {
+    if (source.kind() == TIMESTAMPTZ
+        && (target.kind().isDateTime() || target.kind() == TypeKind.TIME)) {
       return createCast(
           foldCall("timezone", List.of(zoneName, operand), DataType.TIMESTAMP), target);
     }
@@ -114,6 +130,11 @@ final class CastBinder {
     for (Expression operand : operands) {
       Expression typed =
           operand.type().kind() == UNKNOWN ? createCast(operand, literalType) : operand;
+      if (known.hasBlankPadding()
+          && operand.type().kind() == UNKNOWN
+          && typed instanceof Constant(String text, _)) {
+        typed = new Constant(CharMatcher.is(' ').trimTrailingFrom(text), literalType);
+      }
       resolved.add(
           literalType.kind() == NUMERIC && typed instanceof Constant constant
               ? narrowConstant(constant)

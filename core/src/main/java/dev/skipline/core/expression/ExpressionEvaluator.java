@@ -1,12 +1,10 @@
 package dev.skipline.core.expression;
 
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
-import dev.skipline.core.expression.Expression.Parameter;
 import dev.skipline.core.vector.Vector;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +35,17 @@ public interface ExpressionEvaluator {
   }
 
   static ExpressionEvaluator compile(Expression expression) {
-    return switch (expression) {
-      case ColumnReference(int column, _) -> (columns, _) -> columns.apply(column);
-      case Constant constant -> new ConstantEvaluator(constant);
-      case Parameter parameter ->
-          throw SqlException.of(
-              SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", parameter.number());
-      case Call call -> CallCompiler.compileCall(call);
-    };
+    ExpressionEvaluator root = CallCompiler.compileNode(expression);
+    return expression instanceof Call ? new SlicingEvaluator(root, expression.type()) : root;
+  }
+
+  /**
+   * Returns null unless {@code call} is a conditional. Each of {@code operands}, which stand for
+   * its arguments, is evaluated only for the rows that reach it.
+   */
+  static @Nullable ExpressionEvaluator compileConditional(
+      Call call, List<ExpressionEvaluator> operands) {
+    return CallCompiler.compileConditional(
+        call, () -> operands.toArray(ExpressionEvaluator[]::new));
   }
 }

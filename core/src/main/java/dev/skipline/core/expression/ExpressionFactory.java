@@ -11,6 +11,7 @@ import static dev.skipline.core.type.TypeKind.TIMESTAMPTZ;
 import static dev.skipline.core.type.TypeKind.UNKNOWN;
 import static java.util.Map.entry;
 
+import com.google.common.base.Ascii;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
@@ -19,11 +20,11 @@ import dev.skipline.core.function.FunctionDefinition;
 import dev.skipline.core.function.FunctionRegistry;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.DateTimeUnit;
-import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.type.ZoneOffsets;
 import java.math.BigDecimal;
-import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -53,7 +54,6 @@ public final class ExpressionFactory {
           entry("mod", "%"),
           entry("position", "strpos"),
           entry("pow", "power"),
-          entry("statement_timestamp", "now"),
           entry("substr", "substring"),
           entry("transaction_timestamp", "now"),
           entry("trim", "btrim"));
@@ -63,9 +63,26 @@ public final class ExpressionFactory {
   private final CastBinder casts;
   private final OperatorBinder operators;
 
-  public ExpressionFactory(ZoneId zone, long nowMicros) {
-    casts = new CastBinder(zone, nowMicros);
+  public ExpressionFactory(ZoneOffset offset, long nowMicros) {
+    this(ZoneOffsets.of(offset), nowMicros);
+  }
+
+  public ExpressionFactory(ZoneOffsets zone, long nowMicros) {
+    this(new CastBinder(zone, zone, nowMicros));
+  }
+
+  private ExpressionFactory(CastBinder casts) {
+    this.casts = casts;
     operators = new OperatorBinder(casts);
+  }
+
+  /** Returns a factory that differs only in the zone of timestamp literals without an offset. */
+  public ExpressionFactory withLiteralZone(ZoneOffsets literalZone) {
+    return new ExpressionFactory(casts.withLiteralZone(literalZone));
+  }
+
+  public ZoneOffsets getZone() {
+    return casts.getZone();
   }
 
   /** Whether any expression created so far has the current time folded into it. */
@@ -155,6 +172,10 @@ public final class ExpressionFactory {
         IntStream.range(0, types.size())
             .mapToObj(i -> createCast(arguments.get(i), types.get(i)))
             .toList();
+    if (function == AggregateFunction.REGR_COUNT) {
+      // A comparison is NULL exactly if an operand is, and cannot overflow as regression sums can.
+      return createAggregate("count", List.of(createCall("=", coerced)), distinct, filter);
+    }
     return new AggregateCall(
         function, coerced, distinct, coerceToBoolean(filter), function.resolveResultType(types));
   }
@@ -185,16 +206,19 @@ public final class ExpressionFactory {
     Expression first = arguments.get(0);
     Expression second = arguments.get(1);
     return switch (name) {
-      case "=", "<>", "<", "<=", ">", ">=", "is_distinct" ->
-          operators.createComparison(name, arguments);
+      case "=", "<>", "<", "<=", ">", ">=" -> {
+        Expression bounded = InfiniteBounds.rewriteComparison(name, first, second);
+        yield bounded != null ? bounded : operators.createComparison(name, arguments);
+      }
+      case "is_distinct" -> operators.createComparison(name, arguments);
       case "+", "-", "*", "/", "%" -> createArithmetic(name, arguments);
       case "~", "~*" -> createLiteralSearch(name.equals("~") ? "like" : "ilike", first, second);
       case "!~", "!~*", "!~~", "!~~*" ->
           createCall("not", createCall(name.substring(1), arguments));
       case "||" ->
           arguments.stream()
-                      .anyMatch(
-                          argument -> argument.type().getRepresentation() == Representation.TEXT)
+                      .anyMatch(argument ->
+                          argument.type().kind() == TEXT || argument.type().kind() == UNKNOWN)
                   && arguments.stream().noneMatch(argument -> argument.type().kind() == ARRAY)
               ? resolveOverload(
                   name,
@@ -209,12 +233,7 @@ public final class ExpressionFactory {
               List.of(first, createAssignmentCast(second, DataType.INTEGER)),
               OperatorBinder.getElementType(first));
       case "extract" -> createExtract(first, second);
-      case "date_part" ->
-          createCast(
-              createExtract(
-                  first,
-                  second.type().kind() == DATE ? createCast(second, DataType.TIMESTAMP) : second),
-              DataType.DOUBLE);
+      case "date_part" -> createDatePart(first, second);
       default -> null;
     };
   }
@@ -243,10 +262,7 @@ public final class ExpressionFactory {
               : null;
       case "make_timestamptz" ->
           arguments.size() == 7
-              ? createCall(
-                  "timezone",
-                  arguments.getLast(),
-                  createCall("make_timestamp", arguments.subList(0, 6)))
+              ? null
               : createCast(createCall("make_timestamp", arguments), DataType.TIMESTAMPTZ);
       case "date_trunc" -> {
         // One spelling per unit makes equal truncations equal expressions.
@@ -293,13 +309,20 @@ public final class ExpressionFactory {
     return createCall(likeName, text, new Constant(likePattern, DataType.TEXT));
   }
 
-  private Expression createExtract(Expression fieldName, Expression source) {
+  private static DateTimeField parseField(Expression fieldName) {
     if (!(fieldName instanceof Constant(String name, _))) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED, "the field to extract must be a text constant");
     }
-    DateTimeField field = DateTimeField.parseName(name);
+    return DateTimeField.parseName(name);
+  }
+
+  private Expression createExtract(Expression fieldName, Expression source) {
+    DateTimeField field = parseField(fieldName);
     Constant canonicalName = new Constant(field.getSqlName(), DataType.TEXT);
+    if (source.type().kind() == TypeKind.TIME) {
+      return createExtract(fieldName, convertTime(source, field));
+    }
     if (source.type().kind() != TIMESTAMPTZ || field == DateTimeField.EPOCH) {
       return resolveOverload("extract", List.of(canonicalName, source));
     }
@@ -309,12 +332,75 @@ public final class ExpressionFactory {
             "extract", List.of(canonicalName, createCast(source, DataType.TIMESTAMP)));
   }
 
-  /** The output text differs from a cast to TEXT only for booleans, where it is "t" or "f". */
-  private Expression createOutputText(Expression operand) {
-    Expression text = createCast(operand, DataType.TEXT);
+  /** Returns a value with the same {@code field} as {@code time}, which may be 24:00:00. */
+  private Expression convertTime(Expression time, DateTimeField field) {
+    if (field != DateTimeField.EPOCH
+        && (field.isZoneOffset() || !field.getResolution().isShorterThanDay())) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "unit \"%s\" not supported for type %s",
+          field.getSqlName(),
+          time.type());
+    }
+    return createCast(time, DataType.INTERVAL);
+  }
+
+  /** A fractional field is computed in floating point, so it is not the rounded exact value. */
+  private Expression createDatePart(Expression fieldName, Expression operand) {
+    Expression source =
+        operand.type().kind() == DATE ? createCast(operand, DataType.TIMESTAMP) : operand;
+    DateTimeField field = parseField(fieldName);
+    if (source.type().kind() == TypeKind.TIME) {
+      return createDatePart(fieldName, convertTime(source, field));
+    }
+    if (!field.isFractional()) {
+      return createCast(createExtract(fieldName, source), DataType.DOUBLE);
+    }
+    boolean needsLocalTime = source.type().kind() == TIMESTAMPTZ && field != DateTimeField.EPOCH;
+    return resolveOverload(
+        "date_part",
+        List.of(
+            new Constant(field.getSqlName(), DataType.TEXT),
+            needsLocalTime ? createCast(source, DataType.TIMESTAMP) : source));
+  }
+
+  /**
+   * Returns a CHAR(n) with the trailing spaces that clients and patterns see, and any other value
+   * as it is.
+   */
+  public Expression padBlanks(Expression value) {
+    DataType type = value.type();
+    return type.hasBlankPadding()
+        ? foldCall(
+            "rpad",
+            List.of(
+                value,
+                new Constant((long) type.precision(), DataType.INTEGER),
+                new Constant(" ", DataType.TEXT)),
+            type)
+        : value;
+  }
+
+  /** Unlike a cast to TEXT, gives "t" or "f" for a boolean, and pads a CHAR(n). */
+  public Expression createOutputText(Expression operand) {
+    if (operand.type().equals(DataType.INET)) {
+      return createCall("abbrev", operand);
+    }
+    Expression text = createCast(padBlanks(operand), DataType.TEXT);
     return operand.type().kind() == BOOLEAN
         ? createCall("left", text, new Constant(1L, DataType.INTEGER))
         : text;
+  }
+
+  /** The canonical name omits the abbreviation, which only the TZ pattern of to_char prints. */
+  private Constant getZoneArgument(String function, Expression lastArgument) {
+    boolean mayPrintAbbreviation =
+        function.equals("to_char")
+            && !(lastArgument instanceof Constant(String template, _)
+                && !Ascii.toLowerCase(template).contains("tz"));
+    return mayPrintAbbreviation
+        ? new Constant(getZone().getId(), DataType.TEXT)
+        : casts.getZoneName();
   }
 
   private Expression resolveOverload(String name, List<Expression> arguments) {
@@ -330,7 +416,7 @@ public final class ExpressionFactory {
         }
       }
       if (candidate.usesZone()) {
-        coerced.add(casts.getZoneName());
+        coerced.add(getZoneArgument(name, coerced.getLast()));
       }
       DataType type = candidate.resultTypeRule().findResultType(coerced);
       if (type != null) {

@@ -2,13 +2,17 @@ package dev.skipline.core.expression;
 
 import static dev.skipline.core.type.TypeKind.BOOLEAN;
 
+import com.google.common.base.Ascii;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expression.Parameter;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
+import dev.skipline.core.vector.ObjectVector;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Traversal, rewriting and display of expressions. */
 public final class Expressions {
   private static final int MAX_DISPLAYED_ARGUMENTS = 20;
+  private static final int MAX_DISPLAYED_LENGTH = 4096;
 
   private Expressions() {}
 
@@ -34,6 +39,7 @@ public final class Expressions {
   /** Replaces the outermost nodes for which {@code replacer} returns an expression. */
   public static Expression rewrite(
       Expression expression, Function<Expression, @Nullable Expression> replacer) {
+    Cancellation.checkCurrent();
     Expression replacement = replacer.apply(expression);
     if (replacement != null) {
       return replacement;
@@ -58,11 +64,24 @@ public final class Expressions {
         return call;
       }
     }
+    Object value;
     try {
-      return new Constant(ExpressionEvaluator.evaluateConstant(call), call.type());
+      value = ExpressionEvaluator.evaluateConstant(call);
     } catch (SqlException _) {
+      Cancellation.checkCurrent();
       return call;
     }
+    // The plan, its evaluator and a request to a storage node each have a copy.
+    TaskMemory.retainBytes(3 * ObjectVector.estimateValueBytes(value));
+    return new Constant(value, call.type());
+  }
+
+  /** Charges the task for one more use of a text constant, which filters and kernels copy. */
+  public static Expression chargeReference(Expression expression) {
+    if (expression instanceof Constant(String text, _)) {
+      TaskMemory.retainBytes(text.length());
+    }
+    return expression;
   }
 
   /** Returns the operands of nested ANDs; none for TRUE. */
@@ -102,6 +121,7 @@ public final class Expressions {
     if (expression instanceof ColumnReference column) {
       columns.add(column);
     } else if (expression instanceof Call call) {
+      Cancellation.checkCurrent();
       call.arguments().forEach(argument -> addColumns(argument, columns));
     }
   }
@@ -116,7 +136,8 @@ public final class Expressions {
     if (value instanceof List<?> elements && elements.size() > MAX_DISPLAYED_ARGUMENTS) {
       return "ARRAY[" + elements.size() + " elements]";
     }
-    String text = TextFormat.UTC.formatValue(type, value);
+    String text =
+        Ascii.truncate(TextFormat.UTC.formatValue(type, value), MAX_DISPLAYED_LENGTH, "...");
     return type.kind().isNumeric() ? text : "'" + text.replace("'", "''") + "'";
   }
 

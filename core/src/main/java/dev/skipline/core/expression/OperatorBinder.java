@@ -7,15 +7,20 @@ import static dev.skipline.core.type.TypeKind.TIMESTAMPTZ;
 import static dev.skipline.core.type.TypeKind.UNKNOWN;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.join.JoinPolicy;
+import dev.skipline.core.join.KeySet;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Decimals;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Types the operators and conditionals that accept operands of many types. */
 final class OperatorBinder {
@@ -25,7 +30,23 @@ final class OperatorBinder {
     this.casts = casts;
   }
 
+  /** Returns the type of a column that holds values of {@code types}, each with its own scale. */
   static DataType findCommonType(List<DataType> types) {
+    return preserveScales(findWidestType(types), types);
+  }
+
+  /** A DECIMAL has one scale for all its values, so it cannot hold those of another scale. */
+  private static DataType preserveScales(DataType widest, List<DataType> types) {
+    return types.stream().allMatch(type -> getScale(type) == getScale(widest))
+        ? widest
+        : TypeRules.removeModifiers(widest);
+  }
+
+  private static int getScale(DataType type) {
+    return Objects.requireNonNullElse(type.elementType(), type).scale();
+  }
+
+  private static DataType findWidestType(List<DataType> types) {
     DataType common = DataType.UNKNOWN;
     for (DataType type : types) {
       DataType widened = TypeRules.findCommonType(common, type);
@@ -43,8 +64,24 @@ final class OperatorBinder {
 
   /** Casts {@code operands} to their common type. */
   List<Expression> unifyOperands(List<Expression> operands) {
+    // An untyped literal beside a cidr is an inet only for an operator.
+    if (operands.stream()
+        .map(Expression::type)
+        .filter(type -> type.kind() != UNKNOWN)
+        .distinct()
+        .toList()
+        .equals(List.of(DataType.CIDR))) {
+      return operands.stream().map(operand -> casts.createCast(operand, DataType.CIDR)).toList();
+    }
     List<Expression> resolved = casts.resolveOperands(operands);
-    DataType type = findCommonType(resolved.stream().map(Expression::type).toList());
+    DataType type =
+        preserveScales(
+            findWidestType(resolved.stream().map(Expression::type).toList()),
+            resolved.stream()
+                .filter(
+                    operand -> !(operand instanceof Constant constant && constant.value() == null))
+                .map(Expression::type)
+                .toList());
     return resolved.stream().map(operand -> casts.createCast(operand, type)).toList();
   }
 
@@ -133,14 +170,28 @@ final class OperatorBinder {
       return casts.createCast(
           result, Decimals.selectType(resolvedType.getIntegerDigits(), resolvedType.scale()));
     }
+    if (declaredType.equals(DataType.CIDR)) {
+      return casts.createCast(result, DataType.INET);
+    }
     return isDateTime ? casts.createCast(result, declaredType) : result;
   }
 
   Expression createComparison(String name, List<Expression> arguments) {
     return foldCall(
         name,
-        coerceComparisonOperands(name.equals("is_distinct") ? "=" : name, arguments),
+        coerceComparisonOperands(
+            name.equals("is_distinct") ? "=" : name,
+            List.of(
+                trimVarchar(arguments.get(0), arguments.get(1).type()),
+                trimVarchar(arguments.get(1), arguments.get(0).type()))),
         DataType.BOOLEAN);
+  }
+
+  /** Drops the trailing spaces of a VARCHAR that is compared with a CHAR(n). */
+  private static Expression trimVarchar(Expression operand, DataType otherType) {
+    return operand.type().isVarcharBesideChar(otherType)
+        ? foldCall("rtrim", List.of(operand, new Constant(" ", DataType.TEXT)), DataType.TEXT)
+        : operand;
   }
 
   /** Both {@code arguments} are numeric or untyped. */
@@ -156,7 +207,7 @@ final class OperatorBinder {
     }
     DataType resultType =
         type.kind() != DECIMAL
-            ? type
+            ? TypeRules.removeModifiers(type)
             : switch (name) {
               case "+", "-" -> Decimals.selectType(type.getIntegerDigits() + 1, type.scale());
               case "*" ->
@@ -178,7 +229,8 @@ final class OperatorBinder {
     List<Expression> items = arguments.subList(1, arguments.size());
     List<Expression> group = new ArrayList<>(List.of(value));
     items.stream().filter(Constant.class::isInstance).forEach(group::add);
-    group = casts.resolveOperands(group);
+    group = new ArrayList<>(casts.resolveOperands(group));
+    group.replaceAll(item -> trimVarchar(item, value.type()));
     DataType type = group.size() > 2 ? DataType.UNKNOWN : null;
     for (int i = 0; i < group.size() && type != null; i++) {
       type = TypeRules.findCommonType(type, group.get(i).type());
@@ -217,8 +269,22 @@ final class OperatorBinder {
     if (type == null) {
       throw TypeRules.createUndefinedError("=", List.of(value, new Constant(null, elementType)));
     }
-    value = casts.coerceOperand(value, type);
+    if (array instanceof Constant(List<?> elements, _)
+        && (elementType.isVarcharBesideChar(value.type())
+            || (untypedArray.type().kind() == UNKNOWN && value.type().hasBlankPadding()))) {
+      List<@Nullable Object> trimmed = new ArrayList<>(elements);
+      trimmed.replaceAll(element ->
+          element instanceof String text ? CharMatcher.is(' ').trimTrailingFrom(text) : element);
+      array = new Constant(trimmed, array.type());
+    }
+    value = casts.coerceOperand(trimVarchar(value, elementType), type);
     if (name.equals("any") && array instanceof Constant(List<?> elements, _)) {
+      if (elements.size() > JoinPolicy.MAX_LISTED_KEYS
+          && KeySet.supportsType(type)
+          && TypeRules.isBinaryCompatible(elementType, type)
+          && elements.stream().noneMatch(Objects::isNull)) {
+        return Expressions.foldCall(KeySet.ofItems(value, elements).toCall());
+      }
       return createMembershipTest(
           value,
           elements.stream().<Expression>map(element -> new Constant(element, elementType)).toList(),
@@ -254,7 +320,11 @@ final class OperatorBinder {
         operands.add(coerced);
       }
     }
-    if (operands.size() > 1) {
+    if (operands.size() - 1 > JoinPolicy.MAX_LISTED_KEYS && KeySet.supportsType(value.type())) {
+      List<Object> keys =
+          operands.stream().skip(1).map(item -> requireNonNull(((Constant) item).value())).toList();
+      alternatives.addFirst(Expressions.foldCall(KeySet.ofItems(value, keys).toCall()));
+    } else if (operands.size() > 1) {
       alternatives.addFirst(foldCall("in", operands, DataType.BOOLEAN));
     }
     return createLogical("or", alternatives);

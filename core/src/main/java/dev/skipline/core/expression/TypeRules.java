@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class TypeRules {
   /** Each kind converts implicitly to the later kinds of its list. */
   private static final List<TypeKind> NUMERIC_KINDS =
-      List.of(SMALLINT, INTEGER, BIGINT, DECIMAL, NUMERIC, REAL, DOUBLE);
+      List.of(SMALLINT, INTEGER, BIGINT, DECIMAL, TypeKind.WIDE_DECIMAL, NUMERIC, REAL, DOUBLE);
 
   private static final List<TypeKind> DATE_TIME_KINDS = List.of(DATE, TIMESTAMP, TIMESTAMPTZ);
 
@@ -53,6 +53,9 @@ public final class TypeRules {
     }
     return isAssignable(source, target)
         || source.kind() == TEXT
+        || (target.kind() == TypeKind.TIME
+            && List.of(TIMESTAMP, TIMESTAMPTZ, TypeKind.INTERVAL).contains(source.kind()))
+        || (source.kind() == TypeKind.TIME && target.kind() == TypeKind.INTERVAL)
         || (source.kind() == BOOLEAN && target.kind() == INTEGER)
         || (source.kind() == INTEGER && target.kind() == BOOLEAN);
   }
@@ -72,6 +75,11 @@ public final class TypeRules {
           case DECIMAL ->
               source.scale() == target.scale()
                   && source.getIntegerDigits() <= target.getIntegerDigits();
+          case WIDE_DECIMAL ->
+              source.kind() == target.kind()
+                  && source.scale() == target.scale()
+                  && source.precision() <= target.precision();
+          case INET -> source.equals(DataType.CIDR);
           case DOUBLE -> source.kind() == REAL;
           case TEXT -> source.kind() == TEXT && target.precision() == 0;
           default -> false;
@@ -84,7 +92,8 @@ public final class TypeRules {
       return DataType.ofArray(removeModifiers(type.elementType()));
     }
     return switch (type.kind()) {
-      case DECIMAL -> DataType.NUMERIC;
+      case DECIMAL, WIDE_DECIMAL -> DataType.NUMERIC;
+      case INET -> DataType.INET;
       case TEXT, UNKNOWN -> DataType.TEXT;
       default -> type;
     };
@@ -109,6 +118,11 @@ public final class TypeRules {
     if (other.kind() == UNKNOWN) {
       return dominant;
     }
+    if (dominant.kind() == TypeKind.WIDE_DECIMAL) {
+      return isBinaryCompatible(other, dominant)
+          ? dominant
+          : isBinaryCompatible(dominant, other) ? other : DataType.NUMERIC;
+    }
     return dominant.kind() == DECIMAL
         ? Decimals.selectType(
             Math.max(dominant.getIntegerDigits(), other.getIntegerDigits()),
@@ -129,7 +143,8 @@ public final class TypeRules {
     if (source == target) {
       return 0;
     }
-    if (target == TEXT || (source == DECIMAL && target == NUMERIC)) {
+    if (target == TEXT
+        || ((source == DECIMAL || source == TypeKind.WIDE_DECIMAL) && target == NUMERIC)) {
       return 1;
     }
     return (source == UNKNOWN ? 2 : 100) + (target == DOUBLE || target == TIMESTAMPTZ ? 0 : 1);

@@ -2,6 +2,7 @@ package dev.skipline.core.filter;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
@@ -12,9 +13,12 @@ import dev.skipline.core.expression.TypeRules;
 import dev.skipline.core.filter.Filter.InDomain;
 import dev.skipline.core.filter.Filter.Residual;
 import dev.skipline.core.function.LikePattern;
+import dev.skipline.core.join.KeySet;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.SortKeys;
+import dev.skipline.core.type.TypeKind;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,13 +29,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Translates a predicate into an equivalent {@link Filter}. Every domain is exact, except that one
- * which only narrows a LIKE pattern stays conjoined with the pattern. In each conjunction and
- * disjunction there is one domain per column; these come first, in column order, and the other
- * operands keep their order.
+ * which only narrows a pattern, a key set or a case-insensitive test stays conjoined with that. In
+ * each conjunction and disjunction there is one domain per column; these come first, in column
+ * order, and the other operands keep their order.
  */
 public final class FilterTranslator {
   /** Bounds planning time, since inverting a function takes up to 128 evaluations per range. */
   private static final int MAX_INVERTED_RANGES = 1000;
+
+  /** Bounds the depth of the filter of a CASE, and the ranges of a case-insensitive IN. */
+  private static final int MAX_EXPANDED_OPERANDS = 64;
 
   private FilterTranslator() {}
 
@@ -52,9 +59,52 @@ public final class FilterTranslator {
           case Parameter _ -> null;
           case Call call -> translateCall(call, expected);
         };
-    return filter != null
-        ? filter
+    if (filter != null) {
+      return filter;
+    }
+    return expected && predicate instanceof Call call
+        ? Filter.allOf(List.of(narrowIgnoringCase(call), new Residual(predicate)))
         : new Residual(expected ? predicate : createTest("not", predicate));
+  }
+
+  /** Returns a superset of the rows for which {@code test}, which may ignore case, is TRUE. */
+  private static Filter narrowIgnoringCase(Call test) {
+    int index = Monotonicity.findVariableIndex(test);
+    if (index < 0 || test.arguments().size() > MAX_EXPANDED_OPERANDS) {
+      return Filter.ALL;
+    }
+    Expression value = test.arguments().get(index);
+    if (value instanceof Call conversion
+        && (conversion.function().equals("lower") || conversion.function().equals("upper"))) {
+      value = conversion.arguments().getFirst();
+    } else if (!test.function().equals("ilike")) {
+      return Filter.ALL;
+    }
+    Domain domain =
+        switch (test.function()) {
+          case "=", "in" ->
+              TextPreimages.findCaseVariants(
+                  listTexts(test.arguments().stream().filter(Constant.class::isInstance).toList()));
+          case "like", "ilike" -> {
+            LikePattern pattern =
+                test.arguments().get(1) instanceof Constant(String text, _)
+                    ? new LikePattern(text, false)
+                    : null;
+            yield pattern == null
+                ? null
+                : TextPreimages.findCaseVariants(pattern.getPrefix(), pattern.hasWildcard());
+          }
+          default -> null;
+        };
+    return domain == null || domain.withNull(true).isAll()
+        ? Filter.ALL
+        : requireNonNullElse(constrainValue(value, domain), Filter.ALL);
+  }
+
+  private static List<String> listTexts(List<Expression> constants) {
+    return constants.stream()
+        .map(constant -> (String) requireNonNull(((Constant) constant).value()))
+        .toList();
   }
 
   private static @Nullable Filter translateCall(Call call, boolean expected) {
@@ -80,18 +130,33 @@ public final class FilterTranslator {
       case "=", "<>", "<", "<=", ">", ">=" -> translateComparison(call, expected);
       case "in" ->
           translateIn(arguments.getFirst(), arguments.subList(1, arguments.size()), expected);
+      case KeySet.FUNCTION -> translateKeySet(call, expected);
       case "like" ->
           arguments.get(1) instanceof Constant(String pattern, _)
               ? translateLike(call, new LikePattern(pattern, false), expected)
               : null;
+      case "~" -> expected ? narrowRegex(call) : null;
+      case "<<", "<<=", ">>", ">>=", "&&" -> translateContainment(call, expected);
       case "starts_with" ->
           arguments.get(1) instanceof Constant(String prefix, _)
               ? constrainStrictly(
                   arguments.getFirst(), TextDomain.ofPrefix(prefix.getBytes(UTF_8)), expected)
               : null;
-      case "coalesce" -> constrainValue(call, LongDomain.ofKeys(expected ? 1 : 0));
+      case "coalesce", "case" -> constrainValue(call, LongDomain.ofKeys(expected ? 1 : 0));
       default -> null;
     };
+  }
+
+  private static @Nullable Filter translateContainment(Call call, boolean expected) {
+    int index = Monotonicity.findVariableIndex(call);
+    return index >= 0
+            && call.arguments().get(1 - index) instanceof Constant(String network, DataType type)
+            && type.kind() == TypeKind.INET
+        ? constrainStrictly(
+            call.arguments().get(index),
+            EncodedPreimages.findRelatedNetworks(call.function(), index == 0, network),
+            expected)
+        : null;
   }
 
   /** Translates {@code value IS NOT DISTINCT FROM constant}. */
@@ -119,15 +184,20 @@ public final class FilterTranslator {
     if (operator.equals("=") || operator.equals("<>")) {
       return translateIn(value, List.of(constant), operator.equals("=") == expected);
     }
-    if (value.type().getRepresentation() == Representation.OBJECT) {
+    Expression wide = EncodedPreimages.findWideDecimal(value);
+    if (wide == null && value.type().getRepresentation() == Representation.OBJECT) {
       // A NUMERIC has no sort key, but the comparison as a whole may be a monotonic function.
       return constrainStrictly(call, LongDomain.ofRange(1, Long.MAX_VALUE), expected);
     }
     // Each operator selects the values below some bound, or their complement.
     boolean selectsLower = operator.startsWith("<") == (index == 0);
-    Domain lower =
-        createLowerRange(requireNonNull(constant.value()), operator.endsWith("=") == selectsLower);
-    return constrainStrictly(value, lower, selectsLower == expected);
+    boolean inclusive = operator.endsWith("=") == selectsLower;
+    Object bound = requireNonNull(constant.value());
+    if (wide != null) {
+      value = wide;
+      bound = EncodedPreimages.convertUpperBound(wide.type(), (BigDecimal) bound, inclusive);
+    }
+    return constrainStrictly(value, createLowerRange(bound, inclusive), selectsLower == expected);
   }
 
   private static Domain createLowerRange(Object bound, boolean inclusive) {
@@ -143,6 +213,18 @@ public final class FilterTranslator {
 
   private static @Nullable Filter translateIn(
       Expression value, List<Expression> items, boolean expected) {
+    Domain printed =
+        value instanceof Call cast && cast.type().kind() == TypeKind.TEXT
+            ? TextPreimages.findPrintedValues(cast, listTexts(items))
+            : null;
+    if (printed != null) {
+      return constrainStrictly(((Call) value).arguments().getFirst(), printed, expected);
+    }
+    Expression wide = EncodedPreimages.findWideDecimal(value);
+    if (wide != null) {
+      return constrainStrictly(
+          wide, EncodedPreimages.findEqualDecimals(wide.type(), items), expected);
+    }
     if (value.type().getRepresentation() != Representation.OBJECT) {
       return constrainStrictly(
           value,
@@ -162,6 +244,28 @@ public final class FilterTranslator {
                     expected))
             .toList(),
         !expected);
+  }
+
+  /**
+   * A set of many ranges stays a residual, so that requests name its keys and do not carry them.
+   */
+  private static @Nullable Filter translateKeySet(Call call, boolean expected) {
+    KeySet set = requireNonNull(KeySet.match(call));
+    KeySet.Bounds bounds = set.getBounds();
+    if (bounds.isExact()) {
+      return constrainStrictly(set.value(), bounds.domain(), expected);
+    }
+    Filter narrowed = expected ? constrainValue(set.value(), bounds.domain()) : null;
+    return narrowed == null ? null : Filter.allOf(List.of(narrowed, new Residual(call)));
+  }
+
+  private static @Nullable Filter narrowRegex(Call call) {
+    byte[] prefix = TextPreimages.findRequiredLiterals(call).prefix();
+    Filter narrowed =
+        prefix.length == 0
+            ? null
+            : constrainValue(call.arguments().getFirst(), TextDomain.ofPrefix(prefix));
+    return narrowed == null ? null : Filter.allOf(List.of(narrowed, new Residual(call)));
   }
 
   private static @Nullable Filter translateLike(Call call, LikePattern pattern, boolean expected) {
@@ -191,8 +295,14 @@ public final class FilterTranslator {
     if (value instanceof ColumnReference column) {
       return createLeaf(column, domain);
     }
+    if (value instanceof Constant constant) {
+      return containsConstant(domain, constant) ? Filter.ALL : Filter.NONE;
+    }
     if (!(value instanceof Call call) || call.arguments().isEmpty()) {
       return null;
+    }
+    if (call.function().equals("case")) {
+      return constrainCase(call.arguments(), domain);
     }
     Expression operand = call.arguments().getFirst();
     if (call.function().equals("cast")
@@ -202,17 +312,49 @@ public final class FilterTranslator {
     if (call.function().equals("coalesce")
         && call.arguments().size() == 2
         && call.arguments().get(1) instanceof Constant fallback) {
-      return constrainValue(
-          operand,
-          domain.withNull(
-              domain.contains(
-                  Domain.ofValues(call.type(), Collections.singleton(fallback.value())))));
+      return constrainValue(operand, domain.withNull(containsConstant(domain, fallback)));
     }
     MonotonicFunction function =
         domain.getRangeCount() > MAX_INVERTED_RANGES ? null : MonotonicFunction.of(call);
     return function == null
         ? null
         : constrainValue(function.getOperand(), function.findPreimage((LongDomain) domain));
+  }
+
+  private static boolean containsConstant(Domain domain, Constant constant) {
+    return domain.contains(
+        Domain.ofValues(constant.type(), Collections.singleton(constant.value())));
+  }
+
+  /** Returns null if a condition needs a residual, which would be evaluated twice. */
+  private static @Nullable Filter constrainCase(List<Expression> operands, Domain domain) {
+    Filter rest =
+        operands.size() > MAX_EXPANDED_OPERANDS ? null : constrainValue(operands.getLast(), domain);
+    for (int when = operands.size() - 3; when >= 0 && rest != null; when -= 2) {
+      Filter condition = selectRows(operands.get(when), true);
+      Filter result = constrainValue(operands.get(when + 1), domain);
+      if (result == null || countDomains(condition) > MAX_EXPANDED_OPERANDS) {
+        return null;
+      }
+      Filter taken = combineFilters(List.of(condition, result), true);
+      Filter skipped =
+          result.equals(Filter.ALL)
+              ? rest
+              : combineFilters(List.of(complementFilter(condition), rest), true);
+      rest = combineFilters(List.of(taken, skipped), false);
+    }
+    return rest;
+  }
+
+  /** Returns infinity if {@code filter} has a residual. */
+  private static double countDomains(Filter filter) {
+    return switch (filter) {
+      case Filter.And and ->
+          and.operands().stream().mapToDouble(FilterTranslator::countDomains).sum();
+      case Filter.Or or -> or.operands().stream().mapToDouble(FilterTranslator::countDomains).sum();
+      case InDomain _ -> 1;
+      case Residual _ -> Double.POSITIVE_INFINITY;
+    };
   }
 
   private static Filter createLeaf(ColumnReference column, Domain domain) {

@@ -20,6 +20,8 @@ import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -34,14 +36,17 @@ import org.jspecify.annotations.Nullable;
  * <p>A function of a time zone is monotonic between the zone's transitions, and across any distance
  * over {@link #REORDER_DISTANCE}. Near a transition each piece is searched by itself.
  *
+ * <p>Adding months maps the last days of a month to one day, so there each local day is a piece.
+ *
  * <p>An operand for which the function overflows counts as mapping beyond every bound.
  */
 final class MonotonicFunction {
-  private static final long REORDER_DISTANCE = 3 * MICROS_PER_DAY;
+  private static final long REORDER_DISTANCE = 6 * MICROS_PER_DAY;
 
   private final Expression operand;
   private final boolean isIncreasing;
   private final @Nullable ZoneOffsets zone;
+  private final boolean shiftsCalendar;
   private final ExpressionEvaluator evaluator;
   private final long minInput;
   private final long maxInput;
@@ -50,6 +55,7 @@ final class MonotonicFunction {
     operand = monotonicity.operand();
     isIncreasing = monotonicity.isIncreasing();
     zone = monotonicity.zone();
+    shiftsCalendar = monotonicity.shiftsCalendar();
     DataType type = operand.type();
     ColumnReference input = new ColumnReference(0, type);
     evaluator =
@@ -74,7 +80,8 @@ final class MonotonicFunction {
   /** Returns {@code expression} as a function of its outermost LONG operand, or null. */
   static @Nullable MonotonicFunction of(Expression expression) {
     if (!(expression instanceof Call call)
-        || call.type().getRepresentation() == Representation.OBJECT) {
+        || call.type().getRepresentation() == Representation.OBJECT
+        || call.type().kind().isEncodedAsString()) {
       return null;
     }
     Monotonicity monotonicity = Monotonicity.analyzeCall(call);
@@ -180,16 +187,46 @@ final class MonotonicFunction {
     }
     long low = Math.max(minInput, center - REORDER_DISTANCE);
     long high = Math.min(maxInput, center + REORDER_DISTANCE);
+    long[] transitions =
+        operand.type().kind() == TIMESTAMPTZ
+            ? zone.findTransitions(low, high)
+            : zone.findLocalTransitions(low, high);
     LongArrayList pieces = LongArrayList.of(low);
-    for (long instant : zone.findTransitions(low - MICROS_PER_DAY, high + MICROS_PER_DAY)) {
-      long start = operand.type().kind() == TIMESTAMPTZ ? instant : zone.toLocal(instant);
-      if (start > low && start <= high) {
-        pieces.add(start - 1);
-        pieces.add(start);
-      }
+    for (long start : shiftsCalendar ? addDailySplits(zone, transitions, low, high) : transitions) {
+      pieces.add(start - 1);
+      pieces.add(start);
     }
     pieces.add(high);
     return pieces.toLongArray();
+  }
+
+  /**
+   * Returns {@code transitions} and the instants in {@code (low, high]} at which the local time of
+   * day is midnight or that of a transition near the results. A calendar shift keeps the time of
+   * day.
+   */
+  private long[] addDailySplits(ZoneOffsets shiftZone, long[] transitions, long low, long high) {
+    long center = low + (high - low) / 2;
+    long result = Math.clamp(computeSaturatedKey(center), minInput, maxInput);
+    LongArrayList localTimes = LongArrayList.of(0);
+    localTimes.addElements(
+        1,
+        shiftZone.findLocalTransitions(
+            result - 2 * REORDER_DISTANCE, result + 2 * REORDER_DISTANCE));
+    LongArrayList offsets = LongArrayList.of(shiftZone.getOffset(low));
+    LongSortedSet splits = new LongRBTreeSet(transitions);
+    for (long transition : transitions) {
+      offsets.add(shiftZone.getOffset(transition));
+    }
+    for (long localTime : localTimes.toLongArray()) {
+      for (long offset : offsets.toLongArray()) {
+        long first = low + 1 + Math.floorMod(localTime - offset - low - 1, MICROS_PER_DAY);
+        for (long split = first; split <= high; split += MICROS_PER_DAY) {
+          splits.add(split);
+        }
+      }
+    }
+    return splits.toLongArray();
   }
 
   private long computeSaturatedKey(long input) {

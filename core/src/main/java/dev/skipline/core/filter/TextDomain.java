@@ -65,7 +65,19 @@ public record TextDomain(byte[][] bounds, boolean includesNull) implements Domai
 
   @Override
   public boolean isSingleValue() {
-    return bounds.length == 2 && Arrays.equals(getSuccessor(bounds[0]), bounds[1]);
+    return bounds.length == 2 && isSingleValue(0);
+  }
+
+  /** Whether the range with the index {@code range} has exactly one string. */
+  public boolean isSingleValue(int range) {
+    if (2 * range + 1 == bounds.length) {
+      return false;
+    }
+    byte[] low = bounds[2 * range];
+    byte[] high = bounds[2 * range + 1];
+    return high.length == low.length + 1
+        && high[low.length] == 0
+        && Arrays.mismatch(low, high) == low.length;
   }
 
   public boolean contains(byte[] bytes, int start, int end) {

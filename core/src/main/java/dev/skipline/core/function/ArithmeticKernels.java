@@ -11,6 +11,8 @@ import static dev.skipline.core.type.TypeKind.BIGINT;
 import static dev.skipline.core.type.TypeKind.INTEGER;
 import static dev.skipline.core.type.TypeKind.REAL;
 import static dev.skipline.core.type.TypeKind.SMALLINT;
+import static dev.skipline.core.vector.ScratchArrays.takeUninitializedDoubles;
+import static dev.skipline.core.vector.ScratchArrays.takeUninitializedLongs;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -72,7 +74,11 @@ final class ArithmeticKernels {
       case DOUBLE ->
           (arguments, rowCount) -> computeDoubles(operator, type.kind(), arguments, rowCount);
       default ->
-          mapRows(type, row -> computeNumeric(operator, row.getNumeric(0), row.getNumeric(1)));
+          mapRows(
+              type,
+              (arguments, rowCount) ->
+                  DecimalKernels.computeArithmetic(operator, arguments, rowCount),
+              row -> computeNumeric(operator, row.getNumeric(0), row.getNumeric(1)));
     };
   }
 
@@ -88,26 +94,26 @@ final class ArithmeticKernels {
     long[] left = getLongs(arguments[0]);
     long[] right = getLongs(arguments[1]);
     boolean[] nulls = mergeNulls(arguments, rowCount);
-    long[] output = new long[rowCount];
+    long[] output = takeUninitializedLongs(rowCount);
     // The unchecked loops vectorize. The checked loop runs if a row, maybe a NULL one, is suspect.
     boolean isVerified =
         switch (operator) {
-          case '+' -> addUnchecked(left, right, output);
-          case '-' -> subtractUnchecked(left, right, output);
-          case '*' -> multiplyUnchecked(left, right, output);
-          default -> false;
+          case '+' -> addUnchecked(left, right, output, rowCount);
+          case '-' -> subtractUnchecked(left, right, output, rowCount);
+          case '*' -> multiplyUnchecked(left, right, output, rowCount);
+          default -> divideUnchecked(left, right, operator == '%', output, rowCount);
         };
     if (!isVerified) {
-      computeChecked(operator, left, right, nulls, output);
+      computeChecked(operator, left, right, nulls, output, rowCount);
     }
     LongVector result = new LongVector(rowCount, output, nulls);
     CastKernels.checkIntegerRange(result, rowCount, kind);
     return result;
   }
 
-  private static boolean addUnchecked(long[] left, long[] right, long[] output) {
+  private static boolean addUnchecked(long[] left, long[] right, long[] output, int rowCount) {
     long overflow = 0;
-    for (int row = 0; row < output.length; row++) {
+    for (int row = 0; row < rowCount; row++) {
       long sum = left[row] + right[row];
       overflow |= (left[row] ^ sum) & (right[row] ^ sum);
       output[row] = sum;
@@ -115,9 +121,9 @@ final class ArithmeticKernels {
     return overflow >= 0;
   }
 
-  private static boolean subtractUnchecked(long[] left, long[] right, long[] output) {
+  private static boolean subtractUnchecked(long[] left, long[] right, long[] output, int rowCount) {
     long overflow = 0;
-    for (int row = 0; row < output.length; row++) {
+    for (int row = 0; row < rowCount; row++) {
       long difference = left[row] - right[row];
       overflow |= (left[row] ^ right[row]) & (left[row] ^ difference);
       output[row] = difference;
@@ -125,10 +131,35 @@ final class ArithmeticKernels {
     return overflow >= 0;
   }
 
-  private static boolean multiplyUnchecked(long[] left, long[] right, long[] output) {
+  /**
+   * Divides in doubles, which vectorizes. Returns whether that was exact: below 2^51, a rounded
+   * quotient cannot reach the next integer.
+   */
+  private static boolean divideUnchecked(
+      long[] left, long[] right, boolean takesRemainder, long[] output, int rowCount) {
+    long magnitudeBits = 0;
+    long zeroSigns = 0;
+    for (int row = 0; row < rowCount; row++) {
+      magnitudeBits |= (left[row] ^ (left[row] >> 63)) | (right[row] ^ (right[row] >> 63));
+      zeroSigns |= ~(right[row] | -right[row]);
+    }
+    if (magnitudeBits >>> 51 != 0 || zeroSigns < 0) {
+      return false;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = (long) ((double) left[row] / (double) right[row]);
+    }
+    for (int row = 0; takesRemainder && row < rowCount; row++) {
+      output[row] = left[row] - output[row] * right[row];
+    }
+    return true;
+  }
+
+  /** Returns whether no product can have overflowed. */
+  static boolean multiplyUnchecked(long[] left, long[] right, long[] output, int rowCount) {
     long leftBits = 0;
     long rightBits = 0;
-    for (int row = 0; row < output.length; row++) {
+    for (int row = 0; row < rowCount; row++) {
       leftBits |= left[row] ^ (left[row] >> 63);
       rightBits |= right[row] ^ (right[row] >> 63);
       output[row] = left[row] * right[row];
@@ -137,10 +168,15 @@ final class ArithmeticKernels {
   }
 
   private static void computeChecked(
-      char operator, long[] left, long[] right, boolean @Nullable [] nulls, long[] output) {
+      char operator,
+      long[] left,
+      long[] right,
+      boolean @Nullable [] nulls,
+      long[] output,
+      int rowCount) {
     int row = 0;
     try {
-      for (; row < output.length; row++) {
+      for (; row < rowCount; row++) {
         if (isPresent(nulls, row)) {
           output[row] =
               switch (operator) {
@@ -150,6 +186,8 @@ final class ArithmeticKernels {
                 case '/' -> Math.divideExact(left[row], right[row]);
                 default -> left[row] % right[row];
               };
+        } else {
+          output[row] = 0;
         }
       }
     } catch (ArithmeticException _) {
@@ -164,23 +202,55 @@ final class ArithmeticKernels {
     double[] left = getDoubles(arguments[0]);
     double[] right = getDoubles(arguments[1]);
     boolean[] nulls = mergeNulls(arguments, rowCount);
-    double[] output = new double[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      double wide =
-          switch (operator) {
-            case '+' -> left[row] + right[row];
-            case '-' -> left[row] - right[row];
-            case '*' -> left[row] * right[row];
-            default -> left[row] / right[row];
-          };
+    double[] output = takeUninitializedDoubles(rowCount);
+    switch (operator) {
+      case '+' -> addDoubles(left, right, output, rowCount);
+      case '-' -> subtractDoubles(left, right, output, rowCount);
+      case '*' -> multiplyDoubles(left, right, output, rowCount);
+      default -> divideDoubles(left, right, output, rowCount);
+    }
+    for (int row = 0; kind == REAL && row < rowCount; row++) {
       // A double has over twice a float's precision, so rounding twice equals float arithmetic.
-      double result = kind == REAL ? (float) wide : wide;
-      if ((result == 0 || !Double.isFinite(result)) && isPresent(nulls, row)) {
-        checkSpecialResult(operator, left[row], right[row], result);
+      output[row] = (float) output[row];
+    }
+    if (operator == '/' && nulls != null) {
+      FloatingPointChecks.replaceNullRows(output, nulls, rowCount);
+    }
+    boolean mayFail =
+        FloatingPointChecks.hasSpecialResult(
+            operator == '*' || operator == '/', left, right, output, rowCount);
+    for (int row = 0; mayFail && row < rowCount; row++) {
+      if ((output[row] == 0 || !Double.isFinite(output[row])) && isPresent(nulls, row)) {
+        checkSpecialResult(operator, left[row], right[row], output[row]);
       }
-      output[row] = result;
     }
     return new DoubleVector(rowCount, output, nulls);
+  }
+
+  private static void addDoubles(double[] left, double[] right, double[] output, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = left[row] + right[row];
+    }
+  }
+
+  private static void subtractDoubles(
+      double[] left, double[] right, double[] output, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = left[row] - right[row];
+    }
+  }
+
+  private static void multiplyDoubles(
+      double[] left, double[] right, double[] output, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = left[row] * right[row];
+    }
+  }
+
+  private static void divideDoubles(double[] left, double[] right, double[] output, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = left[row] / right[row];
+    }
   }
 
   /** Throws if a zero, infinite or NaN {@code result} is an error. */

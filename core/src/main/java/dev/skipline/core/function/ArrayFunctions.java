@@ -3,14 +3,21 @@ package dev.skipline.core.function;
 import static dev.skipline.core.function.Kernels.getLongs;
 import static dev.skipline.core.function.Kernels.isPresent;
 import static dev.skipline.core.function.Kernels.mapRows;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.MapMaker;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.join.ArrayElements;
+import dev.skipline.core.join.KeyLookup;
+import dev.skipline.core.join.KeySet;
 import dev.skipline.core.type.ValueOrder;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,13 +25,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Construction of, and lookups in, one-dimensional arrays. */
 final class ArrayFunctions {
+  /** By identity, for as long as a kernel uses it. */
+  private static final Map<List<?>, Map<@Nullable Object, Long>> CONSTANT_INDEXES =
+      new MapMaker().weakKeys().weakValues().makeMap();
+
   private ArrayFunctions() {}
 
   static void registerFunctions(FunctionRegistry registry) {
     registry.defineGeneric("array", _ -> ArrayFunctions::buildArrays);
     registry.defineGeneric("subscript", ArrayFunctions::createSubscript);
     registry.defineGeneric("array_position", call -> createSearch(call, 0, Map::get));
+    registry.defineGeneric(
+        KeySet.FUNCTION, call -> requireNonNull(KeySet.match(call)).createKernel());
+    registry.defineGeneric(
+        KeyLookup.FUNCTION, call -> requireNonNull(KeyLookup.match(call)).createKernel());
     registry.defineGeneric("any", call -> createSearch(call, 1, ArrayFunctions::testMembership));
+    registry.defineGeneric("floor_element", ArrayFunctions::createFloorSearch);
   }
 
   /** Computes a result from the first 1-based position of each normalized element. */
@@ -55,11 +71,7 @@ final class ArrayFunctions {
                 : null;
           });
     }
-    // Row 0 is the result for every subscript that is NULL or out of range.
-    VectorBuilder builder = new VectorBuilder(call.type(), constantElements.size() + 1);
-    builder.appendNull();
-    constantElements.forEach(builder::appendValue);
-    Vector elements = builder.build();
+    Vector elements = ArrayElements.of(constantElements, call.type()).bySubscript();
     return (arguments, rowCount) -> {
       long[] subscripts = getLongs(arguments[1]);
       boolean[] nulls = arguments[1].nulls();
@@ -74,10 +86,30 @@ final class ArrayFunctions {
     };
   }
 
+  /**
+   * {@code floor_element(array, value)} returns the greatest element that is at most the value. The
+   * array is a constant of ascending LONG values.
+   */
+  private static Kernel createFloorSearch(Call call) {
+    long[] elements =
+        ((List<?>) Kernels.getConstant(call, 0)).stream().mapToLong(Long.class::cast).toArray();
+    return (arguments, rowCount) -> {
+      long[] values = getLongs(arguments[1]);
+      long[] results = new long[rowCount];
+      boolean[] nulls = new boolean[rowCount];
+      for (int row = 0; row < rowCount; row++) {
+        int index = Arrays.binarySearch(elements, values[row]);
+        nulls[row] = index == -1 || arguments[1].isNull(row);
+        results[row] = nulls[row] ? 0 : elements[index < 0 ? -index - 2 : index];
+      }
+      return new LongVector(rowCount, results, nulls);
+    };
+  }
+
   private static Kernel createSearch(Call call, int arrayIndex, Search search) {
     Map<@Nullable Object, Long> constantPositions =
         call.arguments().get(arrayIndex) instanceof Constant(List<?> elements, _)
-            ? indexElements(elements)
+            ? CONSTANT_INDEXES.computeIfAbsent(elements, ArrayFunctions::indexElements)
             : null;
     return (arguments, rowCount) -> {
       VectorBuilder output = new VectorBuilder(call.type(), rowCount);

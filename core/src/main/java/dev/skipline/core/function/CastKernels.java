@@ -2,7 +2,7 @@ package dev.skipline.core.function;
 
 import static dev.skipline.core.function.Kernels.getArgumentType;
 import static dev.skipline.core.function.Kernels.getLongs;
-import static dev.skipline.core.function.Kernels.getZoneId;
+import static dev.skipline.core.function.Kernels.getZone;
 import static dev.skipline.core.function.Kernels.isPresent;
 import static dev.skipline.core.function.Kernels.mapDoubles;
 import static dev.skipline.core.function.Kernels.mapLongs;
@@ -11,6 +11,9 @@ import static dev.skipline.core.type.Timestamps.MICROS_PER_DAY;
 import static dev.skipline.core.type.TypeKind.BOOLEAN;
 import static dev.skipline.core.type.TypeKind.REAL;
 import static dev.skipline.core.type.TypeKind.TEXT;
+import static dev.skipline.core.vector.ScratchArrays.takeDoubles;
+import static dev.skipline.core.vector.ScratchArrays.takeInts;
+import static dev.skipline.core.vector.ScratchArrays.takeLongs;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.error.SqlException;
@@ -22,9 +25,12 @@ import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.type.WideDecimals;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.UnboxedDecimals;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
@@ -52,7 +58,7 @@ final class CastKernels {
             createCast(
                 getArgumentType(call, 0),
                 call.type(),
-                call.arguments().size() > 1 ? new TextFormat(getZoneId(call)) : TextFormat.UTC));
+                call.arguments().size() > 1 ? new TextFormat(getZone(call)) : TextFormat.UTC));
     registry.defineGeneric("check_length", call -> createParser(call.type(), TextFormat.UTC));
   }
 
@@ -76,6 +82,11 @@ final class CastKernels {
 
   private static Kernel createCast(DataType source, DataType target, TextFormat format) {
     if (target.kind() == TEXT) {
+      if (target.hasBlankPadding()) {
+        Kernel truncation = createCast(source, DataType.ofVarchar(target.precision()), format);
+        Kernel trimming = createParser(target, format);
+        return chainKernels(truncation, trimming);
+      }
       Kernel printer = createPrinter(source, format);
       return target.precision() == 0
           ? printer
@@ -83,19 +94,60 @@ final class CastKernels {
               TextKernels.truncateRows(
                   (TextVector) printer.apply(arguments, rowCount), rowCount, target.precision());
     }
+    if (source.kind() == TypeKind.WIDE_DECIMAL) {
+      return chainKernels(
+          createWideDecoder(source.scale()), createCast(DataType.NUMERIC, target, format));
+    }
+    if (target.kind() == TypeKind.WIDE_DECIMAL) {
+      return chainKernels(
+          createCast(source, DataType.NUMERIC, format),
+          mapRows(target, row -> WideDecimals.encodeValue(row.getNumeric(0), target)));
+    }
+    if (source.kind() == TypeKind.TIME
+        || (target.kind() == TypeKind.TIME && source.getRepresentation() != Representation.TEXT)) {
+      return TimeFunctions.createCast(source, target);
+    }
     return switch (source.kind()) {
       case TEXT, UNKNOWN -> createParser(target, format);
+      case INET -> NetworkFunctions.createCast(target);
+      case UUID -> IDENTITY;
       case DATE -> createMultiplier(MICROS_PER_DAY);
       case TIMESTAMP -> CastKernels::convertTimestampsToDates;
       case REAL, DOUBLE -> createFloatingPointCast(source, target);
-      case NUMERIC -> mapRows(target, row -> convertNumeric(row.getNumeric(0), target));
+      case NUMERIC ->
+          mapRows(
+              target,
+              (arguments, rowCount) -> convertUnboxed(arguments[0], target, rowCount),
+              row -> convertNumeric(row.getNumeric(0), target));
       case ARRAY -> createArrayCast(requireNonNull(source.elementType()), target, format);
       default -> createFixedPointCast(source, target);
     };
   }
 
+  private static Kernel chainKernels(Kernel first, Kernel second) {
+    return (arguments, rowCount) ->
+        second.apply(new Vector[] {first.apply(arguments, rowCount)}, rowCount);
+  }
+
+  private static Kernel createWideDecoder(int scale) {
+    return mapRows(
+        DataType.NUMERIC,
+        (arguments, rowCount) -> {
+          UnboxedDecimals values =
+              WideDecimals.decodeRows((TextVector) arguments[0], rowCount, scale);
+          return values == null
+              ? null
+              : ObjectVector.ofUnboxed(rowCount, values, arguments[0].nulls());
+        },
+        row -> WideDecimals.decodeValue(row.getString(0), scale));
+  }
+
   private static Kernel createPrinter(DataType source, TextFormat format) {
-    if (source.getRepresentation() == Representation.TEXT) {
+    if (source.kind() == TypeKind.INET) {
+      return NetworkFunctions.createCast(DataType.TEXT);
+    }
+    if (source.getRepresentation() == Representation.TEXT
+        && source.kind() != TypeKind.WIDE_DECIMAL) {
       return IDENTITY;
     }
     if (source.kind() == BOOLEAN) {
@@ -104,8 +156,8 @@ final class CastKernels {
     return (arguments, rowCount) -> {
       boolean[] nulls = arguments[0].nulls();
       ByteArrayList bytes = new ByteArrayList(8 * rowCount);
-      int[] starts = new int[rowCount];
-      int[] ends = new int[rowCount];
+      int[] starts = takeInts(rowCount);
+      int[] ends = takeInts(rowCount);
       for (int row = 0; row < rowCount; row++) {
         if (isPresent(nulls, row)) {
           starts[row] = bytes.size();
@@ -165,7 +217,12 @@ final class CastKernels {
     long unit = Decimals.getPowerOfTen(scale);
     return switch (target.kind()) {
       case BOOLEAN -> mapLongs(0, value -> value != 0 ? 1 : 0);
-      case NUMERIC -> mapRows(target, row -> BigDecimal.valueOf(row.getLong(0), scale));
+      case NUMERIC ->
+          (arguments, rowCount) ->
+              ObjectVector.ofUnboxed(
+                  rowCount,
+                  UnboxedDecimals.ofLongs(getLongs(arguments[0]), scale),
+                  arguments[0].nulls());
       case REAL ->
           mapRows(target, row -> (double) BigDecimal.valueOf(row.getLong(0), scale).floatValue());
       case DOUBLE ->
@@ -205,7 +262,7 @@ final class CastKernels {
   private static Kernel createMultiplier(long factor) {
     return (arguments, rowCount) -> {
       long[] input = getLongs(arguments[0]);
-      long[] output = new long[rowCount];
+      long[] output = takeLongs(rowCount);
       for (int row = 0; row < rowCount; row++) {
         output[row] = input[row] * factor;
       }
@@ -215,7 +272,7 @@ final class CastKernels {
 
   private static Vector convertTimestampsToDates(Vector[] arguments, int rowCount) {
     long[] input = getLongs(arguments[0]);
-    long[] output = new long[rowCount];
+    long[] output = takeLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {
       output[row] = Timestamps.toEpochDay(input[row]);
     }
@@ -225,13 +282,22 @@ final class CastKernels {
   private static Vector convertToDoubles(LongVector vector, int rowCount, int scale) {
     long[] input = vector.values();
     double unit = (double) Decimals.getPowerOfTen(scale);
-    double[] output = new double[rowCount];
+    double[] output = takeDoubles(rowCount);
+    long magnitudeBits = 0;
     for (int row = 0; row < rowCount; row++) {
-      // The quotient is correctly rounded when both operands are exact.
-      output[row] =
-          scale == 0 || Math.abs(input[row]) <= 1L << 53
-              ? input[row] / unit
-              : BigDecimal.valueOf(input[row], scale).doubleValue();
+      magnitudeBits |= input[row] ^ (input[row] >> 63);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = (double) input[row];
+    }
+    // The quotient is correctly rounded when both operands are exact.
+    for (int row = 0; scale > 0 && row < rowCount; row++) {
+      output[row] /= unit;
+    }
+    for (int row = 0; scale > 0 && magnitudeBits >= 1L << 53 && row < rowCount; row++) {
+      if (input[row] > 1L << 53 || input[row] < -(1L << 53)) {
+        output[row] = BigDecimal.valueOf(input[row], scale).doubleValue();
+      }
     }
     return new DoubleVector(rowCount, output, vector.nulls());
   }
@@ -254,7 +320,7 @@ final class CastKernels {
 
   private static Vector roundToIntegers(DoubleVector vector, int rowCount, TypeKind kind) {
     double min = (double) ~Integers.getMaxValue(kind);
-    long[] output = new long[rowCount];
+    long[] output = takeLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {
       double rounded = Math.rint(vector.values()[row]);
       if (!(rounded >= min && rounded < -min) && !vector.isNull(row)) {
@@ -271,6 +337,23 @@ final class CastKernels {
     }
     MathContext context = new MathContext(source == REAL ? 6 : 15, RoundingMode.HALF_EVEN);
     return Decimals.checkNumeric(new BigDecimal(value, context).stripTrailingZeros());
+  }
+
+  private static @Nullable Vector convertUnboxed(Vector values, DataType target, int rowCount) {
+    if (target.equals(DataType.NUMERIC)) {
+      return values;
+    }
+    if (!target.kind().isFloatingPoint()) {
+      return DecimalKernels.roundValues(values, null, RoundingMode.HALF_UP, target, rowCount);
+    }
+    UnboxedDecimals input = UnboxedDecimals.find(values);
+    return target.kind() == TypeKind.DOUBLE
+            && input != null
+            && input.isFixedPoint()
+            && input.commonScale() <= DataType.MAX_DECIMAL_PRECISION
+        ? convertToDoubles(
+            new LongVector(rowCount, input.lows(), values.nulls()), rowCount, input.commonScale())
+        : null;
   }
 
   private static Object convertNumeric(BigDecimal value, DataType target) {

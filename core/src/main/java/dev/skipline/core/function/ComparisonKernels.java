@@ -11,16 +11,19 @@ import static dev.skipline.core.function.Kernels.mapRows;
 import static dev.skipline.core.function.Kernels.mergeNulls;
 import static dev.skipline.core.type.TypeKind.TIMESTAMP;
 import static dev.skipline.core.type.TypeKind.TIMESTAMPTZ;
+import static dev.skipline.core.vector.ScratchArrays.takeLongs;
 
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.TextDomain;
+import dev.skipline.core.type.ByteWords;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.SortKeys;
 import dev.skipline.core.type.ValueOrder;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -78,18 +81,25 @@ final class ComparisonKernels {
   /** Maps each row's order to one of three results, each 0 or 1. */
   private static long[] compareVectors(
       Vector[] arguments, int rowCount, long ifLess, long ifEqual, long ifGreater) {
-    long[] output = new long[rowCount];
+    Vector[] longs = DecimalKernels.findComparableLongs(arguments, rowCount);
+    longs = longs == null ? IntervalKernels.findComparableLongs(arguments) : longs;
+    if (longs != null) {
+      return compareVectors(longs, rowCount, ifLess, ifEqual, ifGreater);
+    }
+    long[] output = takeLongs(rowCount);
     if (arguments[0] instanceof LongVector || arguments[0] instanceof DoubleVector) {
-      long[] left = getSortKeys(arguments[0], rowCount);
-      long[] right = getSortKeys(arguments[1], rowCount);
-      for (int row = 0; row < rowCount; row++) {
-        // Branch-free, so the loop vectorizes: the sign of the difference, corrected for overflow.
-        long difference = left[row] - right[row];
-        long isLess = (difference ^ ((left[row] ^ right[row]) & (difference ^ left[row]))) >>> 63;
-        long isUnequal = (difference | -difference) >>> 63;
-        output[row] =
-            ifEqual ^ (isUnequal & (ifEqual ^ ifGreater)) ^ (isLess & (ifLess ^ ifGreater));
-      }
+      compareKeys(
+          getSortKeys(arguments[0], rowCount),
+          getSortKeys(arguments[1], rowCount),
+          ifLess,
+          ifEqual,
+          ifGreater,
+          output,
+          rowCount);
+      return output;
+    }
+    if (arguments[0] instanceof TextVector left) {
+      compareTexts(left, (TextVector) arguments[1], ifLess, ifEqual, ifGreater, output, rowCount);
       return output;
     }
     boolean[] nulls = mergeNulls(arguments, rowCount);
@@ -102,12 +112,67 @@ final class ComparisonKernels {
     return output;
   }
 
+  private static void compareKeys(
+      long[] left,
+      long[] right,
+      long ifLess,
+      long ifEqual,
+      long ifGreater,
+      long[] output,
+      int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = selectByOrder(left[row], right[row], ifLess, ifEqual, ifGreater);
+    }
+  }
+
+  /** Branch-free, so loops vectorize: the sign of the difference, corrected for overflow. */
+  private static long selectByOrder(
+      long left, long right, long ifLess, long ifEqual, long ifGreater) {
+    long difference = left - right;
+    long isLess = (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
+    long isUnequal = (difference | -difference) >>> 63;
+    return ifEqual ^ (isUnequal & (ifEqual ^ ifGreater)) ^ (isLess & (ifLess ^ ifGreater));
+  }
+
+  /** The first eight bytes decide most rows. */
+  private static void compareTexts(
+      TextVector left,
+      TextVector right,
+      long ifLess,
+      long ifEqual,
+      long ifGreater,
+      long[] output,
+      int rowCount) {
+    byte[] leftBytes = left.bytes();
+    byte[] rightBytes = right.bytes();
+    int[] leftStarts = left.starts();
+    int[] leftEnds = left.ends();
+    int[] rightStarts = right.starts();
+    int[] rightEnds = right.ends();
+    for (int row = 0; row < rowCount; row++) {
+      long leftKey = ByteWords.readPrefix(leftBytes, leftStarts[row], leftEnds[row]);
+      long rightKey = ByteWords.readPrefix(rightBytes, rightStarts[row], rightEnds[row]);
+      if (leftKey == rightKey) {
+        leftKey =
+            Arrays.compareUnsigned(
+                leftBytes,
+                leftStarts[row],
+                leftEnds[row],
+                rightBytes,
+                rightStarts[row],
+                rightEnds[row]);
+        rightKey = 0;
+      }
+      output[row] = selectByOrder(leftKey, rightKey, ifLess, ifEqual, ifGreater);
+    }
+  }
+
   private static long[] getSortKeys(Vector vector, int rowCount) {
     if (vector instanceof LongVector longs) {
       return longs.values();
     }
     double[] values = getDoubles(vector);
-    long[] keys = new long[rowCount];
+    long[] keys = takeLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {
       keys[row] = SortKeys.fromDouble(values[row]);
     }
@@ -116,7 +181,7 @@ final class ComparisonKernels {
 
   private static Vector negateBooleans(Vector[] arguments, int rowCount) {
     long[] input = getLongs(arguments[0]);
-    long[] output = new long[rowCount];
+    long[] output = takeLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {
       output[row] = input[row] ^ 1;
     }
@@ -125,10 +190,8 @@ final class ComparisonKernels {
 
   private static Vector testNulls(Vector[] arguments, int rowCount) {
     boolean[] nulls = arguments[0].nulls();
-    long[] output = new long[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      output[row] = isPresent(nulls, row) ? 0 : 1;
-    }
+    long[] output =
+        nulls == null ? takeLongs(rowCount) : FlagKernels.convertToLongs(nulls, rowCount);
     return new LongVector(rowCount, output, null);
   }
 
@@ -136,7 +199,7 @@ final class ComparisonKernels {
     return (arguments, rowCount) -> {
       long[] input = getLongs(arguments[0]);
       boolean[] nulls = arguments[0].nulls();
-      long[] output = new long[rowCount];
+      long[] output = takeLongs(rowCount);
       for (int row = 0; row < rowCount; row++) {
         output[row] = isPresent(nulls, row) ? input[row] ^ expected ^ 1 : 0;
       }
@@ -148,7 +211,7 @@ final class ComparisonKernels {
     long[] output = compareVectors(arguments, rowCount, 1, 0, 1);
     boolean[] leftNulls = arguments[0].nulls();
     boolean[] rightNulls = arguments[1].nulls();
-    for (int row = 0; row < rowCount; row++) {
+    for (int row = 0; (leftNulls != null || rightNulls != null) && row < rowCount; row++) {
       if (!isPresent(leftNulls, row) || !isPresent(rightNulls, row)) {
         output[row] = isPresent(leftNulls, row) || isPresent(rightNulls, row) ? 1 : 0;
       }
@@ -157,11 +220,15 @@ final class ComparisonKernels {
   }
 
   private static Vector computeNullIf(Vector[] arguments, int rowCount) {
-    long[] distinct = getLongs(testDistinct(arguments, rowCount));
+    long[] equal = compareVectors(arguments, rowCount, 0, 1, 0);
     boolean[] inputNulls = arguments[0].nulls();
-    boolean[] nulls = new boolean[rowCount];
-    for (int row = 0; row < rowCount; row++) {
-      nulls[row] = distinct[row] == 0 || !isPresent(inputNulls, row);
+    boolean[] otherNulls = arguments[1].nulls();
+    boolean[] nulls = FlagKernels.convertToFlags(equal, rowCount);
+    for (int row = 0; otherNulls != null && row < rowCount; row++) {
+      nulls[row] &= !otherNulls[row];
+    }
+    for (int row = 0; inputNulls != null && row < rowCount; row++) {
+      nulls[row] |= inputNulls[row];
     }
     return Kernels.shareValues(arguments[0], rowCount, nulls);
   }
@@ -190,9 +257,16 @@ final class ComparisonKernels {
 
   /** Returns each row's maximum or, with an {@code inversion} of -1, its minimum. */
   private static Vector computeLongExtremum(Vector[] arguments, int rowCount, long inversion) {
-    long[] output = new long[rowCount];
+    if (mergeNulls(arguments, rowCount) == null) {
+      long[] best = getLongs(arguments[0]);
+      for (int index = 1; index < arguments.length; index++) {
+        best = selectExtremes(best, getLongs(arguments[index]), rowCount, inversion);
+      }
+      return new LongVector(rowCount, best, null);
+    }
+    long[] output = takeLongs(rowCount);
     boolean[] nulls = new boolean[rowCount];
-    Arrays.fill(output, Long.MIN_VALUE ^ inversion);
+    Arrays.fill(output, 0, rowCount, Long.MIN_VALUE ^ inversion);
     Arrays.fill(nulls, true);
     boolean mayBeNull = true;
     for (Vector argument : arguments) {
@@ -209,15 +283,21 @@ final class ComparisonKernels {
     return new LongVector(rowCount, output, mayBeNull ? nulls : null);
   }
 
+  private static long[] selectExtremes(long[] left, long[] right, int rowCount, long inversion) {
+    long[] output = takeLongs(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      output[row] = Math.max(left[row] ^ inversion, right[row] ^ inversion) ^ inversion;
+    }
+    return output;
+  }
+
   /** Every argument after the first is a constant that is not NULL. */
   private static Kernel createMembershipTest(Call call) {
     List<Object> items =
         IntStream.range(1, call.arguments().size()).mapToObj(i -> getConstant(call, i)).toList();
     DataType type = getArgumentType(call, 0);
     return switch (type.getRepresentation()) {
-      case LONG, DOUBLE ->
-          createKeyMembershipTest(
-              getSortKeys(VectorBuilder.buildVector(type, items), items.size()));
+      case LONG, DOUBLE -> createKeyMembershipTest(VectorBuilder.buildVector(type, items));
       case TEXT -> TextKernels.testRows(((TextDomain) Domain.ofValues(type, items))::contains);
       case OBJECT -> {
         Set<Object> members = items.stream().map(ValueOrder::normalize).collect(Collectors.toSet());
@@ -228,11 +308,12 @@ final class ComparisonKernels {
     };
   }
 
-  private static Kernel createKeyMembershipTest(long[] keys) {
-    LongOpenHashSet members = new LongOpenHashSet(keys, 0.25f);
+  private static Kernel createKeyMembershipTest(Vector items) {
+    LongOpenHashSet members =
+        new LongOpenHashSet(getSortKeys(items, items.size()), 0, items.size(), 0.25f);
     return (arguments, rowCount) -> {
       long[] input = getSortKeys(arguments[0], rowCount);
-      long[] output = new long[rowCount];
+      long[] output = takeLongs(rowCount);
       for (int row = 0; row < rowCount; row++) {
         output[row] = members.contains(input[row]) ? 1 : 0;
       }

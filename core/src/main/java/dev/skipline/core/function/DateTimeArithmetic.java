@@ -12,16 +12,17 @@ import static dev.skipline.core.type.TypeKind.INTEGER;
 import static dev.skipline.core.type.TypeKind.INTERVAL;
 import static dev.skipline.core.type.TypeKind.TIMESTAMP;
 import static dev.skipline.core.type.TypeKind.TIMESTAMPTZ;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Interval;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.type.ZoneOffsets;
 import dev.skipline.core.vector.LongVector;
-import dev.skipline.core.vector.ObjectVector;
+import dev.skipline.core.vector.UnboxedIntervals;
 import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.List;
 
 /**
@@ -31,13 +32,15 @@ final class DateTimeArithmetic {
   private DateTimeArithmetic() {}
 
   static void registerFunctions(FunctionRegistry registry) {
-    ZoneOffsets utc = ZoneOffsets.of(ZoneOffset.UTC);
+
     for (String name : List.of("+", "-")) {
       long sign = name.equals("+") ? 1 : -1;
       registry
           .define(name, DATE, INTEGER)
           .asKernel(combineLongs((date, days) -> Timestamps.checkDate(date + sign * days)));
-      registry.define(name, TIMESTAMP, INTERVAL).asKernel(createIntervalAddition(sign, utc));
+      registry
+          .define(name, TIMESTAMP, INTERVAL)
+          .asKernel(createIntervalAddition(sign, ZoneOffsets.UTC));
       registry
           .define(name, TIMESTAMPTZ, INTERVAL)
           .withZone()
@@ -51,10 +54,7 @@ final class DateTimeArithmetic {
       registry
           .define("-", kind, kind)
           .withResult(INTERVAL)
-          .asRowFunction(row -> {
-            long micros = row.getLong(0) - row.getLong(1);
-            return Interval.of(0, micros / MICROS_PER_DAY, micros % MICROS_PER_DAY);
-          });
+          .asKernel(IntervalKernels::subtractTimestamps);
     }
     registry.define("-", INTERVAL).asRowFunction(row -> row.getInterval(0).negate());
     registry
@@ -63,20 +63,20 @@ final class DateTimeArithmetic {
     registry
         .define("-", INTERVAL, INTERVAL)
         .asRowFunction(row -> row.getInterval(0).add(row.getInterval(1).negate()));
-    registry
-        .define("*", INTERVAL, DOUBLE)
-        .asRowFunction(row -> row.getInterval(0).multiply(row.getDouble(1)));
-    registry
-        .define("*", DOUBLE, INTERVAL)
-        .withResult(INTERVAL)
-        .asRowFunction(row -> row.getInterval(1).multiply(row.getDouble(0)));
+    registry.define("*", INTERVAL, DOUBLE).asKernel(createMultiplication(0));
+    registry.define("*", DOUBLE, INTERVAL).withResult(INTERVAL).asKernel(createMultiplication(1));
     registry
         .define("/", INTERVAL, DOUBLE)
-        .asRowFunction(row -> row.getInterval(0).divide(row.getDouble(1)));
+        .asKernel(
+            Kernels.mapRows(
+                DataType.INTERVAL,
+                (arguments, rowCount) ->
+                    IntervalKernels.scaleIntervals(arguments[0], arguments[1], true, rowCount),
+                row -> row.getInterval(0).divide(row.getDouble(1))));
     registry
         .define("age", TIMESTAMP, TIMESTAMP)
         .withResult(INTERVAL)
-        .asRowFunction(row -> computeAge(row.getLong(0), row.getLong(1), utc));
+        .asRowFunction(row -> computeAge(row.getLong(0), row.getLong(1), ZoneOffsets.UTC));
     registry
         .define("age", TIMESTAMPTZ, TIMESTAMPTZ)
         .withZone()
@@ -87,15 +87,33 @@ final class DateTimeArithmetic {
         });
   }
 
+  private static Kernel createMultiplication(int intervalIndex) {
+    return Kernels.mapRows(
+        DataType.INTERVAL,
+        (arguments, rowCount) ->
+            IntervalKernels.scaleIntervals(
+                arguments[intervalIndex], arguments[1 - intervalIndex], false, rowCount),
+        row -> row.getInterval(intervalIndex).multiply(row.getDouble(1 - intervalIndex)));
+  }
+
   private static Kernel createIntervalAddition(long sign, ZoneOffsets zone) {
     return (arguments, rowCount) -> {
       long[] times = getLongs(arguments[0]);
-      Object[] intervals = ((ObjectVector) arguments[1]).values();
+      UnboxedIntervals unboxed = UnboxedIntervals.find(arguments[1]);
+      long[] lengths =
+          unboxed != null && (!unboxed.hasDays() || zone.isUtc()) ? unboxed.micros() : null;
       boolean[] nulls = mergeNulls(arguments, rowCount);
       long[] output = new long[rowCount];
       for (int row = 0; row < rowCount; row++) {
         if (isPresent(nulls, row)) {
-          output[row] = addInterval(times[row], (Interval) intervals[row], sign, zone);
+          output[row] =
+              lengths != null
+                  ? addMicros(times[row], sign * lengths[row])
+                  : addInterval(
+                      times[row],
+                      (Interval) requireNonNull(arguments[1].getValue(row)),
+                      sign,
+                      zone);
         }
       }
       return new LongVector(rowCount, output, nulls);

@@ -59,6 +59,10 @@ public enum DateTimeField {
     return this == TIMEZONE || this == TIMEZONE_HOUR || this == TIMEZONE_MINUTE;
   }
 
+  public boolean isFractional() {
+    return this == EPOCH || this == SECOND || this == MILLISECOND;
+  }
+
   /** Whether a later local time never has a smaller value. */
   public boolean isMonotonic() {
     return switch (this) {
@@ -151,6 +155,28 @@ public enum DateTimeField {
           months / DateTimeUnit.valueOf(name()).getLength().months();
       default -> throw createUnsupportedError(TypeKind.INTERVAL);
     };
+  }
+
+  /** Converts the microseconds of a fractional field, with PostgreSQL's rounding errors. */
+  double approximateMicros(long micros) {
+    long seconds = micros / MICROS_PER_SECOND;
+    double fraction = (double) (micros % MICROS_PER_SECOND);
+    return switch (this) {
+      case SECOND -> seconds + fraction / 1e6;
+      case MILLISECOND -> seconds * 1e3 + fraction / 1e3;
+      default -> micros / 1e6;
+    };
+  }
+
+  double approximateFromInterval(Interval interval) {
+    if (this != EPOCH) {
+      return approximateMicros(interval.microseconds() % MICROS_PER_MINUTE);
+    }
+    int years = interval.months() / 12;
+    return approximateMicros(interval.microseconds())
+        + years * 31_557_600.0
+        + interval.months() % 12 * 2_592_000.0
+        + interval.days() * 86_400.0;
   }
 
   /** Years, centuries and millennia count down from -1 before the year 1. */

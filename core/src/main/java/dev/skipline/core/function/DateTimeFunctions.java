@@ -1,5 +1,6 @@
 package dev.skipline.core.function;
 
+import static dev.skipline.core.function.Kernels.combineLongs;
 import static dev.skipline.core.function.Kernels.getArgumentType;
 import static dev.skipline.core.function.Kernels.getConstant;
 import static dev.skipline.core.function.Kernels.getConstantText;
@@ -19,6 +20,8 @@ import static dev.skipline.core.type.TypeKind.INTERVAL;
 import static dev.skipline.core.type.TypeKind.TEXT;
 import static dev.skipline.core.type.TypeKind.TIMESTAMP;
 import static dev.skipline.core.type.TypeKind.TIMESTAMPTZ;
+import static dev.skipline.core.vector.ScratchArrays.takeDoubles;
+import static dev.skipline.core.vector.ScratchArrays.takeLongs;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -30,35 +33,38 @@ import dev.skipline.core.type.TimeZones;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.type.ZoneOffsets;
+import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
 /** Truncation, binning, field extraction, zone conversion and construction of dates and times. */
 final class DateTimeFunctions {
+  private static final long MAX_BLOCK_SPAN_MICROS = 366 * MICROS_PER_DAY;
+
   private DateTimeFunctions() {}
 
   static void registerFunctions(FunctionRegistry registry) {
-    ZoneOffsets utc = ZoneOffsets.of(ZoneOffset.UTC);
+    IntervalFunctions.registerFunctions(registry);
+
     registry
         .define("date_trunc", TEXT, TIMESTAMP)
         .withConstants(0)
         .withResult(TIMESTAMP)
-        .asKernelFactory(call -> createTruncation(call, utc));
+        .asKernelFactory(call -> createTruncation(call, ZoneOffsets.UTC));
     registry
         .define("date_trunc", TEXT, TIMESTAMPTZ)
         .withConstants(0)
         .withZone()
         .withResult(TIMESTAMPTZ)
-        .asKernelFactory(call -> createTruncation(call, getZone(call)));
+        .asKernelFactory(call -> createTruncation(call, getZone(call).getRegion()));
     registry
         .define("date_trunc", TEXT, TIMESTAMPTZ, TEXT)
         .withConstants(0, 2)
         .withResult(TIMESTAMPTZ)
-        .asKernelFactory(call -> createTruncation(call, getZone(call)));
+        .asKernelFactory(call -> createTruncation(call, getZone(call).getRegion()));
     for (TypeKind kind : List.of(TIMESTAMP, TIMESTAMPTZ)) {
       registry
           .define("date_bin", INTERVAL, kind, kind)
@@ -66,12 +72,17 @@ final class DateTimeFunctions {
           .withResult(kind)
           .asKernelFactory(call -> createBinning((Interval) getConstant(call, 0)));
       registry
+          .define("round_timestamp", kind, INTEGER)
+          .asKernel(
+              combineLongs((time, precision) ->
+                  Timestamps.roundToPrecision(time, Math.clamp(precision, 0, 6))));
+      registry
           .define("timezone", TEXT, kind)
           .withConstants(0)
           .withResult(kind == TIMESTAMP ? TIMESTAMPTZ : TIMESTAMP)
           .asKernelFactory(call -> {
-            ZoneOffsets zone = ZoneOffsets.of(TimeZones.parseName(getConstantText(call, 0)));
-            return kind == TIMESTAMP
+            ZoneOffsets zone = TimeZones.parseName(getConstantText(call, 0));
+            return kind == TIMESTAMP && !zone.isUtc()
                 ? mapLongs(1, local -> Timestamps.checkTimestamp(zone.toInstant(local)))
                 : (arguments, rowCount) -> convertToLocal(zone, arguments[1], rowCount);
           });
@@ -86,6 +97,13 @@ final class DateTimeFunctions {
           .define("extract", TEXT, kind)
           .withResult(fieldType)
           .asKernelFactory(DateTimeFunctions::createExtraction);
+    }
+    for (TypeKind kind : List.of(TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
+      registry
+          .define("date_part", TEXT, kind)
+          .withConstants(0)
+          .withResult(DOUBLE)
+          .asKernelFactory(DateTimeFunctions::createFractionalExtraction);
     }
     registry
         .define("extract_offset", TEXT, TIMESTAMPTZ)
@@ -107,25 +125,43 @@ final class DateTimeFunctions {
     registry
         .define("make_timestamp", INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE)
         .withResult(TIMESTAMP)
-        .asRowFunction(row -> {
-          long microOfMinute =
-              row.getDouble(5) >= 0 ? (long) Math.rint(row.getDouble(5) * 1e6) : -1;
-          return Timestamps.checkTimestamp(
-              makeDate(row) * MICROS_PER_DAY
-                  + Timestamps.toMicroOfDay(row.getLong(3), row.getLong(4), microOfMinute));
+        .asRowFunction(DateTimeFunctions::makeTimestamp);
+    registry
+        .define("make_timestamptz", INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE, TEXT)
+        .withConstants(6)
+        .withResult(TIMESTAMPTZ)
+        .asRowFunctionFactory(call -> {
+          ZoneOffsets zone = TimeZones.parseOffsetOrName(getConstantText(call, 6));
+          return row -> Timestamps.checkTimestamp(zone.toInstant(makeTimestamp(row)));
         });
   }
 
   private static Vector convertToLocal(ZoneOffsets zone, Vector instants, int rowCount) {
-    if (zone.isFixed() && zone.getOffset(0) == 0) {
+    if (zone.isUtc()) {
       return instants;
     }
     long[] input = getLongs(instants);
     boolean[] nulls = instants.nulls();
-    long[] output = new long[rowCount];
+    long[] output = takeLongs(rowCount);
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int row = 0; row < rowCount; row++) {
+      min = Math.min(min, input[row]);
+      max = Math.max(max, input[row]);
+    }
+    // Most blocks lie between two transitions. The value of a NULL row may be out of range.
+    boolean hasOneOffset =
+        rowCount > 1
+            && min >= Timestamps.MIN_TIMESTAMP
+            && max <= Timestamps.MAX_TIMESTAMP
+            && max - min < MAX_BLOCK_SPAN_MICROS
+            && zone.findTransitions(min, max).length == 0;
+    long offset = hasOneOffset ? zone.getOffset(min) : 0;
     for (int row = 0; row < rowCount; row++) {
       if (isPresent(nulls, row)) {
-        output[row] = Timestamps.checkTimestamp(zone.toLocal(input[row]));
+        output[row] =
+            Timestamps.checkTimestamp(
+                hasOneOffset ? input[row] + offset : zone.toLocal(input[row]));
       }
     }
     return new LongVector(rowCount, output, nulls);
@@ -144,7 +180,7 @@ final class DateTimeFunctions {
       // The result keeps the input's offset, so the two runs of a repeated hour stay apart.
       long[] input = getLongs(arguments[1]);
       long[] local = getLongs(convertToLocal(zone, arguments[1], rowCount));
-      long[] output = new long[rowCount];
+      long[] output = takeLongs(rowCount);
       for (int row = 0; row < rowCount; row++) {
         output[row] = input[row] - Math.floorMod(local[row], width);
       }
@@ -156,7 +192,7 @@ final class DateTimeFunctions {
   private static Vector mapByDay(Vector localTimes, int rowCount, LongUnaryOperator function) {
     long[] input = getLongs(localTimes);
     boolean[] nulls = localTimes.nulls();
-    long[] output = new long[rowCount];
+    long[] output = takeLongs(rowCount);
     int slotCount = Math.min(128, Integer.highestOneBit(rowCount));
     long[] cachedDays = new long[slotCount];
     long[] cachedResults = new long[slotCount];
@@ -181,7 +217,7 @@ final class DateTimeFunctions {
       long[] input = getLongs(arguments[1]);
       long[] origins = getLongs(arguments[2]);
       boolean[] nulls = mergeNulls(arguments, rowCount);
-      long[] output = new long[rowCount];
+      long[] output = takeLongs(rowCount);
       for (int row = 0; row < rowCount; row++) {
         if (isPresent(nulls, row)) {
           output[row] =
@@ -198,7 +234,13 @@ final class DateTimeFunctions {
     DateTimeField field = DateTimeField.parseName(getConstantText(call, 0));
     TypeKind source = getArgumentType(call, 1).kind();
     if (source == INTERVAL) {
-      return mapRows(call.type(), row -> field.extractFromInterval(row.getInterval(1)));
+      return mapRows(
+          call.type(),
+          (arguments, rowCount) ->
+              field == DateTimeField.EPOCH
+                  ? IntervalKernels.extractEpochs(arguments[1], rowCount)
+                  : null,
+          row -> field.extractFromInterval(row.getInterval(1)));
     }
     if (source == DATE) {
       return mapLongs(1, field::extractFromDate);
@@ -211,7 +253,7 @@ final class DateTimeFunctions {
     }
     return (arguments, rowCount) -> {
       long[] input = getLongs(arguments[1]);
-      long[] output = new long[rowCount];
+      long[] output = takeLongs(rowCount);
       for (int row = 0; row < rowCount; row++) {
         output[row] = field.extractFromTime(input[row]);
       }
@@ -219,23 +261,58 @@ final class DateTimeFunctions {
     };
   }
 
+  /** Binding uses {@code extract} for the fields that are whole numbers. */
+  private static Kernel createFractionalExtraction(Call call) {
+    DateTimeField field = DateTimeField.parseName(getConstantText(call, 0));
+    if (getArgumentType(call, 1).kind() == INTERVAL) {
+      return mapRows(
+          call.type(),
+          (arguments, rowCount) -> IntervalKernels.approximateField(field, arguments[1], rowCount),
+          row -> field.approximateFromInterval(row.getInterval(1)));
+    }
+    return (arguments, rowCount) -> {
+      long[] input = getLongs(arguments[1]);
+      double[] output = takeDoubles(rowCount);
+      for (int row = 0; row < rowCount; row++) {
+        output[row] = field.approximateMicros(field.extractFromTime(input[row]));
+      }
+      return new DoubleVector(rowCount, output, arguments[1].nulls());
+    };
+  }
+
   private static Vector convertEpochSeconds(Vector[] arguments, int rowCount) {
-    // PostgreSQL rounds relative to its own epoch, 2000-01-01.
-    long epochSeconds = 946_684_800;
+
+    long epochSeconds = Timestamps.POSTGRES_EPOCH / MICROS_PER_SECOND;
     double[] input = getDoubles(arguments[0]);
     boolean[] nulls = arguments[0].nulls();
-    long[] output = new long[rowCount];
+    long[] output = takeLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {
       if (isPresent(nulls, row)) {
         double micros = Math.rint((input[row] - epochSeconds) * 1e6);
         output[row] =
             Timestamps.checkTimestamp(
                 Math.abs(micros) < 1e18
-                    ? (long) micros + epochSeconds * MICROS_PER_SECOND
+                    ? (long) micros + Timestamps.POSTGRES_EPOCH
                     : Long.MAX_VALUE);
       }
     }
     return new LongVector(rowCount, output, nulls);
+  }
+
+  static long toMicroOfMinute(double seconds) {
+    double micros = Math.rint(seconds * 1e6);
+    if (!(micros >= 0 && micros <= Timestamps.MICROS_PER_MINUTE)) {
+      throw SqlException.of(
+          SqlState.DATETIME_FIELD_OVERFLOW, "time field value out of range: second %s", seconds);
+    }
+    return (long) micros;
+  }
+
+  private static long makeTimestamp(RowArguments row) {
+    long micros = toMicroOfMinute(row.getDouble(5));
+    return Timestamps.checkTimestamp(
+        makeDate(row) * MICROS_PER_DAY
+            + Timestamps.toMicroOfDay(row.getLong(3), row.getLong(4), micros));
   }
 
   /** A negative year is BC. */

@@ -1,6 +1,7 @@
 package dev.skipline.core.function;
 
 import static dev.skipline.core.function.Kernels.getLongs;
+import static dev.skipline.core.vector.ScratchArrays.takeLongs;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
@@ -21,8 +22,13 @@ import org.jspecify.annotations.Nullable;
  * @param unscaledDivisor the divisor at the dividend's scale
  */
 public record FloorQuotient(Expression dividend, BigDecimal divisor, long unscaledDivisor) {
-  /** A quotient has 16 significant digits, so below this it never rounds to a whole number. */
-  private static final long EXACT_LIMIT = Decimals.getPowerOfTen(16);
+  /**
+   * A quotient has 16 significant digits, so that of a shorter dividend never rounds to a whole
+   * number.
+   */
+  public static final int EXACT_DIGITS = 16;
+
+  private static final long EXACT_LIMIT = Decimals.getPowerOfTen(EXACT_DIGITS);
 
   /** Returns the parts of {@code call}, or null if it has another form. */
   public static @Nullable FloorQuotient matchCall(Call call) {
@@ -53,7 +59,7 @@ public record FloorQuotient(Expression dividend, BigDecimal divisor, long unscal
   /** Returns the result for each value of the dividend. */
   public Vector divideVector(Vector dividends, int rowCount) {
     long[] input = getLongs(dividends);
-    long[] output = new long[rowCount];
+    long[] output = takeLongs(rowCount);
     for (int row = 0; row < rowCount; row++) {
       long value = input[row];
       output[row] =

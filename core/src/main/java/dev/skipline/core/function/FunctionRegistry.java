@@ -7,6 +7,7 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,10 +29,14 @@ public final class FunctionRegistry {
     DateTimeFunctions.registerFunctions(BUILT_IN);
     FormattingFunctions.registerFunctions(BUILT_IN);
     MathFunctions.registerFunctions(BUILT_IN);
+    NetworkFunctions.registerFunctions(BUILT_IN);
     NumericFunctions.registerFunctions(BUILT_IN);
     PatternFunctions.registerFunctions(BUILT_IN);
+    RegexFunctions.registerFunctions(BUILT_IN);
+    RowKeys.registerFunctions(BUILT_IN);
     StringFunctions.registerFunctions(BUILT_IN);
     TextKernels.registerFunctions(BUILT_IN);
+    TimeFunctions.registerFunctions(BUILT_IN);
   }
 
   private final Map<String, List<FunctionDefinition>> overloads = new HashMap<>();
@@ -41,6 +46,20 @@ public final class FunctionRegistry {
 
   public static List<FunctionDefinition> findOverloads(String name) {
     return Collections.unmodifiableList(BUILT_IN.overloads.getOrDefault(name, List.of()));
+  }
+
+  /** Whether binding appended the session time zone to the arguments of {@code call}. */
+  public static boolean usesSessionZone(Call call) {
+    return findOverloads(call.function()).stream()
+        .anyMatch(overload -> overload.usesZone() && overload.matchesExactly(call.arguments()));
+  }
+
+  /** Returns every overload, ordered by name. */
+  public static List<FunctionDefinition> listOverloads() {
+    return BUILT_IN.overloads.values().stream()
+        .flatMap(List::stream)
+        .sorted(Comparator.comparing(FunctionDefinition::name))
+        .toList();
   }
 
   /** Returns the definition to which {@code call} was bound. */

@@ -2,20 +2,17 @@ package dev.skipline.core.function;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TimeZones;
 import dev.skipline.core.type.ZoneOffsets;
+import dev.skipline.core.vector.BatchLimits;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.core.vector.VectorBuilder;
-import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongBinaryOperator;
@@ -24,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Building blocks of kernels. Hot kernels have loops of their own, which the JIT can vectorize. */
 public final class Kernels {
-  /** The most text that a function may produce for one batch. */
-  private static final int MAX_TEXT_LENGTH = 64 << 20;
-
   private Kernels() {}
 
   static long[] getLongs(Vector vector) {
@@ -41,6 +35,12 @@ public final class Kernels {
     return nulls == null || !nulls[row];
   }
 
+  /** Whether the first {@code rowCount} rows, at least one, all have the same range of bytes. */
+  static boolean isConstant(TextVector text, int rowCount) {
+    return Arrays.equals(text.starts(), 0, rowCount - 1, text.starts(), 1, rowCount)
+        && Arrays.equals(text.ends(), 0, rowCount - 1, text.ends(), 1, rowCount);
+  }
+
   /** Returns the value of an argument that the function's definition declares constant. */
   static Object getConstant(Call call, int index) {
     return requireNonNull(((Constant) call.arguments().get(index)).value());
@@ -51,26 +51,17 @@ public final class Kernels {
   }
 
   /** Returns the zone that the last argument names. */
-  static ZoneId getZoneId(Call call) {
-    return TimeZones.parseName(getConstantText(call, call.arguments().size() - 1));
-  }
-
   static ZoneOffsets getZone(Call call) {
-    return ZoneOffsets.of(getZoneId(call));
+    return TimeZones.parseName(getConstantText(call, call.arguments().size() - 1));
   }
 
   static DataType getArgumentType(Call call, int index) {
     return call.arguments().get(index).type();
   }
 
-  /** Returns {@code length}, or throws if one batch may not have that much computed text. */
+  /** Returns {@code length}, once {@link BatchLimits} has accepted that much computed text. */
   public static int checkTextLength(long length) {
-    if (length > MAX_TEXT_LENGTH) {
-      throw SqlException.of(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "function result exceeds %d MiB of text for one batch of rows",
-          MAX_TEXT_LENGTH >> 20);
-    }
+    BatchLimits.reserveBuffer(length);
     return (int) length;
   }
 
@@ -97,69 +88,46 @@ public final class Kernels {
       case LongVector longs -> new LongVector(size, longs.values(), nulls);
       case DoubleVector doubles -> new DoubleVector(size, doubles.values(), nulls);
       case TextVector text -> new TextVector(size, text.bytes(), text.starts(), text.ends(), nulls);
-      case ObjectVector objects -> new ObjectVector(size, objects.values(), nulls);
+      case ObjectVector objects -> objects.shareValues(size, nulls);
     };
   }
 
   /** Returns a kernel that applies {@code operator} to the non-NULL rows of one argument. */
   static Kernel mapLongs(int argumentIndex, LongUnaryOperator operator) {
-    return (arguments, rowCount) -> {
-      long[] input = getLongs(arguments[argumentIndex]);
-      boolean[] nulls = arguments[argumentIndex].nulls();
-      long[] output = new long[rowCount];
-      for (int row = 0; row < rowCount; row++) {
-        if (isPresent(nulls, row)) {
-          output[row] = operator.applyAsLong(input[row]);
-        }
-      }
-      return new LongVector(rowCount, output, nulls);
-    };
+    return (arguments, rowCount) ->
+        LoopCopies.selectLoops(operator, rowCount)
+            .mapLongs(operator, arguments[argumentIndex], rowCount);
   }
 
   static Kernel combineLongs(LongBinaryOperator operator) {
-    return (arguments, rowCount) -> {
-      long[] left = getLongs(arguments[0]);
-      long[] right = getLongs(arguments[1]);
-      boolean[] nulls = mergeNulls(arguments, rowCount);
-      long[] output = new long[rowCount];
-      for (int row = 0; row < rowCount; row++) {
-        if (isPresent(nulls, row)) {
-          output[row] = operator.applyAsLong(left[row], right[row]);
-        }
-      }
-      return new LongVector(rowCount, output, nulls);
-    };
+    return (arguments, rowCount) ->
+        LoopCopies.selectLoops(operator, rowCount).combineLongs(operator, arguments, rowCount);
   }
 
   static Kernel mapDoubles(DoubleUnaryOperator operator) {
+    return (arguments, rowCount) ->
+        LoopCopies.selectLoops(operator, rowCount).mapDoubles(operator, arguments[0], rowCount);
+  }
+
+  /** A kernel that returns null for the arguments that it cannot handle. */
+  interface PartialKernel {
+    @Nullable Vector apply(Vector[] arguments, int rowCount);
+  }
+
+  /** Like {@link #mapRows(DataType, RowArguments.RowFunction)}, after trying {@code unboxed}. */
+  static Kernel mapRows(
+      DataType resultType, PartialKernel unboxed, RowArguments.RowFunction function) {
+    Kernel boxed = mapRows(resultType, function);
     return (arguments, rowCount) -> {
-      double[] input = getDoubles(arguments[0]);
-      boolean[] nulls = arguments[0].nulls();
-      double[] output = new double[rowCount];
-      for (int row = 0; row < rowCount; row++) {
-        if (isPresent(nulls, row)) {
-          output[row] = operator.applyAsDouble(input[row]);
-        }
-      }
-      return new DoubleVector(rowCount, output, nulls);
+      Vector result = unboxed.apply(arguments, rowCount);
+      return result != null ? result : boxed.apply(arguments, rowCount);
     };
   }
 
   /** Returns a kernel that computes a boxed result for each row that has no NULL argument. */
   static Kernel mapRows(DataType resultType, RowArguments.RowFunction function) {
-    return (arguments, rowCount) -> {
-      boolean[] nulls = mergeNulls(arguments, rowCount);
-      VectorBuilder output = new VectorBuilder(resultType, rowCount);
-      long textLength = 0;
-      for (int row = 0; row < rowCount; row++) {
-        Object value =
-            isPresent(nulls, row) ? function.apply(new RowArguments(arguments, row)) : null;
-        if (value instanceof String text) {
-          textLength = checkTextLength(textLength + text.length());
-        }
-        output.appendValue(value);
-      }
-      return output.build();
-    };
+    return (arguments, rowCount) ->
+        LoopCopies.selectLoops(function, rowCount)
+            .mapRows(function, resultType, arguments, rowCount);
   }
 }

@@ -7,7 +7,11 @@ import com.google.common.primitives.Ints;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.TextDomain;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.Utf8Text;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
+import dev.skipline.core.vector.TextVector;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,7 +26,10 @@ import jdk.incubator.vector.VectorSpecies;
  */
 public final class LikePattern {
   /** Stands for {@code _} in a segment; it is no byte of UTF-8 text. */
-  private static final byte ANY_CHARACTER = (byte) 0xFF;
+  private static final byte ANY_CHARACTER = LiteralBitmap.ANY_BYTE;
+
+  /** Trying a longer segment at every position of a large value can take seconds. */
+  private static final int MAX_UNCHECKED_SEGMENT_BYTES = 16;
 
   private static final VectorSpecies<Byte> SPECIES = ByteVector.SPECIES_PREFERRED;
 
@@ -84,10 +91,18 @@ public final class LikePattern {
 
   /** Returns a superset of the strings that a case-sensitive pattern matches. */
   public TextDomain getDomain() {
-    byte[] prefix = Arrays.copyOf(segments[0], literalLengths[0]);
-    return segments.length == 1 && isDomainExact()
-        ? TextDomain.ofStrings(List.of(prefix))
-        : TextDomain.ofPrefix(prefix);
+    return hasWildcard()
+        ? TextDomain.ofPrefix(getPrefix())
+        : TextDomain.ofStrings(List.of(getPrefix()));
+  }
+
+  /** Returns the bytes before the first wildcard. */
+  public byte[] getPrefix() {
+    return Arrays.copyOf(segments[0], literalLengths[0]);
+  }
+
+  public boolean hasWildcard() {
+    return segments.length > 1 || !isDomainExact();
   }
 
   /** Whether the pattern matches every string of {@link #getDomain}. */
@@ -101,6 +116,83 @@ public final class LikePattern {
     return Arrays.copyOf(segments[index], literalLengths[index]);
   }
 
+  Kernel createKernel() {
+    Kernel byRow = TextKernels.testRows(this::matches);
+    if (Arrays.stream(segments)
+        .anyMatch(segment -> segment.length > LiteralBitmap.MAX_LITERAL_BYTES)) {
+      return byRow;
+    }
+    boolean hasAnyCharacter =
+        Arrays.stream(segments).anyMatch(segment -> Bytes.contains(segment, ANY_CHARACTER));
+    return (arguments, rowCount) -> {
+      TextVector text = (TextVector) arguments[0];
+      int end = LiteralBitmap.findDenseEnd(text, rowCount);
+      return end < 0 || (hasAnyCharacter && !TextKernels.isAscii(text))
+          ? byRow.apply(arguments, rowCount)
+          : matchBySegment(text, rowCount, end);
+    };
+  }
+
+  /**
+   * Moves each row's position over one segment after the other. A row that fails gets a position of
+   * one past its end.
+   */
+  private LongVector matchBySegment(TextVector text, int rowCount, int bufferEnd) {
+    int[] ends = text.ends();
+    int[] positions = ScratchArrays.takeUninitializedInts(rowCount);
+    System.arraycopy(text.starts(), 0, positions, 0, rowCount);
+    for (int index = 0; index < segments.length; index++) {
+      int length = segments[index].length;
+      if (length == 0) {
+        continue;
+      }
+      Cancellation.checkCurrent();
+      LiteralBitmap matches =
+          LiteralBitmap.markLiteral(text.bytes(), bufferEnd, segments[index], ignoresCase);
+      if (index == 0) {
+        skipPrefixes(matches, length, positions, ends, rowCount);
+      } else if (index < segments.length - 1) {
+        skipOccurrences(matches, length, positions, ends, rowCount);
+      } else {
+        checkSuffixes(matches, length, positions, ends, rowCount);
+      }
+    }
+    long[] output = ScratchArrays.takeUninitializedLongs(rowCount);
+    // Without a %, nothing may remain.
+    int remainderMask = segments.length == 1 ? -1 : 0;
+    for (int row = 0; row < rowCount; row++) {
+      int remainder = ends[row] - positions[row];
+      output[row] = ~(remainder | (-remainder & remainderMask)) >>> 31;
+    }
+    return new LongVector(rowCount, output, text.nulls());
+  }
+
+  private static void skipPrefixes(
+      LiteralBitmap matches, int length, int[] positions, int[] ends, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      int failure = ends[row] + 1;
+      int next = Math.min(failure, positions[row] + length);
+      positions[row] = failure + ((next - failure) & -matches.getBit(positions[row]));
+    }
+  }
+
+  private static void skipOccurrences(
+      LiteralBitmap matches, int length, int[] positions, int[] ends, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      positions[row] =
+          Math.min(ends[row] + 1, matches.findNext(positions[row], ends[row] - length) + length);
+    }
+  }
+
+  private static void checkSuffixes(
+      LiteralBitmap matches, int length, int[] positions, int[] ends, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      int start = ends[row] - length;
+      int hasRoom = ~(start - positions[row]) >>> 31;
+      positions[row] = ends[row] + 1 - (matches.getBit(Math.max(0, start)) & hasRoom);
+    }
+  }
+
   public boolean matches(byte[] text, int start, int end) {
     int position = matchSegment(segments[0], text, start, end);
     if (segments.length == 1) {
@@ -109,6 +201,12 @@ public final class LikePattern {
     for (int i = 1; i < segments.length - 1 && position >= 0; i++) {
       position = findSegment(i, text, position, end);
     }
+    byte[] suffix = segments[segments.length - 1];
+    if (literalLengths[segments.length - 1] == suffix.length) {
+      return position >= 0
+          && end - position >= suffix.length
+          && matchSegment(suffix, text, end - suffix.length, end) == end;
+    }
     int suffixStart = end;
     for (int remaining = lastSegmentLength; remaining > 0 && position >= 0; ) {
       if (--suffixStart < position) {
@@ -116,8 +214,7 @@ public final class LikePattern {
       }
       remaining -= Utf8Text.isContinuationByte(text[suffixStart]) ? 0 : 1;
     }
-    return position >= 0
-        && matchSegment(segments[segments.length - 1], text, suffixStart, end) == end;
+    return position >= 0 && matchSegment(suffix, text, suffixStart, end) == end;
   }
 
   private static int countLiteralBytes(byte[] segment) {
@@ -168,14 +265,14 @@ public final class LikePattern {
    * Returns a bit per byte from {@code offset} that equals {@code expected} except in the case bit.
    */
   private static long findCandidates(byte[] text, int offset, byte expected) {
-    return ByteVector.fromArray(SPECIES, text, offset)
-        .or((byte) 0x20)
-        .eq((byte) (expected | 0x20))
-        .toLong();
+    return LiteralBitmap.findEqualBytes(text, offset, (byte) 0x20, (byte) (expected | 0x20));
   }
 
   /** Returns the end of the match of {@code segment} at {@code start}, or -1. */
   private int matchSegment(byte[] segment, byte[] text, int start, int end) {
+    if (segment.length > MAX_UNCHECKED_SEGMENT_BYTES) {
+      Cancellation.checkCurrent();
+    }
     int position = start;
     for (byte expected : segment) {
       if (position == end) {

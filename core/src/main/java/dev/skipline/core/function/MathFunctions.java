@@ -116,8 +116,14 @@ final class MathFunctions {
     if (low < high ? value < low : value > low) {
       return 0;
     }
-    return Integers.checkRange(
-        (long) (bucketCount * Math.min(1, (value - low) / (high - low))) + 1, INTEGER);
+    if (low < high ? value >= high : value <= high) {
+      return Integers.checkRange(bucketCount + 1, INTEGER);
+    }
+    // Multiplying first keeps a whole number on a bucket's bound exact.
+    double product = bucketCount * (value - low);
+    return Double.isFinite(product)
+        ? Integers.checkRange((long) (product / (high - low) + 1), INTEGER)
+        : Math.min(bucketCount, (long) (bucketCount * ((value - low) / (high - low))) + 1);
   }
 
   private static DoubleUnaryOperator addRangeCheck(DoubleUnaryOperator operator) {

@@ -2,6 +2,7 @@ package dev.skipline.core.function;
 
 import static dev.skipline.core.function.Kernels.getArgumentType;
 import static dev.skipline.core.function.Kernels.mapLongs;
+import static dev.skipline.core.function.Kernels.mapRows;
 import static dev.skipline.core.type.TypeKind.DECIMAL;
 import static dev.skipline.core.type.TypeKind.INTEGER;
 import static dev.skipline.core.type.TypeKind.NUMERIC;
@@ -38,12 +39,26 @@ final class NumericFunctions {
         .define("sign", DECIMAL)
         .withResult(_ -> DataType.ofDecimal(1, 0))
         .asKernel(mapLongs(0, Long::signum));
-    registry.define("-", NUMERIC).asRowFunction(row -> row.getNumeric(0).negate());
-    registry.define("abs", NUMERIC).asRowFunction(row -> row.getNumeric(0).abs());
+    registry
+        .define("-", NUMERIC)
+        .asKernel(
+            mapRows(
+                DataType.NUMERIC,
+                (arguments, rowCount) -> DecimalKernels.negateValues(arguments[0], false, rowCount),
+                row -> row.getNumeric(0).negate()));
+    registry
+        .define("abs", NUMERIC)
+        .asKernel(
+            mapRows(
+                DataType.NUMERIC,
+                (arguments, rowCount) -> DecimalKernels.negateValues(arguments[0], true, rowCount),
+                row -> row.getNumeric(0).abs()));
     registry
         .define("sign", NUMERIC)
         .asRowFunction(row -> BigDecimal.valueOf(row.getNumeric(0).signum()));
 
+    // set_scale(value, scale) drops the digits of a DECIMAL or NUMERIC beyond scale, rounding down.
+    registry.defineGeneric("set_scale", NumericFunctions::createScaleSetter);
     defineRounding(registry, "ceil", RoundingMode.CEILING);
     defineRounding(registry, "floor", RoundingMode.FLOOR);
     defineRoundingToScale(registry, "round", RoundingMode.HALF_UP);
@@ -74,6 +89,17 @@ final class NumericFunctions {
             findBucket(row.getNumeric(0), row.getNumeric(1), row.getNumeric(2), row.getLong(3)));
   }
 
+  private static Kernel createScaleSetter(Call call) {
+    DataType source = getArgumentType(call, 0);
+    return mapRows(
+        call.type(),
+        row ->
+            (source.kind() == DECIMAL
+                    ? BigDecimal.valueOf(row.getLong(0), source.scale())
+                    : row.getNumeric(0))
+                .setScale(row.getInt(1), RoundingMode.FLOOR));
+  }
+
   private static void defineRounding(FunctionRegistry registry, String name, RoundingMode mode) {
     registry
         .define(name, DECIMAL)
@@ -86,11 +112,15 @@ final class NumericFunctions {
               mode == RoundingMode.FLOOR ? FloorQuotient.matchQuotient(arguments.getFirst()) : null;
           return quotient == null ? DataType.NUMERIC : quotient.getResultType();
         })
-        .asRowFunctionFactory(call ->
-            row -> {
-              BigDecimal rounded = row.getNumeric(0).setScale(0, mode);
-              return call.type().kind() == NUMERIC ? rounded : (Object) rounded.longValue();
-            });
+        .asKernelFactory(call ->
+            mapRows(
+                call.type(),
+                (arguments, rowCount) ->
+                    DecimalKernels.roundValues(arguments[0], null, mode, call.type(), rowCount),
+                row -> {
+                  BigDecimal rounded = row.getNumeric(0).setScale(0, mode);
+                  return call.type().kind() == NUMERIC ? rounded : (Object) rounded.longValue();
+                }));
   }
 
   private static void defineRoundingToScale(
@@ -105,11 +135,18 @@ final class NumericFunctions {
         .asKernelFactory(call -> createDecimalRounding(call, mode));
     registry
         .define(name, NUMERIC, INTEGER)
-        .asRowFunction(row -> {
-          int limit = Decimals.MAX_NUMERIC_DIGITS;
-          return Decimals.checkNumeric(
-              row.getNumeric(0).setScale(Math.clamp(row.getLong(1), 1 - limit, limit), mode));
-        });
+        .asKernel(
+            mapRows(
+                DataType.NUMERIC,
+                (arguments, rowCount) ->
+                    DecimalKernels.roundValues(
+                        arguments[0], arguments[1], mode, DataType.NUMERIC, rowCount),
+                row -> {
+                  int limit = Decimals.MAX_NUMERIC_DIGITS + 1;
+                  BigDecimal rounded =
+                      row.getNumeric(0).setScale(Math.clamp(row.getLong(1), -limit, limit), mode);
+                  return Decimals.checkNumeric(rounded.scale() < 0 ? rounded.setScale(0) : rounded);
+                }));
   }
 
   private static @Nullable DataType findRoundedType(DataType type, int scale) {
@@ -161,7 +198,12 @@ final class NumericFunctions {
     MathFunctions.checkPowerArguments(base.signum(), power.signum(), isInteger);
     if (base.signum() == 0) {
       return (power.signum() == 0 ? BigDecimal.ONE : BigDecimal.ZERO)
-          .setScale(Decimals.selectResultScale(0, base.scale()));
+          .setScale(
+              Decimals.selectResultScale(
+                  0,
+                  isInteger && power.compareTo(BigDecimal.valueOf(Integer.MAX_VALUE)) <= 0
+                      ? base.scale()
+                      : 0));
     }
     if (getExponent(power) >= 9) {
       throw Decimals.createNumericOverflowError();
@@ -170,7 +212,8 @@ final class NumericFunctions {
     int scale =
         isInteger
             ? Decimals.selectResultScale(0, base.scale())
-            : Decimals.selectResultScale(exponent, Math.max(base.scale(), power.scale()));
+            : Decimals.selectResultScale(
+                estimatePowerExponent(base, power), Math.max(base.scale(), power.scale()));
     return computeRounded(
         exponent,
         scale,
@@ -178,6 +221,17 @@ final class NumericFunctions {
             isInteger
                 ? base.pow(power.intValue(), context)
                 : BigDecimalMath.pow(base, power, checkPrecision(context)));
+  }
+
+  /** The estimate from 8 digits of the logarithm, by which PostgreSQL selects a result's scale. */
+  private static int estimatePowerExponent(BigDecimal base, BigDecimal power) {
+    int scale = Math.max(0, 8 - estimateLogarithmExponent(base));
+    BigDecimal logarithm =
+        BigDecimal.valueOf(estimateLog10(base) * Math.log(10))
+            .setScale(scale, RoundingMode.HALF_UP);
+    return (int)
+        (logarithm.multiply(power).setScale(scale, RoundingMode.HALF_UP).doubleValue()
+            / Math.log(10));
   }
 
   /**
@@ -230,8 +284,9 @@ final class NumericFunctions {
       BigDecimal value, BigDecimal low, BigDecimal high, long bucketCount) {
     MathFunctions.checkBucketArguments(low.compareTo(high) != 0, bucketCount);
     BigDecimal count = BigDecimal.valueOf(bucketCount);
-    BigDecimal index =
-        value.subtract(low).multiply(count).divide(high.subtract(low), 0, RoundingMode.FLOOR);
-    return index.signum() < 0 ? 0 : Integers.checkRange(index.min(count).longValue() + 1, INTEGER);
+    BigDecimal index = Decimals.divide(value.subtract(low).multiply(count), high.subtract(low));
+    return value.subtract(low).signum() * high.subtract(low).signum() < 0
+        ? 0
+        : Integers.checkRange(index.min(count).longValue() + 1, INTEGER);
   }
 }

@@ -2,11 +2,21 @@ package dev.skipline.core.schema;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.type.DataType;
+import org.jspecify.annotations.Nullable;
 
-/** A table column. Its ID is never reused; a segment that lacks the ID holds only NULLs in it. */
-public record Column(int id, String name, DataType type) {
+/**
+ * A table column. Its ID is never reused; a segment that lacks the ID holds only NULLs in it.
+ *
+ * @param fractionDigits the digits of a second to which loads round a time or timestamp; null for
+ *     all
+ */
+public record Column(int id, String name, DataType type, @Nullable Integer fractionDigits) {
   /** The hidden column of base and index rows that holds the number of the row's load. */
   public static final Column LOAD_NUMBER = new Column(0, "_load_number", DataType.BIGINT);
+
+  public Column(int id, String name, DataType type) {
+    this(id, name, type, null);
+  }
 
   public Expression.ColumnReference toReference() {
     return new Expression.ColumnReference(id, type);

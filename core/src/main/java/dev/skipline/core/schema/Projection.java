@@ -3,6 +3,7 @@ package dev.skipline.core.schema;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A derived copy of a table's rows, stored in ordinary segments and committed with each load. */
 public sealed interface Projection {
@@ -13,8 +14,28 @@ public sealed interface Projection {
 
   String name();
 
-  /** Whether it covers every load, so that queries may use it. New loads write it either way. */
+  /**
+   * Whether it has been built over the existing rows, so that queries may use it. New loads write
+   * it either way, but a rollup omits a load for which it raises an error.
+   */
   boolean ready();
+
+  default Projection copyWith(int newId, String newName, boolean isReady) {
+    return switch (this) {
+      case Index index ->
+          new Index(newId, newName, isReady, index.keyColumnIds(), index.includedColumnIds());
+      case Rollup rollup ->
+          new Rollup(
+              newId,
+              newName,
+              isReady,
+              rollup.keys(),
+              rollup.aggregates(),
+              rollup.definition(),
+              rollup.timeZone(),
+              rollup.semanticsFingerprint());
+    };
+  }
 
   /**
    * A thin copy sorted by {@code keyColumnIds}, then time. It stores the keys, the time column, the
@@ -33,6 +54,10 @@ public sealed interface Projection {
    * the engine's partial batch: the keys, then each aggregate's state columns. A key may repeat.
    *
    * @param definition the SELECT text
+   * @param timeZone the zone in which the text is bound; null if an earlier release did not record
+   *     it
+   * @param semanticsFingerprint that of the {@link RollupSemantics} under which the rows were
+   *     computed
    */
   record Rollup(
       int id,
@@ -40,6 +65,26 @@ public sealed interface Projection {
       boolean ready,
       List<Expression> keys,
       List<AggregateCall> aggregates,
-      String definition)
-      implements Projection {}
+      String definition,
+      @Nullable String timeZone,
+      long semanticsFingerprint)
+      implements Projection {
+    /** Returns a rollup with no ID, to be built under this release's semantics. */
+    public static Rollup create(
+        String name,
+        List<Expression> keys,
+        List<AggregateCall> aggregates,
+        String definition,
+        @Nullable String timeZone) {
+      long fingerprint = new RollupSemantics(keys, aggregates).computeFingerprint();
+      return new Rollup(0, name, false, keys, aggregates, definition, timeZone, fingerprint);
+    }
+
+    /**
+     * Whether this release could compute other rows, so that it must neither read nor extend it.
+     */
+    public boolean isOutdated() {
+      return semanticsFingerprint != new RollupSemantics(keys, aggregates).computeFingerprint();
+    }
+  }
 }

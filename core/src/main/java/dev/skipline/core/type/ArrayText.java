@@ -1,5 +1,7 @@
 package dev.skipline.core.type;
 
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.task.TaskMemory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -10,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** The text format of one-dimensional arrays, such as <code>{1,"a b",NULL}</code>. */
 final class ArrayText {
   private static final Pattern NEEDS_QUOTES = Pattern.compile("[{},\"\\\\\\s]|\\A(?i:null)?\\z");
+
+  private static final int BYTES_PER_ELEMENT = 56;
 
   private ArrayText() {}
 
@@ -35,6 +39,8 @@ final class ArrayText {
         throw AsciiText.createSyntaxError(TypeKind.ARRAY, text);
       }
       if (endsElement) {
+        Cancellation.checkCurrent(elements.size());
+        TaskMemory.chargeBuffer((long) BYTES_PER_ELEMENT * elements.size());
         String value = element.substring(0, trimmedLength);
         elements.add(
             !isLiteral && value.equalsIgnoreCase("null") ? null : elementParser.apply(value));

@@ -55,7 +55,7 @@ final class AsciiText {
 
   static SqlException createSyntaxError(TypeKind kind, byte[] bytes, int start, int end) {
     return new SqlException(
-        kind.isDateTime() || kind == TypeKind.INTERVAL
+        kind.isDateTime() || kind == TypeKind.TIME || kind == TypeKind.INTERVAL
             ? SqlState.INVALID_DATETIME_FORMAT
             : SqlState.INVALID_TEXT_REPRESENTATION,
         "invalid input syntax for type "

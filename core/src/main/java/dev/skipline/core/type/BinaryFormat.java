@@ -23,7 +23,7 @@ public final class BinaryFormat {
   /** Appends the value in {@code bytes[start..end)} to {@code output}. */
   public static void parseInto(
       DataType type, byte[] bytes, int start, int end, VectorBuilder output) {
-    if (type.getRepresentation() == Representation.TEXT) {
+    if (type.getRepresentation() == Representation.TEXT && !type.kind().isEncodedAsString()) {
       output.appendText(bytes, start, TextFormat.checkText(type, bytes, start, end));
       return;
     }
@@ -38,7 +38,23 @@ public final class BinaryFormat {
         case DOUBLE -> output.appendDouble(input.getDouble());
         case DECIMAL -> output.appendLong(Decimals.toUnscaled(readNumeric(input), type));
         case NUMERIC -> output.appendValue(readNumeric(input));
+        case WIDE_DECIMAL -> output.appendValue(WideDecimals.encodeValue(readNumeric(input), type));
+        case UUID -> output.appendValue(Uuids.readBinary(input));
+        case INET -> {
+          NetworkAddress value = NetworkAddress.readBinary(input, type.equals(DataType.CIDR));
+          if (value == null) {
+            throw createFormatError(type);
+          }
+          output.appendValue(value.encodeValue());
+        }
         case DATE -> output.appendLong(Timestamps.checkDate(input.getInt() + EPOCH_DAY));
+        case TIME -> {
+          long micros = input.getLong();
+          if (micros < 0 || micros > Timestamps.MICROS_PER_DAY) {
+            throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "time out of range");
+          }
+          output.appendLong(micros);
+        }
         // A sum that wraps around is far outside the valid range too.
         case TIMESTAMP, TIMESTAMPTZ ->
             output.appendLong(

@@ -5,9 +5,9 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Processes eight bytes of text at once in a little-endian long, avoiding a branch per byte. */
-final class ByteWords {
-  static final long LOW_BITS = 0x0101010101010101L;
-  static final long HIGH_BITS = 0x8080808080808080L;
+public final class ByteWords {
+  public static final long LOW_BITS = 0x0101010101010101L;
+  public static final long HIGH_BITS = 0x8080808080808080L;
 
   private static final long WORD_LIMIT = 100_000_000;
   private static final long ZEROS = '0' * LOW_BITS;
@@ -16,12 +16,33 @@ final class ByteWords {
 
   private ByteWords() {}
 
-  static long readWord(byte[] bytes, int offset) {
+  public static long readWord(byte[] bytes, int offset) {
     return (long) WORDS.get(bytes, offset);
   }
 
-  static void writeWord(byte[] bytes, int offset, long word) {
+  public static void writeWord(byte[] bytes, int offset, long word) {
     WORDS.set(bytes, offset, word);
+  }
+
+  /**
+   * Returns the first eight bytes of a string, padded with zeros. If the prefixes of two strings
+   * differ, they compare as signed numbers as the strings do.
+   */
+  public static long readPrefix(byte[] bytes, int start, int end) {
+    if (start > bytes.length - Long.BYTES) {
+      return readLastPrefix(bytes, start, end);
+    }
+    int halfBits = 4 * Math.min(end - start, Long.BYTES);
+    return (Long.reverseBytes(readWord(bytes, start)) & ~(-1L >>> halfBits >>> halfBits))
+        + Long.MIN_VALUE;
+  }
+
+  private static long readLastPrefix(byte[] bytes, int start, int end) {
+    long prefix = 0;
+    for (int offset = start; offset < end; offset++) {
+      prefix |= (bytes[offset] & 0xFFL) << (Long.SIZE - Byte.SIZE * (offset - start + 1));
+    }
+    return prefix + Long.MIN_VALUE;
   }
 
   /** Returns 1 to 8 characters as digit values in the last bytes of a word, after zeros. */
@@ -99,5 +120,23 @@ final class ByteWords {
     long twos = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
     long fours = (twos * 100 + (twos >>> 16)) & 0x0000FFFF0000FFFFL;
     return (fours * 10_000 + (fours >>> 32)) & 0xFFFFFFFFL;
+  }
+
+  /**
+   * Copies {@code length} bytes, and may overwrite the seven that follow them in {@code target}.
+   * For short strings this is several times faster than {@link System#arraycopy}.
+   */
+  public static void copyBytes(byte[] source, int start, byte[] target, int offset, int length) {
+    if (length == 1) {
+      target[offset] = source[start];
+    } else if (length <= 4 * Long.BYTES
+        && start + length <= source.length - Long.BYTES
+        && offset + length <= target.length - Long.BYTES) {
+      for (int i = 0; i < length; i += Long.BYTES) {
+        WORDS.set(target, offset + i, readWord(source, start + i));
+      }
+    } else {
+      System.arraycopy(source, start, target, offset, length);
+    }
   }
 }

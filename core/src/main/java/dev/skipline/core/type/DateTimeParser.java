@@ -4,6 +4,7 @@ import static dev.skipline.core.type.AsciiText.isDigit;
 import static dev.skipline.core.type.AsciiText.isLetter;
 import static dev.skipline.core.type.Timestamps.MICROS_PER_DAY;
 import static dev.skipline.core.type.Timestamps.MICROS_PER_SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -16,6 +17,11 @@ import java.time.Month;
 final class DateTimeParser {
   private static final long NO_OFFSET = Long.MIN_VALUE;
 
+  // Each kind of suffix may occur once.
+  private static final int ZONE_SUFFIX = 1;
+  private static final int HALF_DAY_SUFFIX = 2;
+  private static final int ERA_SUFFIX = 4;
+
   private final TypeKind kind;
   private final byte[] bytes;
   private final int start;
@@ -26,6 +32,8 @@ final class DateTimeParser {
   private int digitCount;
 
   private int year;
+  private boolean hasShortYear;
+  private boolean isBeforeCommonEra;
   private int month;
   private int day;
   private int hour;
@@ -33,6 +41,7 @@ final class DateTimeParser {
   private long microOfMinute;
   private long offset = NO_OFFSET;
   private ZoneOffsets zone;
+  private int seenSuffixes;
 
   private DateTimeParser(TypeKind kind, byte[] bytes, int start, int end, ZoneOffsets zone) {
     this.kind = kind;
@@ -52,6 +61,33 @@ final class DateTimeParser {
     return new DateTimeParser(kind, bytes, start, end, defaultZone).readValue();
   }
 
+  /** Parses {@code [YYYY-MM-DD] time [AM|PM] [zone]}, and ignores the date and the zone. */
+  static long parseTime(byte[] bytes, int start, int end) {
+    var parser = new DateTimeParser(TypeKind.TIME, bytes, start, end, ZoneOffsets.UTC);
+    if (end - start > 10 && bytes[start + 4] == '-') {
+      parser.readDate();
+      var _ = Timestamps.toEpochDay(parser.resolveYear(), parser.month, parser.day);
+      parser.skipSpaces();
+    }
+    parser.skipCharacter('T');
+    parser.readTime();
+    while (parser.position < end) {
+      parser.readSuffix();
+    }
+    return Timestamps.toMicroOfDay(parser.hour, parser.minute, parser.microOfMinute);
+  }
+
+  /** Parses an offset that starts with a sign into seconds east. */
+  static int parseOffsetSeconds(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    var parser = new DateTimeParser(TypeKind.TIMESTAMPTZ, bytes, 0, bytes.length, ZoneOffsets.UTC);
+    parser.readSuffix();
+    if (parser.position < bytes.length) {
+      throw parser.createSyntaxError();
+    }
+    return (int) (parser.offset / MICROS_PER_SECOND);
+  }
+
   private long readValue() {
     if (!readIsoTimestamp()) {
       readDate();
@@ -62,7 +98,7 @@ final class DateTimeParser {
     while (position < end) {
       readSuffix();
     }
-    long epochDay = Timestamps.toEpochDay(year, month, day);
+    long epochDay = Timestamps.toEpochDay(resolveYear(), month, day);
     long local = epochDay * MICROS_PER_DAY + Timestamps.toMicroOfDay(hour, minute, microOfMinute);
     return switch (kind) {
       case DATE -> epochDay;
@@ -113,10 +149,12 @@ final class DateTimeParser {
       month = first / 100 % 100;
       day = first % 100;
     } else {
-      skipDateSeparator();
+      int separator = readDateSeparator();
       int second = readDateField();
       boolean secondIsName = digitCount == 0;
-      skipDateSeparator();
+      if (readDateSeparator() != separator || (separator == 0 && !secondIsName)) {
+        throw createSyntaxError();
+      }
       int third = readNumber();
       if (firstDigitCount > 2) {
         year = first;
@@ -125,14 +163,30 @@ final class DateTimeParser {
       } else if (secondIsName && firstDigitCount == 0) {
         throw createSyntaxError();
       } else {
-        year = digitCount > 2 ? third : third + (third < 70 ? 2000 : 1900);
+        year = third;
+        hasShortYear = digitCount <= 2;
         month = secondIsName ? second : first;
         day = secondIsName ? first : second;
       }
+      // PostgreSQL would take these characters for part of the date.
+      if ((firstDigitCount == 0 || secondIsName) && isLetter(peekCharacter())) {
+        throw createSyntaxError();
+      }
+    }
+    if (peekCharacter() == '-') {
+      throw createSyntaxError();
+    }
+  }
+
+  /** Returns the year, in which 0 is 1 BC. One of two digits is from 1970 to 2069, unless BC. */
+  private int resolveYear() {
+    if (hasShortYear && !isBeforeCommonEra) {
+      return year + (year < 70 ? 2000 : 1900);
     }
     if (year == 0) {
       throw createRangeError();
     }
+    return isBeforeCommonEra ? 1 - year : year;
   }
 
   /** Reads a number, or a month name, which has a {@link #digitCount} of 0. */
@@ -155,11 +209,14 @@ final class DateTimeParser {
     throw createSyntaxError();
   }
 
-  private void skipDateSeparator() {
-    if (!skipCharacter('-') && !skipCharacter('/') && !skipCharacter('.')) {
-      skipCharacter(',');
-      skipSpaces();
+  /** Returns the punctuation; a space for a comma or spaces; 0 if there is no separator. */
+  private int readDateSeparator() {
+    int first = peekCharacter();
+    if (skipCharacter('-') || skipCharacter('/') || skipCharacter('.')) {
+      return first;
     }
+    boolean hasComma = skipCharacter(',');
+    return skipSpaces() || hasComma ? ' ' : 0;
   }
 
   private void readTime() {
@@ -202,10 +259,12 @@ final class DateTimeParser {
   private void readSuffix() {
     skipSpaces();
     int first = peekCharacter();
-    if ((first == '+' || first == '-') && offset == NO_OFFSET) {
+    if (first == '+' || first == '-') {
+      markSuffix(ZONE_SUFFIX);
       position++;
       offset = (first == '-' ? -MICROS_PER_SECOND : MICROS_PER_SECOND) * readOffsetSeconds();
-    } else if (first == 'Z' && position + 1 == end && offset == NO_OFFSET) {
+    } else if (first == 'Z' && position + 1 == end) {
+      markSuffix(ZONE_SUFFIX);
       position++;
       offset = 0;
     } else if (isLetter(first)) {
@@ -213,6 +272,13 @@ final class DateTimeParser {
     } else {
       throw createSyntaxError();
     }
+  }
+
+  private void markSuffix(int suffix) {
+    if ((seenSuffixes & suffix) != 0) {
+      throw createSyntaxError();
+    }
+    seenSuffixes |= suffix;
   }
 
   private int readOffsetSeconds() {
@@ -234,26 +300,44 @@ final class DateTimeParser {
 
   private void readWord() {
     int wordStart = position;
-    while (position < end && bytes[position] != ' ') {
+    while (isLetter(peekCharacter())) {
       position++;
     }
     String word = AsciiText.toLowerCase(bytes, wordStart, position);
-    switch (word) {
+    // Before a minus sign, PostgreSQL reads any word as the name of a POSIX offset.
+    switch (peekCharacter() == '-' ? "" : word) {
       case "am", "pm" -> {
+        markSuffix(HALF_DAY_SUFFIX);
         if (hour > 12) {
           throw createRangeError();
         }
         hour = hour % 12 + (word.equals("pm") ? 12 : 0);
       }
-      case "bc" -> year = year > 0 ? 1 - year : year;
-      case "ad" -> {}
+      case "bc", "ad" -> {
+        markSuffix(ERA_SUFFIX);
+        isBeforeCommonEra = word.equals("bc");
+      }
       default -> {
-        if (offset != NO_OFFSET) {
-          throw createSyntaxError();
-        }
-        zone = ZoneOffsets.of(TimeZones.parseName(word));
+        markSuffix(ZONE_SUFFIX);
+        zone = readZone(wordStart, word);
       }
     }
+  }
+
+  /** Reads the rest of the zone name that starts with {@code letters} at {@code nameStart}. */
+  private ZoneOffsets readZone(int nameStart, String letters) {
+    int lettersEnd = position;
+    while (position < end && bytes[position] != ' ') {
+      position++;
+    }
+    // PostgreSQL reads some other words before an offset as keywords, such as "mon" in "mon+3".
+    String name = AsciiText.toLowerCase(bytes, nameStart, position);
+    if (position > lettersEnd
+        && ZoneDatabase.findRegion(name) == null
+        && ZoneDatabase.findAbbreviation(letters) == null) {
+      throw TimeZones.createUnknownZoneError(name);
+    }
+    return TimeZones.parseName(name);
   }
 
   private int readNumber() {

@@ -78,9 +78,13 @@ final class DateTimePrinter {
   private static void appendTime(ByteArrayList output, long micros) {
     int start = output.size();
     byte[] bytes = AsciiText.extendOutput(output, TextFormat.MAX_NUMBER_BYTES);
+    output.removeElements(writeTime(bytes, start, micros), output.size());
+  }
+
+  /** Writes {@code HH:MM:SS} and any fraction at {@code start}, and returns the end. */
+  static int writeTime(byte[] bytes, int start, long micros) {
     int hoursEnd = ByteWords.writeMagnitude(bytes, start, micros / MICROS_PER_HOUR, 2);
-    int end = writeMinutesAndSeconds(bytes, hoursEnd, micros % MICROS_PER_HOUR);
-    output.removeElements(end, output.size());
+    return writeMinutesAndSeconds(bytes, hoursEnd, micros % MICROS_PER_HOUR);
   }
 
   /** Writes {@code :MM:SS} and any fraction at {@code start}, and returns the end. */

@@ -4,6 +4,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** PostgreSQL's limits, rounding and result scales for DECIMAL and NUMERIC values. */
@@ -11,11 +12,22 @@ public final class Decimals {
   /** The most digits before the decimal point, and after it, of a NUMERIC. */
   public static final int MAX_NUMERIC_DIGITS = 1000;
 
-  private static final int MIN_SIGNIFICANT_DIGITS = 16;
+  public static final int MIN_SIGNIFICANT_DIGITS = 16;
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> power * 10).limit(19).toArray();
 
+  private static final int MAX_APPROXIMATE_EXPONENT = 200;
+  private static final double[] APPROXIMATE_POWERS =
+      IntStream.rangeClosed(-MAX_APPROXIMATE_EXPONENT, MAX_APPROXIMATE_EXPONENT)
+          .mapToDouble(exponent -> Double.parseDouble("1e" + exponent))
+          .toArray();
+
   private Decimals() {}
+
+  /** Returns the double nearest to 10 to the power of {@code exponent}, which is -200 to 200. */
+  public static double approximatePower(int exponent) {
+    return APPROXIMATE_POWERS[exponent + MAX_APPROXIMATE_EXPONENT];
+  }
 
   /** Returns 10 to the power of {@code exponent}, which is 0 to 18. */
   public static long getPowerOfTen(int exponent) {
@@ -52,16 +64,13 @@ public final class Decimals {
         type.precision() - type.scale());
   }
 
-  /** Returns {@code value} with a scale from 0 to the limit, or throws if it is too large. */
+  /** Returns {@code value} with a scale of at least 0, or throws if it has too many digits. */
   public static BigDecimal checkNumeric(BigDecimal value) {
     long integerDigits = (long) value.precision() - value.scale();
-    if (integerDigits > MAX_NUMERIC_DIGITS) {
+    if (integerDigits > MAX_NUMERIC_DIGITS || value.scale() > MAX_NUMERIC_DIGITS) {
       throw createNumericOverflowError();
     }
-    if (integerDigits < -MAX_NUMERIC_DIGITS) {
-      return BigDecimal.valueOf(0, MAX_NUMERIC_DIGITS);
-    }
-    return value.setScale(Math.clamp(value.scale(), 0, MAX_NUMERIC_DIGITS), RoundingMode.HALF_UP);
+    return value.scale() < 0 ? value.setScale(0) : value;
   }
 
   public static SqlException createNumericOverflowError() {

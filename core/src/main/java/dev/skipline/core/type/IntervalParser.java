@@ -1,10 +1,21 @@
 package dev.skipline.core.type;
 
-import java.math.BigDecimal;
-import java.math.RoundingMode;
+import static dev.skipline.core.type.DateTimeUnit.DAY;
+import static dev.skipline.core.type.DateTimeUnit.HOUR;
+import static dev.skipline.core.type.DateTimeUnit.MICROSECOND;
+import static dev.skipline.core.type.DateTimeUnit.MILLISECOND;
+import static dev.skipline.core.type.DateTimeUnit.MINUTE;
+import static dev.skipline.core.type.DateTimeUnit.MONTH;
+import static dev.skipline.core.type.DateTimeUnit.SECOND;
+import static dev.skipline.core.type.DateTimeUnit.WEEK;
+import static dev.skipline.core.type.DateTimeUnit.YEAR;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ascii;
+import com.google.common.math.LongMath;
 import java.util.EnumSet;
-import java.util.Map;
-import java.util.Objects;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,90 +25,146 @@ import java.util.regex.Pattern;
  * P1DT2H}).
  */
 final class IntervalParser {
-  private static final String NUMBER =
-      "(?<number>\\d{1,18}(?:\\.\\d{0,30})?|\\.\\d{1,30})(?![\\d.])";
+  private static final String NUMBER = "(?:\\d{1,18}(?:\\.\\d{1,30})?|(?<![+-])\\.\\d{1,30})";
+
+  /** Only some units may touch the next number, as in {@code 1h30m}. */
+  private static final String FIELD_END = "(?=[\\s,]|\\z|(?<=[\\d\\s](?:[hmsdy]|mon))\\d)";
+
   private static final Pattern FIELD =
       Pattern.compile(
-          "[\\s,@]*+(?<sign>[+-]?)\\s*+(?:"
-              + "(?<hours>\\d{1,10}):(?<minutes>[0-5]?\\d)(?::(?<seconds>[0-5]?\\d(?:\\.\\d{0,30})?))?(?![\\d.])"
-              + "|(?<years>\\d{1,9})-(?<months>1[01]|0?\\d)(?![\\d.])"
-              + "|"
-              + NUMBER
-              + "\\s*+(?<unit>[a-z]*+))");
-  private static final Pattern ISO_FIELD =
-      Pattern.compile("(?<time>t?)(?<sign>-?)" + NUMBER + "(?<unit>[ymwdhs])");
+          "[\\s,@]*+(?<sign>(?:[+-]\\s*+(?=\\d))?)(?:"
+              + "(?<hours>\\d{1,10}):(?<minutes>[0-5]?\\d)(?::(?<seconds>[0-5]?\\d(?:\\.\\d{1,30})?))?"
+              + "|(?<years>\\d{1,9})-(?<months>1[01]|0?\\d)"
+              + "|(?<number>%s)(?:\\s*+(?<unit>[a-z]++))?+)".formatted(NUMBER)
+              + FIELD_END);
 
-  private IntervalParser() {}
+  /** After a number without a unit, these make it days. */
+  private static final Pattern HOURS_FIELD =
+      Pattern.compile("[\\s,]++(?:[+-]\\s*+)?(?:\\d++:|[\\d.]++\\s*+(?:h|hrs?|hours?)\\b)");
 
-  /** Parses lower-case {@code text} that has no surrounding white space. */
-  static Interval parseInterval(String text) {
-    boolean isIso = text.startsWith("p");
-    boolean negated = !isIso && text.endsWith(" ago");
-    String fields =
-        text.substring(isIso ? 1 : 0, text.length() - (negated ? 4 : 0)).stripTrailing();
-    Matcher matcher = (isIso ? ISO_FIELD : FIELD).matcher(fields);
-    Interval total = Interval.ZERO;
-    Set<DateTimeUnit> seenUnits = EnumSet.noneOf(DateTimeUnit.class);
-    boolean inIsoDate = isIso;
-    int position = 0;
-    do {
-      if (!matcher.region(position, fields.length()).lookingAt()) {
-        throw AsciiText.createSyntaxError(TypeKind.INTERVAL, text);
-      }
-      position = matcher.end();
-      inIsoDate = inIsoDate && "".equals(matcher.group("time"));
-      String unitName = matcher.group("unit");
-      Map<DateTimeUnit, String> groups;
-      if (unitName != null) {
-        DateTimeUnit unit =
-            unitName.isEmpty()
-                ? (position < fields.length() ? DateTimeUnit.DAY : DateTimeUnit.SECOND)
-                : DateTimeUnit.findByName(inIsoDate && unitName.equals("m") ? "month" : unitName);
-        if (unit == null) {
-          throw AsciiText.createSyntaxError(TypeKind.INTERVAL, text);
-        }
-        groups = Map.of(unit, "number");
-      } else if (matcher.group("years") != null) {
-        groups = Map.of(DateTimeUnit.YEAR, "years", DateTimeUnit.MONTH, "months");
-      } else {
-        groups =
-            Map.of(
-                DateTimeUnit.HOUR,
-                "hours",
-                DateTimeUnit.MINUTE,
-                "minutes",
-                DateTimeUnit.SECOND,
-                "seconds");
-      }
-      for (Map.Entry<DateTimeUnit, String> group : groups.entrySet()) {
-        if (!seenUnits.add(group.getKey())) {
-          throw AsciiText.createSyntaxError(TypeKind.INTERVAL, text);
-        }
-        Interval field =
-            multiplyUnit(
-                group.getKey(), Objects.requireNonNullElse(matcher.group(group.getValue()), "0"));
-        total = total.add("-".equals(matcher.group("sign")) ? field.negate() : field);
-      }
-    } while (position < fields.length());
-    return negated ? total.negate() : total;
+  private static final Pattern ISO_FORMAT =
+      Pattern.compile(
+          "P(?=.)(?:(N)Y)?(?:(N)M)?(?:(N)W)?(?:(N)D)?(?:T(?:(N)H)?(?:(N)M)?(?:(N)S)?)?"
+              .replace("N", "-?\\d{1,15}(?:\\.\\d{1,30})?"));
+  private static final List<DateTimeUnit> ISO_UNITS =
+      List.of(YEAR, MONTH, WEEK, DAY, HOUR, MINUTE, SECOND);
+
+  private final String text;
+  private final Set<DateTimeUnit> seenUnits = EnumSet.noneOf(DateTimeUnit.class);
+  private boolean hasClockField;
+  private Interval total = Interval.ZERO;
+
+  private IntervalParser(String text) {
+    this.text = text;
   }
 
-  private static Interval multiplyUnit(DateTimeUnit unit, String number) {
-    Interval length = unit.getLength();
-    BigDecimal quantity = new BigDecimal(number);
-    if (unit.isShorterThanDay()) {
-      BigDecimal micros = quantity.multiply(BigDecimal.valueOf(length.microseconds()));
-      return Interval.of(
-          0,
-          0,
-          micros
-              .setScale(0, RoundingMode.HALF_EVEN)
-              .min(BigDecimal.valueOf(Long.MAX_VALUE))
-              .longValue());
+  /** Parses {@code text} that has no surrounding white space. */
+  static Interval parseInterval(String text) {
+    IntervalParser parser = new IntervalParser(text);
+    return text.startsWith("P") ? parser.readIsoFormat() : parser.readFields();
+  }
+
+  private Interval readIsoFormat() {
+    Matcher matcher = ISO_FORMAT.matcher(text);
+    checkSyntax(matcher.matches());
+    for (int i = 0; i < ISO_UNITS.size(); i++) {
+      String number = matcher.group(i + 1);
+      if (number != null) {
+        // PostgreSQL splits the double that is nearest to the whole number.
+        double quantity = Double.parseDouble(number);
+        total = total.add(multiplyUnit(ISO_UNITS.get(i), (long) quantity, quantity % 1));
+      }
     }
-    // A fraction of a year rounds to whole months; one of a shorter unit carries downward.
-    return length.months() >= 12
-        ? Interval.of((long) Math.rint(quantity.doubleValue() * length.months()), 0, 0)
-        : length.multiply(quantity.doubleValue());
+    return total;
+  }
+
+  private Interval readFields() {
+    String lowerCase = Ascii.toLowerCase(text);
+    boolean isNegated = lowerCase.endsWith(" ago");
+    String fields = lowerCase.substring(0, text.length() - (isNegated ? 4 : 0)).stripTrailing();
+    Matcher matcher = FIELD.matcher(fields);
+    int position = 0;
+    do {
+      checkSyntax(matcher.region(position, fields.length()).lookingAt());
+      position = matcher.end();
+      if (matcher.group("hours") != null) {
+        reserveUnits(MILLISECOND, MICROSECOND);
+        addField(matcher, "hours", HOUR);
+        addField(matcher, "minutes", MINUTE);
+        addField(matcher, "seconds", SECOND);
+        hasClockField = true;
+      } else if (matcher.group("years") != null) {
+        addField(matcher, "years", YEAR);
+        addField(matcher, "months", MONTH);
+      } else if (matcher.group("unit") != null) {
+        DateTimeUnit unit = DateTimeUnit.findByName(requireNonNull(matcher.group("unit")));
+        checkSyntax(unit != null && unit != DateTimeUnit.QUARTER);
+        addQuantity(matcher, requireNonNull(unit));
+      } else if (position == fields.length()) {
+        checkSyntax(!isNegated);
+        addQuantity(matcher, SECOND);
+      } else {
+        checkSyntax(HOURS_FIELD.matcher(fields).region(position, fields.length()).lookingAt());
+        addQuantity(matcher, DAY);
+      }
+    } while (position < fields.length());
+    return isNegated ? total.negate() : total;
+  }
+
+  private void addQuantity(Matcher matcher, DateTimeUnit unit) {
+    if (requireNonNull(matcher.group("number")).contains(".")) {
+      // PostgreSQL would drop the hours of a fraction that follows a clock field.
+      checkSyntax(!hasClockField);
+      if (unit == SECOND) {
+        reserveUnits(MILLISECOND, MICROSECOND);
+      }
+    }
+    addField(matcher, "number", unit);
+  }
+
+  private void addField(Matcher matcher, String groupName, DateTimeUnit unit) {
+    reserveUnits(unit);
+    String number = "0" + requireNonNullElse(matcher.group(groupName), "");
+    int point = number.contains(".") ? number.indexOf('.') : number.length();
+    double fraction = Double.parseDouble("0" + number.substring(point));
+    long whole = Long.parseLong(number, 0, point, 10);
+    Interval field =
+        groupName.equals("seconds")
+            ? multiplyUnit(unit, whole, 0).add(Interval.of(0, 0, (long) Math.rint(fraction * 1e6)))
+            : multiplyUnit(unit, whole, fraction);
+    total =
+        total.add(requireNonNull(matcher.group("sign")).startsWith("-") ? field.negate() : field);
+  }
+
+  private void reserveUnits(DateTimeUnit... units) {
+    for (DateTimeUnit unit : units) {
+      checkSyntax(seenUnits.add(unit));
+    }
+  }
+
+  /** A fraction of a year rounds to whole months; one of a shorter unit carries downward. */
+  private static Interval multiplyUnit(DateTimeUnit unit, long whole, double fraction) {
+    Interval length = unit.getLength();
+    Interval wholePart =
+        Interval.of(
+            LongMath.saturatedMultiply(whole, length.months()),
+            LongMath.saturatedMultiply(whole, length.days()),
+            LongMath.saturatedMultiply(whole, length.microseconds()));
+    if (length.months() >= 12) {
+      double years = fraction * (length.months() / 12.0);
+      return wholePart.add(Interval.of((long) Math.rint(years * 12), 0, 0));
+    }
+    double days = fraction * (double) length.getTotalDays();
+    double micros =
+        unit.isShorterThanDay()
+            ? fraction * (double) length.microseconds()
+            : days % 1 * Timestamps.MICROS_PER_DAY;
+    return wholePart.add(Interval.of(0, (long) days, (long) micros + (long) Math.rint(micros % 1)));
+  }
+
+  private void checkSyntax(boolean isValid) {
+    if (!isValid) {
+      throw AsciiText.createSyntaxError(TypeKind.INTERVAL, text);
+    }
   }
 }

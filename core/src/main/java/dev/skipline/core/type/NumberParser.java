@@ -90,19 +90,28 @@ final class NumberParser {
         || scale > type.scale()
         || digitCount - scale > type.precision() - type.scale()) {
       // An exponent, a value to round, leading zeros or an error.
-      return Decimals.toUnscaled(parseNumeric(bytes, start, end), type);
+      BigDecimal value = parseBigDecimal(bytes, start, end);
+      long integerDigits = (long) value.precision() - value.scale();
+      return integerDigits < -type.scale()
+          ? 0
+          : Decimals.toUnscaled(
+              integerDigits > type.precision() ? Decimals.checkNumeric(value) : value, type);
     }
     unscaled *= Decimals.getPowerOfTen(type.scale() - scale);
     return bytes[start] == '-' ? -unscaled : unscaled;
   }
 
   static BigDecimal parseNumeric(byte[] bytes, int start, int end) {
+    return Decimals.checkNumeric(parseBigDecimal(bytes, start, end));
+  }
+
+  private static BigDecimal parseBigDecimal(byte[] bytes, int start, int end) {
     // BigDecimal parses in quadratic time.
     if (end - start > 4 * Decimals.MAX_NUMERIC_DIGITS) {
       throw createRangeError(TypeKind.NUMERIC, bytes, start, end);
     }
     try {
-      return Decimals.checkNumeric(new BigDecimal(AsciiText.toLowerCase(bytes, start, end)));
+      return new BigDecimal(AsciiText.toLowerCase(bytes, start, end));
     } catch (NumberFormatException _) {
       throw AsciiText.createSyntaxError(TypeKind.NUMERIC, bytes, start, end);
     }

@@ -18,22 +18,27 @@ public enum PostgresType {
   NAME(19, 1003, 64, DataType.TEXT),
   OID(26, 1028, 4, DataType.INTEGER),
   DATE(1082, 1182, 4, DataType.DATE),
+  TIME(1083, 1183, 8, DataType.TIME),
   TIMESTAMP(1114, 1115, 8, DataType.TIMESTAMP),
   TIMESTAMPTZ(1184, 1185, 8, DataType.TIMESTAMPTZ),
-  INTERVAL(1186, 1187, 16, DataType.INTERVAL);
+  INTERVAL(1186, 1187, 16, DataType.INTERVAL),
+  UUID(2950, 2951, 16, DataType.UUID),
+  INET(869, 1041, -1, DataType.INET),
+  CIDR(650, 651, -1, DataType.CIDR);
 
+  private static final int INT2_VECTOR_OID = 22;
   private static final int UNKNOWN_OID = 705;
 
   private final int oid;
   private final int arrayOid;
   private final int length;
-  private final TypeKind kind;
+  private final DataType dataType;
 
   PostgresType(int oid, int arrayOid, int length, DataType type) {
     this.oid = oid;
     this.arrayOid = arrayOid;
     this.length = length;
-    this.kind = type.kind();
+    dataType = type;
   }
 
   public int getOid() {
@@ -42,7 +47,13 @@ public enum PostgresType {
 
   /** Returns the OID under which values of {@code type} are sent. */
   public static int getOid(DataType type) {
+    if (type.equals(DataType.INT2_VECTOR)) {
+      return INT2_VECTOR_OID;
+    }
     DataType elementType = type.elementType();
+    if (DataType.OID.equals(elementType)) {
+      return OID.arrayOid;
+    }
     return elementType == null ? ofScalar(type).oid : ofScalar(elementType).arrayOid;
   }
 
@@ -61,7 +72,7 @@ public enum PostgresType {
 
   /** Returns {@code atttypmod}, which encodes a precision and scale or a length limit. */
   public static int getModifier(DataType type) {
-    if (type.kind() == TypeKind.DECIMAL) {
+    if (type.kind().isNumeric() && type.precision() > 0) {
       return (type.precision() << 16 | type.scale()) + 4;
     }
     return type.precision() > 0 ? type.precision() + 4 : -1;
@@ -74,10 +85,10 @@ public enum PostgresType {
     }
     for (PostgresType type : values()) {
       if (type.oid == oid) {
-        return DataType.of(type.kind);
+        return type.dataType;
       }
       if (type.arrayOid == oid) {
-        return DataType.ofArray(DataType.of(type.kind));
+        return DataType.ofArray(type.dataType);
       }
     }
     throw SqlException.of(
@@ -90,14 +101,20 @@ public enum PostgresType {
       case SMALLINT -> INT2;
       case INTEGER -> INT4;
       case BIGINT -> INT8;
-      case DECIMAL, NUMERIC -> NUMERIC;
+      case DECIMAL, WIDE_DECIMAL, NUMERIC -> NUMERIC;
       case REAL -> FLOAT4;
       case DOUBLE -> FLOAT8;
-      case TEXT, UNKNOWN -> type.precision() > 0 ? VARCHAR : TEXT;
+      case TEXT, UNKNOWN ->
+          type.hasBlankPadding()
+              ? BPCHAR
+              : type.precision() > 0 || type.equals(DataType.UNLIMITED_VARCHAR) ? VARCHAR : TEXT;
       case DATE -> DATE;
+      case TIME -> TIME;
       case TIMESTAMP -> TIMESTAMP;
       case TIMESTAMPTZ -> TIMESTAMPTZ;
       case INTERVAL -> INTERVAL;
+      case UUID -> UUID;
+      case INET -> type.equals(DataType.CIDR) ? CIDR : INET;
       case ARRAY ->
           throw new SqlException(
               SqlState.FEATURE_NOT_SUPPORTED, "multidimensional arrays are not supported");

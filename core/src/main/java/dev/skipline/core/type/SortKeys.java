@@ -9,7 +9,12 @@ public final class SortKeys {
   private SortKeys() {}
 
   public static long fromDouble(double value) {
-    long bits = Double.doubleToLongBits(value + 0.0);
+    return fromDoubleWithSignedZero(value + 0.0);
+  }
+
+  /** Like {@link #fromDouble}, but -0.0 precedes 0.0, so that {@link #toDouble} restores it. */
+  public static long fromDoubleWithSignedZero(double value) {
+    long bits = Double.doubleToLongBits(value);
     return bits ^ ((bits >> 63) >>> 1);
   }
 

@@ -52,11 +52,14 @@ public final class TextBlock {
     fields = IntArrays.grow(fields, 2 * rowCount * types.size(), 0);
     byteCount = 0;
     for (int column = 0; column < types.size(); column++) {
+      boolean isStoredAsOutput = TextFormat.isStoredAsOutput(types.get(column));
       switch (batch.getColumn(column)) {
+        case TextVector text when !isStoredAsOutput ->
+            formatValues(column, text, startRow, rowCount);
         case TextVector text -> copyText(column, text, startRow, rowCount);
         case LongVector longs -> formatLongs(column, longs, startRow, rowCount);
         case DoubleVector doubles -> formatDoubles(column, doubles, startRow, rowCount);
-        case ObjectVector objects -> formatObjects(column, objects, startRow, rowCount);
+        case ObjectVector objects -> formatValues(column, objects, startRow, rowCount);
       }
       columnEnds[column] = byteCount;
     }
@@ -158,12 +161,12 @@ public final class TextBlock {
     }
   }
 
-  private void formatObjects(int column, ObjectVector objects, int startRow, int rowCount) {
+  private void formatValues(int column, Vector values, int startRow, int rowCount) {
     for (int i = 0, row = startRow; i < rowCount; i++, row++) {
       int end = byteCount + NULL_LENGTH;
-      if (!objects.isNull(row)) {
+      if (!values.isNull(row)) {
         ByteArrayList output = ByteArrayList.wrap(bytes, byteCount);
-        format.formatRow(types.get(column), objects, row, output);
+        format.formatRow(types.get(column), values, row, output);
         bytes = output.elements();
         end = output.size();
       }

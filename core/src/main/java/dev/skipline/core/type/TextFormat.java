@@ -3,6 +3,7 @@ package dev.skipline.core.type;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Utf8;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -14,21 +15,19 @@ import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.math.BigDecimal;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 
 /** PostgreSQL's text input and output for every type, in one time zone. Thread-safe. */
 public final class TextFormat {
-  public static final TextFormat UTC = new TextFormat(ZoneOffset.UTC);
+  public static final TextFormat UTC = new TextFormat(ZoneOffsets.UTC);
 
   /** The space needed to write any value of a LONG or DOUBLE type, filler included. */
   static final int MAX_NUMBER_BYTES = 48;
 
   private final ZoneOffsets zone;
 
-  public TextFormat(ZoneId zone) {
-    this.zone = ZoneOffsets.of(zone);
+  public TextFormat(ZoneOffsets zone) {
+    this.zone = zone;
   }
 
   /** Parses {@code bytes[start..end)} and appends the value, or throws and appends nothing. */
@@ -37,12 +36,39 @@ public final class TextFormat {
       case LONG -> output.appendLong(parseWord(type, bytes, start, end));
       case DOUBLE ->
           output.appendDouble(Double.longBitsToDouble(parseWord(type, bytes, start, end)));
-      case TEXT -> output.appendText(bytes, start, checkText(type, bytes, start, end));
+      case TEXT -> parseString(type, bytes, start, end, output);
       case OBJECT -> {
         int first = skipLeadingSpaces(bytes, start, end);
         output.appendValue(parseObject(type, bytes, first, skipTrailingSpaces(bytes, first, end)));
       }
     }
+  }
+
+  private static void parseString(
+      DataType type, byte[] bytes, int start, int end, VectorBuilder output) {
+    switch (type.kind()) {
+      case UUID -> {
+        byte[] text = Uuids.parseText(bytes, start, end);
+        output.appendText(text, 0, text.length);
+      }
+      case INET ->
+          output.appendValue(
+              NetworkText.parseValue(type, new String(bytes, start, end - start, UTF_8))
+                  .encodeValue());
+      case WIDE_DECIMAL -> {
+        int first = skipLeadingSpaces(bytes, start, end);
+        output.appendValue(
+            WideDecimals.encodeValue(
+                NumberParser.parseNumeric(bytes, first, skipTrailingSpaces(bytes, first, end)),
+                type));
+      }
+      default -> output.appendText(bytes, start, checkText(type, bytes, start, end));
+    }
+  }
+
+  /** Whether the TEXT representation of {@code type} is also its output. */
+  static boolean isStoredAsOutput(DataType type) {
+    return type.kind() != TypeKind.INET && type.kind() != TypeKind.WIDE_DECIMAL;
   }
 
   /** Parses {@code bytes[start..end)} into a LONG value, or into the bits of a DOUBLE value. */
@@ -80,7 +106,8 @@ public final class TextFormat {
   /**
    * Checks that {@code bytes[start..end)} is UTF-8 without a zero byte and fits {@code type}.
    *
-   * @return the end of the value, which omits trailing spaces beyond the limit of a VARCHAR(n)
+   * @return the end of the value, which omits trailing spaces in a CHAR(n), and beyond the limit of
+   *     a VARCHAR(n)
    */
   public static int checkText(DataType type, byte[] bytes, int start, int end) {
     if (!Utf8Text.isPlainAscii(bytes, start, end)) {
@@ -95,6 +122,9 @@ public final class TextFormat {
         throw new SqlException(
             SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type);
       }
+    }
+    while (type.hasBlankPadding() && limit > start && bytes[limit - 1] == ' ') {
+      limit--;
     }
     return limit;
   }
@@ -114,6 +144,15 @@ public final class TextFormat {
             NumberPrinter.writeFloatingPoint(
                 bytes, start, doubles.values()[row], type.kind() == TypeKind.REAL));
       }
+      case TextVector text when !isStoredAsOutput(type) -> {
+        String value = requireNonNull(text.getValue(row));
+        AsciiText.appendString(
+            output,
+            type.kind() == TypeKind.INET
+                ? NetworkText.formatValue(
+                    NetworkAddress.decodeValue(value), type.equals(DataType.CIDR))
+                : WideDecimals.decodeValue(value, type.scale()).toPlainString());
+      }
       case TextVector text ->
           output.addElements(output.size(), text.bytes(), text.starts()[row], text.getLength(row));
       case ObjectVector objects -> formatObject(type, objects.values()[row], output);
@@ -125,6 +164,9 @@ public final class TextFormat {
     if (type.kind() == TypeKind.BOOLEAN) {
       bytes[offset] = (byte) (value != 0 ? 't' : 'f');
       return offset + 1;
+    }
+    if (type.kind() == TypeKind.TIME) {
+      return DateTimePrinter.writeTime(bytes, offset, value);
     }
     return type.kind().isDateTime()
         ? DateTimePrinter.writeDateTime(bytes, offset, type.kind(), value, zone)
@@ -142,6 +184,7 @@ public final class TextFormat {
     return switch (type.kind()) {
       case BOOLEAN -> NumberParser.parseBoolean(bytes, start, end);
       case DECIMAL -> NumberParser.parseDecimal(type, bytes, start, end);
+      case TIME -> DateTimeParser.parseTime(bytes, start, end);
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
           DateTimeParser.parseDateTime(type.kind(), bytes, start, end, zone);
       default -> NumberParser.parseInteger(type.kind(), bytes, start, end);
@@ -151,7 +194,7 @@ public final class TextFormat {
   private Object parseObject(DataType type, byte[] bytes, int start, int end) {
     return switch (type.kind()) {
       case NUMERIC -> NumberParser.parseNumeric(bytes, start, end);
-      case INTERVAL -> IntervalParser.parseInterval(AsciiText.toLowerCase(bytes, start, end));
+      case INTERVAL -> IntervalParser.parseInterval(new String(bytes, start, end - start, UTF_8));
       default ->
           ArrayText.parseArray(
               new String(bytes, start, end - start, UTF_8),
@@ -162,6 +205,8 @@ public final class TextFormat {
   private void formatObject(DataType type, Object value, ByteArrayList output) {
     switch (value) {
       case Interval interval -> DateTimePrinter.appendInterval(output, interval);
+      case List<?> numbers when type.equals(DataType.INT2_VECTOR) ->
+          AsciiText.appendString(output, Joiner.on(' ').join(numbers));
       case List<?> elements ->
           AsciiText.appendString(
               output,

@@ -1,125 +1,129 @@
 package dev.skipline.core.type;
 
-import static java.util.Map.entry;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import java.time.ZoneId;
+import java.time.DateTimeException;
 import java.time.ZoneOffset;
-import java.util.Locale;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Parses time zone names by PostgreSQL's rules. */
+/** Parses time zone names by PostgreSQL's rules, into the zones of {@link ZoneDatabase}. */
 public final class TimeZones {
   private static final Pattern HOURS = Pattern.compile("[+-]?\\d{1,2}(\\.\\d{1,6})?");
   private static final Pattern POSIX_OFFSET =
-      Pattern.compile(
-          "(?:[a-z]{3,6}|<[^>]{1,9}>)?([+-]?)(\\d{1,2})(?::([0-5]\\d))?(?::([0-5]\\d))?");
-
-  private static final Map<String, String> REGIONS =
-      ZoneId.getAvailableZoneIds().stream()
-          .collect(Collectors.toUnmodifiableMap(id -> id.toLowerCase(Locale.ROOT), id -> id));
-
-  /** Hours east of Greenwich. */
-  private static final Map<String, Integer> ABBREVIATIONS =
-      Map.ofEntries(
-          entry("z", 0),
-          entry("utc", 0),
-          entry("gmt", 0),
-          entry("wet", 0),
-          entry("bst", 1),
-          entry("cet", 1),
-          entry("met", 1),
-          entry("cest", 2),
-          entry("eet", 2),
-          entry("eest", 3),
-          entry("msk", 3),
-          entry("hkt", 8),
-          entry("jst", 9),
-          entry("kst", 9),
-          entry("aest", 10),
-          entry("aedt", 11),
-          entry("nzst", 12),
-          entry("nzdt", 13),
-          entry("edt", -4),
-          entry("est", -5),
-          entry("cdt", -5),
-          entry("cst", -6),
-          entry("mdt", -6),
-          entry("mst", -7),
-          entry("pdt", -7),
-          entry("pst", -8),
-          entry("hst", -10));
-
-  /** The targets of the IANA links whose names are also abbreviations. */
-  private static final Map<String, String> LINK_TARGETS =
-      Map.of(
-          "WET",
-          "Europe/Lisbon",
-          "CET",
-          "Europe/Brussels",
-          "MET",
-          "Europe/Brussels",
-          "EET",
-          "Europe/Athens");
+      Pattern.compile("(?:([A-Z]{0,6})|<([A-Z\\d:+-]{0,9})>)([+-]?\\d{1,2}(?::[0-5]\\d){0,2})");
+  private static final Pattern ISO_OFFSET = Pattern.compile("(?:UTC|GMT|UT)?([+-][\\d:]+)");
 
   private TimeZones() {}
 
-  /** Parses the value of {@code SET TIME ZONE}, in which a plain number is hours east. */
-  public static ZoneId parseSetting(String name) {
+  /**
+   * Parses the value of {@code SET TIME ZONE}, in which a plain number is hours east and a region
+   * precedes an abbreviation of the same name.
+   */
+  public static ZoneOffsets parseSetting(String name) {
     if (HOURS.matcher(name).matches()) {
-      return createOffset(name, (int) Math.round(Double.parseDouble(name) * 3600));
+      int seconds = checkOffset(name, (int) (Double.parseDouble(name) * 3600));
+      return seconds == 0
+          ? ZoneOffsets.ofFixed("+00", 0)
+          : ZoneOffsets.of(ZoneOffset.ofTotalSeconds(seconds));
     }
-    String region = REGIONS.get(name.toLowerCase(Locale.ROOT));
-    return region != null ? ZoneId.of(region) : parseName(name);
+    ZoneOffsets region = name.equals("UTC") ? ZoneOffsets.UTC : ZoneDatabase.findRegion(name);
+    return region != null ? region : parseName(name).getRegion();
+  }
+
+  /** Returns the value that SHOW prints after {@code SET TIME ZONE name}. */
+  public static String normalizeSetting(String name) {
+    String id = parseSetting(name).getId().replaceFirst("^:", "");
+    if (HOURS.matcher(name).matches()) {
+      return id.replaceFirst(":00$", "").replaceFirst(">0$", ">-00");
+    }
+    return Ascii.equalsIgnoreCase(id, name) ? id : Ascii.toUpperCase(name);
+  }
+
+  /**
+   * Parses the {@code timezone} option of a load. It is like {@link #parseSetting}, except that
+   * {@code +05:30} and {@code UTC+05:30} count east, as in ISO 8601.
+   */
+  public static ZoneOffsets parseLoadOption(String name) {
+    Matcher matcher = ISO_OFFSET.matcher(name);
+    try {
+      return matcher.matches() && ZoneDatabase.findRegion(name) == null
+          ? ZoneOffsets.of(ZoneOffset.of(requireNonNull(matcher.group(1))))
+          : parseSetting(name);
+    } catch (DateTimeException _) {
+      throw createUnknownZoneError(name);
+    }
   }
 
   /**
    * Parses the argument of {@code AT TIME ZONE}: an abbreviation, an IANA name, or a POSIX offset
    * such as {@code UTC+3}, which is west of Greenwich.
    */
-  public static ZoneId parseName(String name) {
-    String key = name.toLowerCase(Locale.ROOT);
-    Integer hours = ABBREVIATIONS.get(key);
-    if (hours != null) {
-      return ZoneOffset.ofHours(hours);
-    }
-    String region = REGIONS.get(key);
-    if (region != null) {
-      return ZoneId.of(region);
-    }
-    Matcher matcher = POSIX_OFFSET.matcher(key);
-    if (!matcher.matches()) {
+  public static ZoneOffsets parseName(String name) {
+    ZoneOffsets zone = findZone(name);
+    if (zone == null) {
       throw createUnknownZoneError(name);
     }
+    return zone;
+  }
+
+  /** Parses the zone of {@code make_timestamptz}, in which a signed offset counts east. */
+  public static ZoneOffsets parseOffsetOrName(String name) {
+    if (name.startsWith("+") || name.startsWith("-")) {
+      return ZoneOffsets.of(ZoneOffset.ofTotalSeconds(DateTimeParser.parseOffsetSeconds(name)));
+    }
+    if (!name.isEmpty() && AsciiText.isDigit(name.charAt(0))) {
+      throw createUnknownZoneError(name);
+    }
+    return parseName(name);
+  }
+
+  /** Like {@link #parseName}, but returns null for an unknown name. */
+  public static @Nullable ZoneOffsets findZone(String name) {
+    if (name.equals("UTC")) {
+      return ZoneOffsets.UTC;
+    }
+    ZoneOffsets zone = ZoneDatabase.findAbbreviation(name);
+    if (zone == null) {
+      zone = ZoneDatabase.findRegion(name.startsWith(":") ? name.substring(1) : name);
+    }
+    return zone != null ? zone : findPosixZone(name);
+  }
+
+  /** Parses {@code [+-]hours[:minutes[:seconds]]}. */
+  static int parseSeconds(String text) {
     int seconds = 0;
-    for (int group = 2; group <= 4; group++) {
-      String field = matcher.group(group);
-      seconds = seconds * 60 + (field == null ? 0 : Integer.parseInt(field));
+    int unit = 3600;
+    for (String field : Splitter.on(':').split(text)) {
+      seconds += Math.abs(Integer.parseInt(field)) * unit;
+      unit /= 60;
     }
-    return createOffset(name, "-".equals(matcher.group(1)) ? seconds : -seconds);
+    return text.startsWith("-") ? -seconds : seconds;
   }
 
-  /** Returns a name that {@link #parseName} maps to the same offsets; one name per fixed offset. */
-  public static String toCanonicalName(ZoneId zone) {
-    if (zone.normalized() instanceof ZoneOffset offset) {
-      int seconds = offset.getTotalSeconds();
-      return seconds == 0 ? "UTC" : "UTC" + ZoneOffset.ofTotalSeconds(-seconds);
-    }
-    return LINK_TARGETS.getOrDefault(zone.getId(), zone.getId());
+  private static @Nullable ZoneOffsets findPosixZone(String name) {
+    Matcher matcher = POSIX_OFFSET.matcher(Ascii.toUpperCase(name));
+    return matcher.matches()
+        ? ZoneOffsets.ofFixed(
+            requireNonNullElse(matcher.group(1), requireNonNullElse(matcher.group(2), "")),
+            checkOffset(name, -parseSeconds(requireNonNull(matcher.group(3)))))
+        : null;
   }
 
-  private static ZoneOffset createOffset(String name, int seconds) {
+  private static int checkOffset(String name, int seconds) {
     if (Math.abs(seconds) > ZoneOffset.MAX.getTotalSeconds()) {
       throw createUnknownZoneError(name);
     }
-    return ZoneOffset.ofTotalSeconds(seconds);
+    return seconds;
   }
 
-  private static SqlException createUnknownZoneError(String name) {
+  static SqlException createUnknownZoneError(String name) {
     return SqlException.of(
         SqlState.INVALID_PARAMETER_VALUE, "time zone \"%s\" not recognized", name);
   }

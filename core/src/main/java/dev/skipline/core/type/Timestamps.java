@@ -20,6 +20,9 @@ public final class Timestamps {
   public static final long MIN_TIMESTAMP = MIN_DATE * MICROS_PER_DAY;
   public static final long MAX_TIMESTAMP = (MAX_DATE + 1) * MICROS_PER_DAY - 1;
 
+  /** PostgreSQL counts from 2000-01-01, which decides how it rounds. */
+  public static final long POSTGRES_EPOCH = 946_684_800 * MICROS_PER_SECOND;
+
   private Timestamps() {}
 
   /** Returns {@code micros}, or throws if it is out of range. */
@@ -36,6 +39,13 @@ public final class Timestamps {
       throw new SqlException(SqlState.DATETIME_FIELD_OVERFLOW, "date out of range");
     }
     return epochDay;
+  }
+
+  /** Rounds to {@code precision} fraction digits; a half goes away from the year 2000. */
+  public static long roundToPrecision(long micros, int precision) {
+    long unit = Decimals.getPowerOfTen(6 - precision);
+    return checkTimestamp(
+        Decimals.divideHalfUp(micros - POSTGRES_EPOCH, unit) * unit + POSTGRES_EPOCH);
   }
 
   public static long toEpochDay(long micros) {

@@ -26,7 +26,15 @@ public enum TypeKind {
   /** A {@link java.util.List} of boxed elements. */
   ARRAY(Representation.OBJECT, "array"),
   /** A string literal, NULL or parameter whose type its context decides. */
-  UNKNOWN(Representation.TEXT, "unknown");
+  UNKNOWN(Representation.TEXT, "unknown"),
+  /** Microseconds since midnight, up to 24:00:00. */
+  TIME(Representation.LONG, "time without time zone"),
+  /** A numeric with 19 to 38 digits and a fixed scale; see {@link WideDecimals}. */
+  WIDE_DECIMAL(Representation.TEXT, "numeric"),
+  /** Its canonical text. */
+  UUID(Representation.TEXT, "uuid"),
+  /** See {@link NetworkAddress}. */
+  INET(Representation.TEXT, "inet");
 
   private final Representation representation;
   private final String sqlName;
@@ -54,7 +62,16 @@ public enum TypeKind {
 
   /** Whether this is an integer, decimal or floating-point kind. */
   public boolean isNumeric() {
-    return isInteger() || isFloatingPoint() || this == DECIMAL || this == NUMERIC;
+    return isInteger()
+        || isFloatingPoint()
+        || this == DECIMAL
+        || this == WIDE_DECIMAL
+        || this == NUMERIC;
+  }
+
+  /** Whether values are not text, but are held as ASCII strings whose byte order is their order. */
+  public boolean isEncodedAsString() {
+    return this == WIDE_DECIMAL || this == UUID || this == INET;
   }
 
   public boolean isDateTime() {

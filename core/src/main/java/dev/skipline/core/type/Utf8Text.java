@@ -9,12 +9,16 @@ public final class Utf8Text {
   }
 
   public static int countCharacters(byte[] bytes, int start, int end) {
-    if (isPlainAscii(bytes, start, end)) {
-      return end - start;
+    int count = end - start;
+    int position = start;
+    for (; position < end && position <= bytes.length - Long.BYTES; position += Long.BYTES) {
+      long word = ByteWords.readWord(bytes, position);
+      long continuations = word & ~(word << 1) & ByteWords.HIGH_BITS;
+      count -=
+          Long.bitCount(continuations << (Byte.SIZE * Math.max(0, position + Long.BYTES - end)));
     }
-    int count = 0;
-    for (int i = start; i < end; i++) {
-      count += isContinuationByte(bytes[i]) ? 0 : 1;
+    for (; position < end; position++) {
+      count -= isContinuationByte(bytes[position]) ? 1 : 0;
     }
     return count;
   }

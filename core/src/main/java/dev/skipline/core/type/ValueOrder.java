@@ -6,6 +6,7 @@ import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.UnboxedDecimals;
 import dev.skipline.core.vector.Vector;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -54,6 +55,13 @@ public final class ValueOrder {
           Long.compare(
               SortKeys.fromDouble(doubles.values()[leftRow]),
               SortKeys.fromDouble(((DoubleVector) right).values()[rightRow]));
+      case ObjectVector objects
+          when objects.unboxed() instanceof UnboxedDecimals first
+              && ((ObjectVector) right).unboxed() instanceof UnboxedDecimals second
+              && first.highs() == null
+              && second.highs() == null
+              && first.getScale(leftRow) == second.getScale(rightRow) ->
+          Long.compare(first.lows()[leftRow], second.lows()[rightRow]);
       case TextVector text -> {
         TextVector other = (TextVector) right;
         yield Arrays.compareUnsigned(

@@ -2,6 +2,7 @@ package dev.skipline.core.vector;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Rows stored by column. There may be no columns, as in the input of {@code count(*)}. */
 public record Batch(int rowCount, List<Vector> columns) {
@@ -18,6 +19,22 @@ public record Batch(int rowCount, List<Vector> columns) {
     return new Batch(count, selected);
   }
 
+  /** Returns {@code count} rows from {@code firstRow} on. */
+  public Batch sliceRows(int firstRow, int count) {
+    return count == rowCount
+        ? this
+        : selectRows(IntStream.range(firstRow, firstRow + count).toArray(), count);
+  }
+
+  /** Returns the approximate size of {@code count} rows if none shared bytes with another. */
+  public long estimateCopyBytes(int firstRow, int count) {
+    long bytes = 0;
+    for (Vector column : columns) {
+      bytes += column.estimateCopyBytes(firstRow, count);
+    }
+    return bytes;
+  }
+
   /** Returns the estimated bytes of all {@code batches}. */
   public static long sumBytes(List<Batch> batches) {
     long byteCount = 0;
@@ -25,6 +42,15 @@ public record Batch(int rowCount, List<Vector> columns) {
       byteCount += batch.estimateBytes();
     }
     return byteCount;
+  }
+
+  /** See {@link Vector#estimateOwnBytes}. */
+  public long estimateOwnBytes() {
+    long bytes = 64;
+    for (Vector column : columns) {
+      bytes += column.estimateOwnBytes();
+    }
+    return bytes;
   }
 
   public long estimateBytes() {

@@ -40,6 +40,15 @@ public record TextVector(
   }
 
   @Override
+  public long estimateCopyBytes(int firstRow, int count) {
+    long byteCount = 9L * count;
+    for (int row = firstRow; row < firstRow + count; row++) {
+      byteCount += ends[row] - starts[row];
+    }
+    return byteCount;
+  }
+
+  @Override
   public long estimateBytes() {
     return 96 + bytes.length + 9L * starts.length;
   }

@@ -24,6 +24,25 @@ public sealed interface Vector permits LongVector, DoubleVector, TextVector, Obj
   /** Returns the rows {@code rows[0..count)}, which may repeat and be in any order. */
   Vector selectRows(int[] rows, int count);
 
+  /** Returns {@code count} rows from {@code firstRow} on. */
+  default Vector sliceRows(int firstRow, int count) {
+    int[] rows = new int[count];
+    for (int i = 0; i < count; i++) {
+      rows[i] = firstRow + i;
+    }
+    return selectRows(rows, count);
+  }
+
+  /** Returns the approximate size of {@code count} rows if none shared bytes with another. */
+  default long estimateCopyBytes(int firstRow, int count) {
+    return 9L * count;
+  }
+
+  /** Like {@link #estimateBytes}, without the unused part of a buffer that other vectors share. */
+  default long estimateOwnBytes() {
+    return Math.min(estimateBytes(), estimateCopyBytes(0, size()));
+  }
+
   /** Returns the approximate heap bytes that this vector keeps reachable. */
   long estimateBytes();
 }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.task.TaskMemory;
+import dev.skipline.core.type.ByteWords;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import java.util.Arrays;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** Builds one vector row by row. Text is copied, so the result retains none of its sources. */
 public final class VectorBuilder {
   private static final int MAX_TEXT_BYTES = Integer.MAX_VALUE - 16;
+  private static final int MAX_UNCHARGED_TEXT_BYTES = 1 << 20;
+
+  private static final int MIN_BULK_ROWS = 16;
 
   private final Representation representation;
   private long[] longs = {};
@@ -60,16 +65,30 @@ public final class VectorBuilder {
     doubles[row] = value;
   }
 
+  /** Makes room for {@code totalBytes} of text, which the caller has charged. */
+  public void reserveText(long totalBytes) {
+    if (totalBytes > MAX_TEXT_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "text column of one batch exceeds 2 GiB");
+    }
+    if (totalBytes > bytes.length) {
+      bytes = Arrays.copyOf(bytes, (int) totalBytes);
+    }
+  }
+
+  private void growText(long required) {
+    if (required > bytes.length) {
+      long grownBytes = Math.max(required, Math.min(2L * bytes.length, MAX_TEXT_BYTES));
+      if (grownBytes > MAX_UNCHARGED_TEXT_BYTES) {
+        TaskMemory.chargeBuffer(grownBytes);
+      }
+      reserveText(grownBytes);
+    }
+  }
+
   public void appendText(byte[] source, int start, int end) {
     int length = end - start;
-    long required = (long) byteCount + length;
-    if (required > bytes.length) {
-      if (required > MAX_TEXT_BYTES) {
-        throw new SqlException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED, "text column of one batch exceeds 2 GiB");
-      }
-      bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length, (int) required, MAX_TEXT_BYTES));
-    }
+    growText((long) byteCount + length);
     System.arraycopy(source, start, bytes, byteCount, length);
     int row = addRow();
     starts[row] = byteCount;
@@ -111,8 +130,52 @@ public final class VectorBuilder {
   }
 
   public void appendVector(Vector source) {
-    for (int row = 0; row < source.size(); row++) {
-      appendRow(source, row);
+    int count = source.size();
+    if (source instanceof ObjectVector || count < MIN_BULK_ROWS) {
+      for (int row = 0; row < count; row++) {
+        appendRow(source, row);
+      }
+      return;
+    }
+    if (count > capacity - size) {
+      resize(Math.max(Math.addExact(size, count), Math.multiplyExact(2, capacity)));
+    }
+    if (source instanceof TextVector text) {
+      copyTexts(text);
+    } else if (source instanceof LongVector vector) {
+      System.arraycopy(vector.values(), 0, longs, size, count);
+    } else {
+      System.arraycopy(((DoubleVector) source).values(), 0, doubles, size, count);
+    }
+    boolean[] sourceNulls = source.nulls();
+    for (int row = 0; sourceNulls != null && row < count; row++) {
+      if (sourceNulls[row]) {
+        nulls = nulls == null ? new boolean[capacity] : nulls;
+        nulls[size + row] = true;
+        if (representation == Representation.LONG) {
+          longs[size + row] = 0;
+        }
+      }
+    }
+    size += count;
+  }
+
+  private void copyTexts(TextVector text) {
+    int[] sourceStarts = text.starts();
+    int[] sourceEnds = text.ends();
+    boolean[] sourceNulls = text.nulls();
+    long required = byteCount;
+    for (int row = 0; row < text.size(); row++) {
+      required += sourceNulls != null && sourceNulls[row] ? 0 : sourceEnds[row] - sourceStarts[row];
+    }
+    growText(required);
+    for (int row = 0; row < text.size(); row++) {
+      int length =
+          sourceNulls != null && sourceNulls[row] ? 0 : sourceEnds[row] - sourceStarts[row];
+      ByteWords.copyBytes(text.bytes(), sourceStarts[row], bytes, byteCount, length);
+      starts[size + row] = byteCount;
+      byteCount += length;
+      ends[size + row] = byteCount;
     }
   }
 

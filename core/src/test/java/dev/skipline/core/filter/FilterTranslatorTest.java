@@ -10,6 +10,7 @@ import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.join.KeySet;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
@@ -127,7 +128,7 @@ class FilterTranslatorTest {
   }
 
   @Test
-  void longListsBecomeOneDomain() {
+  void longListsBecomeOneKeySetOrDomain() {
     ColumnReference column = new ColumnReference(0, DataType.BIGINT);
     long[] keys = random.longs(50_000).toArray();
     List<Expression> items =
@@ -135,15 +136,12 @@ class FilterTranslatorTest {
             .<Expression>mapToObj(key -> new Constant(key, DataType.BIGINT))
             .toList();
     Filter expected = new Filter.InDomain(column, LongDomain.ofKeys(keys));
-    assertThat(
-            FilterTranslator.translate(
-                factory.createCall(
-                    "in", Stream.concat(Stream.of(column), items.stream()).toList())))
-        .isEqualTo(expected);
-    assertThat(
-            FilterTranslator.translate(
-                factory.createCall("any", column, factory.createCall("array", items))))
-        .isEqualTo(expected);
+    for (Expression list :
+        List.of(
+            factory.createCall("in", Stream.concat(Stream.of(column), items.stream()).toList()),
+            factory.createCall("any", column, factory.createCall("array", items)))) {
+      assertThat(KeySet.match(list).findDomain()).isEqualTo(LongDomain.ofKeys(keys));
+    }
     assertThat(
             FilterTranslator.translate(
                 factory.createCall(

@@ -11,8 +11,8 @@ import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TimeZones;
 import dev.skipline.core.vector.Vector;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -116,7 +116,7 @@ class TimeBucketTest {
   }
 
   private static Expression createTruncation(String unit, String zone) {
-    return new ExpressionFactory(ZoneId.of(zone), 0)
+    return new ExpressionFactory(TimeZones.parseName(zone), 0)
         .createCall("date_trunc", createLiteral(unit), TIME);
   }
 }

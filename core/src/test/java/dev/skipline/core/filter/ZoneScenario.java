@@ -8,10 +8,10 @@ import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TimeZones;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -50,7 +50,7 @@ record ZoneScenario(ExpressionFactory factory, ColumnReference column, LongVecto
       for (DataType type : List.of(DataType.TIMESTAMP, DataType.TIMESTAMPTZ)) {
         scenarios.add(
             new ZoneScenario(
-                new ExpressionFactory(ZoneId.of(zone), 0),
+                new ExpressionFactory(TimeZones.parseName(zone), 0),
                 new ColumnReference(0, type),
                 new LongVector(times.length, times, nulls)));
       }

@@ -8,6 +8,9 @@ import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
@@ -46,6 +49,35 @@ class PatternFunctionsTest {
   }
 
   @Test
+  void searchOfABlockAgreesWithMatchingEachRow() {
+    SplittableRandom random = new SplittableRandom(2);
+    for (int iteration = 0; iteration < 300; iteration++) {
+      byte[] bytes = new byte[random.nextInt(1, 1500)];
+      for (int offset = 0; offset < bytes.length; offset++) {
+        bytes[offset] = (byte) "abcABxyz".charAt(random.nextInt(8));
+      }
+      int[] starts = random.ints(200, 0, bytes.length + 1).toArray();
+      int[] ends =
+          Arrays.stream(starts)
+              .map(start -> Math.min(bytes.length, start + random.nextInt(140)))
+              .toArray();
+      LikePattern pattern =
+          new LikePattern(
+              List.of("%ab%", "%abc%", "a%bca_%z").get(iteration % 3), random.nextBoolean());
+      Vector actual =
+          pattern
+              .createKernel()
+              .apply(
+                  new Vector[] {new TextVector(starts.length, bytes, starts, ends, null)},
+                  starts.length);
+      for (int row = 0; row < starts.length; row++) {
+        assertThat(actual.getValue(row))
+            .isEqualTo(pattern.matches(bytes, starts[row], ends[row]) ? 1L : 0L);
+      }
+    }
+  }
+
+  @Test
   @Timeout(60)
   void matchingDoesNotBacktrackExponentially() {
     String text = "a".repeat(10_000);
@@ -57,12 +89,15 @@ class PatternFunctionsTest {
   void oversizedRegularExpressionsAreRefused() {
     for (String pattern :
         List.of(
-            "((a{900}){900}){900}",
-            "((a{900}[(]){900}[(]){900}",
+            "((a{200}){200}){200}",
+            "((a{200}[(]){200}[(]){200}",
+            "(".repeat(9) + "a" + "){255}".repeat(9),
             "(".repeat(200) + ")".repeat(200))) {
       assertThatThrownBy(() -> evaluateCall("~", "a", pattern))
-          .hasMessageContaining("regular expression exceeds");
+          .hasMessageContaining("regular expression: it has more than");
     }
+    assertThatThrownBy(() -> evaluateCall("~", "a", "((a{900}){900}){900}"))
+        .hasMessageContaining("a repetition count exceeds 255");
   }
 
   private static Object evaluateCall(String function, String text, String pattern) {

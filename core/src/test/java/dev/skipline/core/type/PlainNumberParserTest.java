@@ -3,7 +3,6 @@ package dev.skipline.core.type;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -11,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
 class PlainNumberParserTest {
-  private static final TextFormat FORMAT = new TextFormat(ZoneOffset.UTC);
+  private static final TextFormat FORMAT = TextFormat.UTC;
   private static final String NOISE = "0123456789.-+e /:,t\0\u00ae\u00b0";
   static final List<DataType> TYPES =
       List.of(

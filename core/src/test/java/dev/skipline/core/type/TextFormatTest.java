@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.core.error.SqlException;
 import java.math.BigDecimal;
-import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,7 +15,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class TextFormatTest {
-  private final TextFormat format = new TextFormat(ZoneId.of("America/St_Johns"));
+  private final TextFormat format = new TextFormat(TimeZones.parseName("America/St_Johns"));
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test

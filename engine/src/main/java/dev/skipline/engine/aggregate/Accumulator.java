@@ -13,8 +13,12 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One kind of aggregate state for all groups. Input batches hold the aggregated value as their only
- * column, or no column for {@code count(*)}.
+ * One kind of aggregate state for all groups. Input batches hold the {@link AggregateInput#values}.
+ *
+ * <p>This is the one interface of every state. Its serialized form is the ordinary columns of
+ * {@link StateType#getColumnTypes}, so any state can be sent, cached, measured with {@link
+ * Batch#estimateBytes}, and split by key with {@link PartialPartitioner}. Merging is associative.
+ * An accumulator charges all its memory to the reservation with which it was created.
  */
 interface Accumulator {
   void ensureCapacity(int groupCount);

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * What feeds one aggregate state.
  *
- * @param values the aggregated value, none for {@code count(*)}, or a rollup's state columns; they
+ * @param values the aggregated values, none for {@code count(*)}, or a rollup's state columns; they
  *     must be evaluated only on rows that pass {@code filter}
  */
 public record AggregateInput(List<Expression> values, Expression filter) {
@@ -16,8 +16,8 @@ public record AggregateInput(List<Expression> values, Expression filter) {
    * Returns the input of {@code call}, with {@code CASE WHEN c THEN x END} turned into a filter.
    */
   public static AggregateInput of(AggregateCall call) {
-    if (call.arguments().isEmpty()) {
-      return new AggregateInput(List.of(), call.filter());
+    if (call.arguments().isEmpty() || call.function().getMaxValueCount() > 1) {
+      return new AggregateInput(call.arguments(), call.filter());
     }
     Expression value = call.arguments().getFirst();
     Expression filter = call.filter();

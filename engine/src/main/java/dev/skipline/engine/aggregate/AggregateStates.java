@@ -26,23 +26,53 @@ public final class AggregateStates {
   /** Returns the column types of a partial batch: the keys, then each aggregate's states. */
   public static List<DataType> getPartialTypes(ScanOutput.Groups groups) {
     List<DataType> types = Vectors.getTypes(groups.keys());
-    groups.aggregates().forEach(call -> types.addAll(getStateTypes(call)));
+    for (int index = 0; index < groups.aggregates().size(); index++) {
+      if (findStateOwner(groups.aggregates(), index) == index) {
+        types.addAll(getStateTypes(groups.aggregates().get(index)));
+      }
+    }
     return types;
   }
 
-  /** Whether a rollup can store the states: they are of bounded size and of storable types. */
+  /**
+   * Returns the index of the call whose state columns serve {@code calls.get(index)}. Percentiles
+   * and modes of one argument and filter share the first one's histogram. Every other call has
+   * columns of its own. Rollups store this layout.
+   */
+  static int findStateOwner(List<AggregateCall> calls, int index) {
+    AggregateCall call = calls.get(index);
+    for (int owner = 0; owner < index && hasHistogram(call); owner++) {
+      AggregateCall candidate = calls.get(owner);
+      if (hasHistogram(candidate)
+          && candidate.arguments().getFirst().equals(call.arguments().getFirst())
+          && candidate.filter().equals(call.filter())) {
+        return owner;
+      }
+    }
+    return index;
+  }
+
+  private static boolean hasHistogram(AggregateCall call) {
+    return StateType.of(call).kind() == StateType.Kind.HISTOGRAM;
+  }
+
+  /** Whether a rollup can store the states: they have storable types and ignore the row order. */
   public static boolean isStorable(AggregateCall call) {
     StateType type = StateType.of(call);
     return type.kind() != StateType.Kind.VALUES
-        && type.kind() != StateType.Kind.DISTINCT_VALUES
         && type.getColumnTypes().stream()
             .noneMatch(column -> column.getRepresentation() == Representation.OBJECT);
   }
 
+  /** Whether the states are storable and do not grow with the input, as sets and histograms do. */
+  public static boolean isCompact(AggregateCall call) {
+    return isStorable(call) && !StateType.of(call).isUnbounded();
+  }
+
   /**
    * Returns expressions for a rollup scan that give the states of {@code call} over {@code
-   * rowCount} rows whose argument is the first of {@code values}, which may be NULL; null if there
-   * are none.
+   * rowCount} rows whose arguments are {@code values}, which may be NULL; null if there are none.
+   * For a set or histogram they are not its states but the input of its accumulator.
    */
   public static @Nullable List<Expression> deriveStates(
       AggregateCall call, List<Expression> values, Expression rowCount) {
@@ -58,7 +88,8 @@ public final class AggregateStates {
                 "case", List.of(factory.createCall("is_null", List.of(value)), zero, state));
     return switch (StateType.of(call).kind()) {
       case COUNT -> List.of(zeroIfNull.apply(rowCount));
-      case MIN, MAX, DISTINCT_VALUES -> List.of(value);
+      case MIN, MAX, DISTINCT_VALUES, ARG_MIN, ARG_MAX -> values;
+      case HISTOGRAM -> List.of(value, rowCount);
       case SUM ->
           value.type().kind() == TypeKind.SMALLINT || value.type().kind() == TypeKind.INTEGER
               ? List.of(
@@ -80,14 +111,15 @@ public final class AggregateStates {
     StateType type = StateType.of(call);
     AggregateInput input = AggregateInput.of(call);
     int offset = 0;
-    for (AggregateCall candidate : stored) {
+    for (int index = 0; index < stored.size(); index++) {
+      AggregateCall candidate = stored.get(index);
       StateType candidateType = StateType.of(candidate);
       if ((candidateType.equals(type)
               || (type.kind() == StateType.Kind.COUNT && candidateType.startsWithCount()))
           && AggregateInput.of(candidate).equals(input)) {
         return IntStream.range(offset, offset + type.getColumnTypes().size()).boxed().toList();
       }
-      offset += candidateType.getColumnTypes().size();
+      offset += findStateOwner(stored, index) == index ? candidateType.getColumnTypes().size() : 0;
     }
     return null;
   }

@@ -3,13 +3,15 @@ package dev.skipline.engine.aggregate;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.group.GroupTable;
-import dev.skipline.engine.memory.MemoryBudget;
-import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.partition.RowUnpacker;
 import dev.skipline.engine.plan.ScanOutput;
@@ -27,7 +29,12 @@ import java.util.stream.IntStream;
 public final class Aggregator implements AutoCloseable {
   /** {@code firstColumn} is the index of the first state column in a partial batch. */
   private record State(
-      StateType type, AggregateInput input, Accumulator accumulator, int firstColumn) {}
+      StateType type, AggregateInput input, Accumulator accumulator, int firstColumn) {
+    /** Whether a rollup supplies a set or histogram with values from its keys, not with states. */
+    boolean takesDerivedValues() {
+      return type.isUnbounded() && !Vectors.getTypes(input.values()).equals(type.getColumnTypes());
+    }
+  }
 
   private final List<Expression> keys;
   private final boolean mergesInput;
@@ -37,6 +44,9 @@ public final class Aggregator implements AutoCloseable {
   private final List<State> states = new ArrayList<>();
   private final List<AggregateCall> calls = new ArrayList<>();
   private final IntArrayList statesByCall = new IntArrayList();
+
+  /** The states in the order of a partial batch's columns, in which one may repeat. */
+  private final IntArrayList serializedStates = new IntArrayList();
 
   public Aggregator(ScanOutput.Groups output, MemoryBudget budget) {
     this(output.keys(), false, budget);
@@ -62,6 +72,12 @@ public final class Aggregator implements AutoCloseable {
   }
 
   private void addAggregate(AggregateCall call, AggregateInput input) {
+    calls.add(call);
+    int owner = AggregateStates.findStateOwner(calls, calls.size() - 1);
+    if (owner < calls.size() - 1) {
+      statesByCall.add(statesByCall.getInt(owner));
+      return;
+    }
     StateType type = StateType.of(call);
     int index = 0;
     while (index < states.size()
@@ -71,8 +87,8 @@ public final class Aggregator implements AutoCloseable {
     if (index == states.size()) {
       states.add(new State(type, input, type.createAccumulator(memory), partialTypes.size()));
     }
-    calls.add(call);
     statesByCall.add(index);
+    serializedStates.add(index);
     partialTypes.addAll(type.getColumnTypes());
   }
 
@@ -81,6 +97,7 @@ public final class Aggregator implements AutoCloseable {
     int[] groupIds = new int[rowCount];
     assignGroups(evaluateAll(keys, columns, rowCount), groupIds);
     for (int index = 0; index < states.size(); index++) {
+      Cancellation.checkCurrent();
       AggregateInput input = states.get(index).input;
       if (input.filter().equals(Expression.TRUE)) {
         addRows(index, groupIds, evaluateAll(input.values(), columns, rowCount));
@@ -106,11 +123,16 @@ public final class Aggregator implements AutoCloseable {
 
   private static Batch evaluateAll(
       List<Expression> expressions, IntFunction<Vector> columns, int rowCount) {
-    List<Vector> vectors = new ArrayList<>(expressions.size());
-    for (Expression expression : expressions) {
-      vectors.add(ExpressionEvaluator.evaluate(expression, columns, rowCount));
-    }
-    return new Batch(rowCount, vectors);
+    return TaskMemory.callScoped(() -> {
+      List<Vector> vectors = new ArrayList<>(expressions.size());
+      for (Expression expression : expressions) {
+        vectors.add(ExpressionEvaluator.evaluate(expression, columns, rowCount));
+        if (expression instanceof Expression.Call) {
+          TaskMemory.chargeBytes(vectors.getLast().estimateOwnBytes());
+        }
+      }
+      return new Batch(rowCount, vectors);
+    });
   }
 
   /** Merges a partial batch, which may be retained but is never modified. */
@@ -123,6 +145,7 @@ public final class Aggregator implements AutoCloseable {
     int[] groupIds = new int[rowCount];
     assignGroups(partial, groupIds);
     for (State state : states) {
+      Cancellation.checkCurrent();
       state.accumulator.mergeStates(
           groupIds,
           new Batch(rowCount, partial.columns().subList(state.firstColumn, partialTypes.size())));
@@ -154,6 +177,11 @@ public final class Aggregator implements AutoCloseable {
     return keys;
   }
 
+  /** See {@link GroupTable#reserveGroups}. */
+  public void reserveGroups(int groupCount) {
+    groups.reserveGroups(groupCount);
+  }
+
   /** See {@link GroupTable#allowDuplicateKeys}. */
   public void allowDuplicateKeys(boolean allowed) {
     groups.allowDuplicateKeys(allowed);
@@ -161,6 +189,11 @@ public final class Aggregator implements AutoCloseable {
 
   public int getGroupCount() {
     return groups.getGroupCount();
+  }
+
+  /** Returns the memory of the keys, the states and the batches built, which closing releases. */
+  public long estimateBytes() {
+    return memory.getUsedBytes() + groups.getUsedBytes();
   }
 
   /** Returns the keys and states of all groups; no rows if there was no input. */
@@ -187,8 +220,8 @@ public final class Aggregator implements AutoCloseable {
     for (int from = 0; from < getGroupCount(); from += maxBatchRows) {
       int count = Math.min(maxBatchRows, getGroupCount() - from);
       List<Vector> columns = new ArrayList<>(groups.getKeys(from, count).columns());
-      for (int call = 0; includesStates && call < calls.size(); call++) {
-        columns.addAll(buildStates(statesByCall.getInt(call), from, count));
+      for (int i = 0; includesStates && i < serializedStates.size(); i++) {
+        columns.addAll(buildStates(serializedStates.getInt(i), from, count));
       }
       for (int call : resultCalls) {
         columns.add(
@@ -255,11 +288,15 @@ public final class Aggregator implements AutoCloseable {
 
   /** Adds each row of {@code values}, which is not retained, to its group. */
   public void addRows(int input, int[] groupIds, Batch values) {
-    // No rollup stores a set of values; it supplies the values themselves from its keys.
-    if (mergesInput && states.get(input).type.kind() != StateType.Kind.DISTINCT_VALUES) {
-      mergeStates(input, groupIds, values);
+    State state = states.get(input);
+    if (!mergesInput || state.takesDerivedValues()) {
+      state.accumulator.addValues(groupIds, values);
+    } else if (state.type.kind() == StateType.Kind.DISTINCT_VALUES) {
+      // A set retains the bytes that it merges.
+      state.accumulator.mergeStates(
+          groupIds, Vectors.concatenateBatches(state.type.getColumnTypes(), List.of(values)));
     } else {
-      states.get(input).accumulator.addValues(groupIds, values);
+      state.accumulator.mergeStates(groupIds, values);
     }
   }
 

@@ -2,13 +2,13 @@ package dev.skipline.engine.aggregate;
 
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.group.ValueHashes;
-import dev.skipline.engine.memory.MemoryReservation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

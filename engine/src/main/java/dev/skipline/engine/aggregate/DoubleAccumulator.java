@@ -2,10 +2,10 @@ package dev.skipline.engine.aggregate;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.memory.MemoryReservation;
 import java.util.List;
 
 /** An accumulator whose states are a count and two doubles. */

@@ -2,11 +2,11 @@ package dev.skipline.engine.aggregate;
 
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
-import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.DenseKernels;
 
 /**
@@ -35,14 +35,17 @@ final class DoubleSumAccumulator extends DoubleAccumulator {
     double[] sums = Accumulator.getDoubles(partials, 1);
     double[] errors = Accumulator.getDoubles(partials, 2);
     for (int row = 0; row < partials.rowCount(); row++) {
-      addSum(3 * groupIds[row], (double) counts[row], sums[row]);
-      states[3 * groupIds[row] + 2] += errors[row];
+      if (counts[row] > 0) {
+        addSum(3 * groupIds[row], (double) counts[row], sums[row]);
+        states[3 * groupIds[row] + 2] += errors[row];
+      }
     }
   }
 
   private void addSum(int index, double count, double value) {
     double oldSum = states[index + 1];
-    double sum = oldSum + value;
+    // The initial 0.0 would turn a sum of -0.0 into 0.0.
+    double sum = states[index] == 0 ? value : oldSum + value;
 
     states[index] += count;
     states[index + 1] = sum;
@@ -57,11 +60,14 @@ final class DoubleSumAccumulator extends DoubleAccumulator {
     VectorBuilder results = new VectorBuilder(call.type(), count);
     for (int index = 3 * from; index < 3 * (from + count); index += 3) {
       double sum = states[index + 1];
-      sum += Double.isFinite(sum) ? states[index + 2] : 0;
+      if (Double.isFinite(sum) && states[index + 2] != 0) {
+        sum += states[index + 2];
+      }
       if (states[index] == 0) {
         results.appendNull();
       } else if (call.function() == AggregateFunction.AVG) {
-        results.appendDouble(sum / states[index]);
+        // The sum behind PostgreSQL's average starts at 0.0.
+        results.appendDouble((0.0 + sum) / states[index]);
       } else if (call.type().kind() == TypeKind.DOUBLE) {
         results.appendDouble(sum);
       } else if (Float.isFinite((float) sum) == Double.isFinite(sum)) {

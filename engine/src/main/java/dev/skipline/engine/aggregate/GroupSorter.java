@@ -1,8 +1,8 @@
 package dev.skipline.engine.aggregate;
 
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.sort.Sorter;
@@ -36,7 +36,7 @@ final class GroupSorter implements AutoCloseable {
     this.filter = filter;
     this.budget = budget;
     sortsStates =
-        filter.acceptsAll() && output.aggregates().stream().allMatch(AggregateStates::isStorable);
+        filter.acceptsAll() && output.aggregates().stream().allMatch(AggregateStates::isCompact);
     List<DataType> types =
         sortsStates ? AggregateStates.getPartialTypes(output) : Vectors.getTypes(output.keys());
     if (!sortsStates) {

@@ -1,10 +1,11 @@
 package dev.skipline.engine.aggregate;
 
 import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.vector.DenseKernels;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -17,6 +18,11 @@ import java.util.List;
  */
 final class LongVarianceAccumulator implements Accumulator {
   private static final int WORD_COUNT = 3;
+
+  /** Within these limits, the squares of a batch add up without a carry. */
+  private static final int NARROW_BITS = 23;
+
+  private static final int MAX_NARROW_ROWS = 1 << 16;
 
   private final int scale;
   private final MemoryReservation memory;
@@ -39,10 +45,28 @@ final class LongVarianceAccumulator implements Accumulator {
   public void addValues(int[] groupIds, Batch batch) {
     sums.addValues(groupIds, batch);
     LongVector values = (LongVector) batch.getColumn(0);
-    for (int row = 0; row < batch.rowCount(); row++) {
+    int rowCount = batch.rowCount();
+    int groupCount = squareSums.length / WORD_COUNT;
+    if (values.nulls() == null
+        && groupCount <= rowCount
+        && rowCount <= MAX_NARROW_ROWS
+        && DenseKernels.fitInBits(values.values(), rowCount, NARROW_BITS)) {
+      long[] batchSums = new long[groupCount];
+      long[] numbers = values.values();
+      for (int row = 0; row < rowCount; row++) {
+        batchSums[groupIds[row]] += numbers[row] * numbers[row];
+      }
+      for (int group = 0; group < groupCount; group++) {
+        addWord(WORD_COUNT * group, batchSums[group]);
+      }
+      return;
+    }
+    for (int row = 0; row < rowCount; row++) {
       long value = values.isNull(row) ? 0 : values.values()[row];
       addWord(WORD_COUNT * groupIds[row], value * value);
-      addWord(WORD_COUNT * groupIds[row] + 1, Math.multiplyHigh(value, value));
+      if (value != (int) value) {
+        addWord(WORD_COUNT * groupIds[row] + 1, Math.multiplyHigh(value, value));
+      }
     }
   }
 

@@ -4,13 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Decimals;
 import dev.skipline.core.type.Interval;
+import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.memory.MemoryReservation;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ final class ObjectSumAccumulator implements Accumulator {
   private final DataType type;
   private final boolean sumsSquares;
   private final MemoryReservation memory;
+  private final UnboxedSums unboxedSums;
   private long[] counts = {};
   private Object[] sums = {};
   private BigDecimal[] squareSums = {};
@@ -32,6 +34,11 @@ final class ObjectSumAccumulator implements Accumulator {
     this.type = type;
     this.sumsSquares = sumsSquares;
     this.memory = memory;
+    unboxedSums =
+        new UnboxedSums(
+            type.kind() == TypeKind.INTERVAL,
+            memory,
+            (group, count, sum) -> addSum(group, count, sum, BigDecimal.ZERO));
   }
 
   @Override
@@ -43,6 +50,10 @@ final class ObjectSumAccumulator implements Accumulator {
 
   @Override
   public void addValues(int[] groupIds, Batch values) {
+    if (!sumsSquares
+        && unboxedSums.addValues(groupIds, counts.length, values.getColumn(0), values.rowCount())) {
+      return;
+    }
     for (int row = 0; row < values.rowCount(); row++) {
       Object value = values.getColumn(0).getValue(row);
       if (value != null) {
@@ -84,6 +95,7 @@ final class ObjectSumAccumulator implements Accumulator {
 
   @Override
   public List<Vector> buildStates(int from, int count) {
+    unboxedSums.flushGroups(from, count);
     List<Vector> states = new ArrayList<>();
     states.add(LongVector.of(Arrays.copyOfRange(counts, from, from + count)));
     states.add(Accumulator.buildBoxed(type, from, count, group -> sums[group]));
@@ -95,6 +107,7 @@ final class ObjectSumAccumulator implements Accumulator {
 
   @Override
   public Vector buildResults(AggregateCall call, int from, int count) {
+    unboxedSums.flushGroups(from, count);
     return Accumulator.buildBoxed(
         call.type(), from, count, group -> computeResult(call.function(), group));
   }

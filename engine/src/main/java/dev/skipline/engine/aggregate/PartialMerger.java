@@ -1,8 +1,8 @@
 package dev.skipline.engine.aggregate;
 
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.engine.memory.MemoryBudget;
-import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import java.util.ArrayList;

@@ -3,26 +3,24 @@ package dev.skipline.engine.aggregate;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.collect.SetSplitter;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.partition.RowPacker;
 import dev.skipline.engine.partition.RowUnpacker;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Splits partial batches so that several nodes can each merge one partition. Partitions have
@@ -34,48 +32,33 @@ public final class PartialPartitioner {
 
   private PartialPartitioner() {}
 
-  /** Returns {@code partitionCount} lists of batches. Every node assigns a row to the same one. */
-  public static List<List<Batch>> partitionPartials(
-      ScanOutput.Groups groups, List<Batch> partials, int partitionCount, boolean byValue) {
-    List<List<Batch>> partitions =
-        Stream.<List<Batch>>generate(ArrayList::new).limit(partitionCount).toList();
+  /**
+   * Returns {@code partial} as packed batches: by key if {@code valuePartitionCount} is 0, and
+   * otherwise by value. Every node assigns a key or value to the same partition.
+   */
+  public static List<Batch> packPartial(
+      ScanOutput.Groups groups, Batch partial, int valuePartitionCount) {
     List<DataType> types = AggregateStates.getPartialTypes(groups);
-    for (Batch partial : partials) {
-      BiConsumer<Integer, Batch> add =
-          (index, batch) -> {
-            if (batch.rowCount() > 0) {
-              partitions.get(index).add(batch);
-            }
-          };
-      boolean isPacked = PackedRows.isPacked(partial, types);
-      if (!byValue) {
-        splitByKey(
-            isPacked ? partial : RowPacker.packBatch(partial, groups.keys().size()),
-            partitionCount,
-            add);
-      } else if (isPacked) {
-        new RowUnpacker(types)
-            .unpackRows(
-                PackedRows.listAll(partial),
-                rows ->
-                    splitByValue(
-                        groups,
-                        Vectors.concatenateBatches(types, List.of(rows)),
-                        partitionCount,
-                        add));
-      } else {
-        splitByValue(groups, partial, partitionCount, add);
-      }
+    boolean isPacked = PackedRows.isPacked(partial, types);
+    if (valuePartitionCount == 0) {
+      return List.of(isPacked ? partial : RowPacker.packBatch(partial, groups.keys().size()));
     }
-    return partitions;
+    List<Batch> packed = new ArrayList<>();
+    splitByValue(
+        groups,
+        isPacked ? RowUnpacker.unpackBatch(types, PackedRows.listAll(partial)) : partial,
+        valuePartitionCount,
+        (partition, rows) -> {
+          long[] hashes = new long[rows.rowCount()];
+          Arrays.fill(hashes, RowPacker.toHash(partition));
+          packed.add(RowPacker.packBatch(rows, hashes));
+        });
+    return packed;
   }
 
-  /** Returns the query's final batches, given those of all partitions. */
-  public static List<Batch> combineResults(
-      ScanOutput.Groups groups, List<Batch> results, boolean byValue, MemoryBudget budget) {
-    if (!byValue) {
-      return groups.keys().isEmpty() ? List.of(selectSoleRow(groups, results, budget)) : results;
-    }
+  /** Returns the query's final batches, given those of all partitions by value. */
+  public static List<Batch> addCounts(
+      ScanOutput.Groups groups, List<Batch> results, MemoryBudget budget) {
     List<ScanOutput.StoredState> counts =
         IntStream.range(0, groups.aggregates().size())
             .mapToObj(index ->
@@ -91,20 +74,6 @@ public final class PartialPartitioner {
     }
   }
 
-  /** Without keys, one partition had all input, and the others returned the result of none. */
-  private static Batch selectSoleRow(
-      ScanOutput.Groups groups, List<Batch> results, MemoryBudget budget) {
-    try (Aggregator aggregator = new Aggregator(groups, budget)) {
-      Batch empty = aggregator.buildFinalBatches().getFirst();
-      Function<Batch, List<?>> boxRow =
-          batch -> batch.columns().stream().map(Vectors::boxValues).toList();
-      return results.stream()
-          .filter(row -> !boxRow.apply(row).equals(boxRow.apply(empty)))
-          .findFirst()
-          .orElse(empty);
-    }
-  }
-
   /**
    * Whether a group is so large that a split by key would be uneven. It may have a row in each
    * batch.
@@ -114,12 +83,10 @@ public final class PartialPartitioner {
     for (Batch partial : partials) {
       long minBytes = partial.estimateBytes() / LARGE_GROUP_DIVISOR;
       for (Vector column : partial.columns()) {
-        if (column instanceof TextVector states) {
-          largeRowBytes +=
-              IntStream.range(0, states.size())
-                  .mapToLong(states::getLength)
-                  .filter(length -> length > minBytes)
-                  .sum();
+        if (column instanceof TextVector states && states.bytes().length > minBytes) {
+          for (int row = 0; row < states.size(); row++) {
+            largeRowBytes += states.getLength(row) > minBytes ? states.getLength(row) : 0;
+          }
         }
       }
     }
@@ -131,25 +98,6 @@ public final class PartialPartitioner {
         && groups.aggregates().stream()
             .allMatch(
                 call -> call.function() == AggregateFunction.COUNT && !StateType.of(call).boxed());
-  }
-
-  private static void splitByKey(
-      Batch packed, int partitionCount, BiConsumer<Integer, Batch> consumer) {
-    int end = 0;
-    for (int partition = 0; partition < partitionCount; partition++) {
-      int start = end;
-      while (end < packed.rowCount()
-          && new PackedRows(packed, end).getPartition()
-                  * partitionCount
-                  / PackedRows.PARTITION_COUNT
-              == partition) {
-        end++;
-      }
-      consumer.accept(
-          partition,
-          Vectors.compactText(
-              packed.selectRows(Vectors.createSequence(start, end - start), end - start)));
-    }
   }
 
   /** Partition 0 gets every key and the plain counts; the others get the keys with values. */

@@ -1,9 +1,9 @@
 package dev.skipline.engine.aggregate;
 
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.engine.memory.MemoryBudget;
-import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.partition.RowPacker;
 import dev.skipline.engine.partition.RowUnpacker;
@@ -110,6 +110,7 @@ public final class PartitionedPartials implements AutoCloseable {
     try (Aggregator aggregator = aggregatorFactory.get()) {
       RowUnpacker unpacker = new RowUnpacker(aggregator.getPartialTypes());
       for (List<PackedRows> rows = partitions.poll(); rows != null; rows = partitions.poll()) {
+        aggregator.reserveGroups(rows.stream().mapToInt(PackedRows::getRowCount).sum());
         unpacker.unpackRows(rows, aggregator::mergePartial);
         consumer.accept(aggregator);
         aggregator.clearGroups();

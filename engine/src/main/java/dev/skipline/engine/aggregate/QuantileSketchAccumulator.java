@@ -8,13 +8,13 @@ import com.datadoghq.sketch.ddsketch.store.Store;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
-import dev.skipline.engine.memory.MemoryReservation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -107,7 +107,7 @@ final class QuantileSketchAccumulator implements Accumulator {
 
   @Override
   public Vector buildResults(AggregateCall call, int from, int count) {
-    Double fraction = OrderedResults.getFraction(call);
+    Double fraction = ConstantArguments.checkFraction(ConstantArguments.getValue(call, 1));
     return Accumulator.buildBoxed(
         call.type(),
         from,

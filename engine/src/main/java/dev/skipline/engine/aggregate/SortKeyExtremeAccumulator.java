@@ -1,10 +1,10 @@
 package dev.skipline.engine.aggregate;
 
 import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
 import java.util.List;
@@ -36,7 +36,7 @@ final class SortKeyExtremeAccumulator implements Accumulator {
 
   @Override
   public void addValues(int[] groupIds, Batch values) {
-    long[] keys = Vectors.toSortKeys(values.getColumn(0));
+    long[] keys = Vectors.toReversibleSortKeys(values.getColumn(0));
     boolean[] nulls = values.getColumn(0).nulls();
     for (int row = 0; row < values.rowCount(); row++) {
       int group = groupIds[row];

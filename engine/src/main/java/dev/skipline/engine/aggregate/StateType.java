@@ -1,20 +1,24 @@
 package dev.skipline.engine.aggregate;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
-import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The form of an aggregate's state. Aggregates with equal state types can share states.
  *
+ * @param keyType the type of the second argument of {@code arg_min} or {@code arg_max}
  * @param boxed whether collected values are kept as an ARRAY, NULLs included, instead of as bytes
  */
-public record StateType(Kind kind, DataType valueType, boolean boxed) {
+public record StateType(Kind kind, DataType valueType, @Nullable DataType keyType, boolean boxed) {
   /** What the state accumulates. */
   public enum Kind {
     COUNT,
@@ -25,10 +29,19 @@ public record StateType(Kind kind, DataType valueType, boolean boxed) {
     VALUES,
     DISTINCT_VALUES,
     DISTINCT_SKETCH,
-    QUANTILE_SKETCH
+    QUANTILE_SKETCH,
+    HISTOGRAM,
+    REGRESSION,
+    ARG_MIN,
+    ARG_MAX
   }
 
   static StateType of(AggregateCall call) {
+    DataType valueType =
+        call.function() == AggregateFunction.COUNT && !call.distinct()
+            ? DataType.BIGINT
+            : call.arguments().getFirst().type();
+    boolean isObject = valueType.getRepresentation() == Representation.OBJECT;
     Kind kind =
         switch (call.function()) {
           case COUNT -> Kind.COUNT;
@@ -36,24 +49,52 @@ public record StateType(Kind kind, DataType valueType, boolean boxed) {
           case MIN, BOOL_AND -> Kind.MIN;
           case MAX, BOOL_OR -> Kind.MAX;
           case VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP -> Kind.VARIANCE;
-          case PERCENTILE_CONT, PERCENTILE_DISC, STRING_AGG, ARRAY_AGG -> Kind.VALUES;
+          case PERCENTILE_CONT, PERCENTILE_DISC, MODE -> isObject ? Kind.VALUES : Kind.HISTOGRAM;
+          case STRING_AGG, ARRAY_AGG -> Kind.VALUES;
+          case ARG_MIN -> Kind.ARG_MIN;
+          case ARG_MAX -> Kind.ARG_MAX;
+          case CORR,
+              COVAR_POP,
+              COVAR_SAMP,
+              REGR_AVGX,
+              REGR_AVGY,
+              REGR_COUNT,
+              REGR_INTERCEPT,
+              REGR_R2,
+              REGR_SLOPE,
+              REGR_SXX,
+              REGR_SXY,
+              REGR_SYY ->
+              Kind.REGRESSION;
           case APPROX_COUNT_DISTINCT -> Kind.DISTINCT_SKETCH;
           case APPROX_PERCENTILE -> Kind.QUANTILE_SKETCH;
         };
+    if (kind == Kind.ARG_MIN || kind == Kind.ARG_MAX) {
+      return new StateType(kind, valueType, call.arguments().get(1).type(), false);
+    }
     if (call.distinct() && kind != Kind.MIN && kind != Kind.MAX && kind != Kind.DISTINCT_SKETCH) {
       kind = Kind.DISTINCT_VALUES;
     }
-    DataType valueType = kind == Kind.COUNT ? DataType.BIGINT : call.arguments().getFirst().type();
     return new StateType(
         kind,
         valueType,
+        null,
         call.function() == AggregateFunction.ARRAY_AGG
-            || valueType.getRepresentation() == Representation.OBJECT);
+            // A set of sort keys would lose the sign of a sole -0.0.
+            || (call.function() == AggregateFunction.SUM
+                && call.distinct()
+                && valueType.kind().isFloatingPoint())
+            || isObject);
   }
 
   /** Whether the first state column counts the values that are not NULL. */
   boolean startsWithCount() {
     return kind == Kind.COUNT || kind == Kind.SUM || kind == Kind.VARIANCE;
+  }
+
+  /** Whether the state grows with the number of rows or of distinct values. */
+  public boolean isUnbounded() {
+    return kind == Kind.VALUES || kind == Kind.DISTINCT_VALUES || kind == Kind.HISTOGRAM;
   }
 
   /** Rollups store these columns, so they are part of the file format. */
@@ -74,7 +115,9 @@ public record StateType(Kind kind, DataType valueType, boolean boxed) {
           kind == Kind.DISTINCT_VALUES && !boxed && !Vectors.hasSortKeys(valueType)
               ? List.of(DataType.TEXT, DataType.TEXT)
               : List.of(boxed ? DataType.ofArray(valueType) : DataType.TEXT);
-      case DISTINCT_SKETCH, QUANTILE_SKETCH -> List.of(DataType.TEXT);
+      case DISTINCT_SKETCH, QUANTILE_SKETCH, HISTOGRAM -> List.of(DataType.TEXT);
+      case REGRESSION -> RegressionAccumulator.COLUMN_TYPES;
+      case ARG_MIN, ARG_MAX -> List.of(valueType, requireNonNull(keyType));
     };
   }
 
@@ -101,6 +144,11 @@ public record StateType(Kind kind, DataType valueType, boolean boxed) {
       case VALUES, DISTINCT_VALUES -> new ValueCollector(this, memory);
       case DISTINCT_SKETCH -> new DistinctSketchAccumulator(memory);
       case QUANTILE_SKETCH -> new QuantileSketchAccumulator(memory);
+      case HISTOGRAM -> new HistogramAccumulator(valueType, memory);
+      case REGRESSION -> new RegressionAccumulator(memory);
+      case ARG_MIN, ARG_MAX ->
+          new ArgumentExtremeAccumulator(
+              valueType, requireNonNull(keyType), kind == Kind.ARG_MAX, memory);
     };
   }
 }

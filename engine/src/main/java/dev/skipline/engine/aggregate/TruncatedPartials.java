@@ -15,7 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /**
  * Partial batches from which each source has omitted its groups of little weight. A source's
@@ -99,10 +99,10 @@ public final class TruncatedPartials {
   }
 
   /**
-   * Finds the candidates in the merged partials of all sources, whose keys are unique. Returns null
+   * Finds the candidates in the merged partials of all sources, whose keys are unique. Returns none
    * if a group that every source has omitted may be among the first.
    */
-  public static @Nullable Candidates findCandidates(List<Batch> merged, GroupRanking ranking) {
+  public static Optional<Candidates> findCandidates(List<Batch> merged, GroupRanking ranking) {
     long totalBound = 0;
     List<long[]> weights = new ArrayList<>();
     for (Batch batch : merged) {
@@ -114,7 +114,7 @@ public final class TruncatedPartials {
     }
     long minWeight = findNthGreatest(weights, ranking.limit());
     if (totalBound > 0 && minWeight <= totalBound) {
-      return null;
+      return Optional.empty();
     }
     List<Batch> candidates = new ArrayList<>();
     boolean isComplete = true;
@@ -141,7 +141,7 @@ public final class TruncatedPartials {
               maxWeights,
               minWeight));
     }
-    return new Candidates(candidates, isComplete, maxExcludedWeight, totalBound > 0);
+    return Optional.of(new Candidates(candidates, isComplete, maxExcludedWeight, totalBound > 0));
   }
 
   /** Returns the weights in a new array. NULL and sums beyond a long become its extremes. */

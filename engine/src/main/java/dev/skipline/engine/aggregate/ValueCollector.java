@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
@@ -12,14 +13,14 @@ import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.collect.GroupValues;
 import dev.skipline.engine.group.GroupTable;
-import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.engine.histogram.SortedDistribution;
 import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects each group's values, for DISTINCT aggregates, exact percentiles and concatenations.
+ * Collects each group's values, for DISTINCT aggregates, concatenations and percentiles of OBJECTs.
  * State: the values as an ARRAY if the state type is boxed, otherwise as serialized {@link
  * GroupValues}. The lists hold a boxed value as its index in a dictionary.
  */
@@ -124,8 +125,16 @@ final class ValueCollector implements Accumulator {
             new AggregateCall(
                 call.function(), call.arguments(), false, call.filter(), call.type()));
     if (plainType.kind() == StateType.Kind.VALUES) {
+      OrderedSetResults orderedSet =
+          call.function().isOrderedSet() ? new OrderedSetResults(call) : null;
       return Accumulator.buildBoxed(
-          call.type(), from, count, group -> computeOrderedResult(call, group));
+          call.type(),
+          from,
+          count,
+          group ->
+              orderedSet == null
+                  ? concatenateValues(call, group)
+                  : computeOrderedSetResult(orderedSet, group));
     }
     Accumulator accumulator = plainType.createAccumulator(memory);
     accumulator.ensureCapacity(count);
@@ -136,11 +145,18 @@ final class ValueCollector implements Accumulator {
     return accumulator.buildResults(call, 0, count);
   }
 
-  private @Nullable Object computeOrderedResult(AggregateCall call, int group) {
+  private @Nullable Object computeOrderedSetResult(OrderedSetResults results, int group) {
     Vector values = readValues(group);
-    long workingBytes = estimateBoxedBytes(values, OrderedResults.estimateBytesPerValue(call));
+    memory.addBytes(results.estimateArrayBytes());
+    memory.checkAvailable((long) SortedDistribution.BYTES_PER_ROW * values.size());
+    return results.computeResult(new SortedDistribution(values, _ -> 1));
+  }
+
+  private @Nullable Object concatenateValues(AggregateCall call, int group) {
+    Vector values = readValues(group);
+    long workingBytes = estimateBoxedBytes(values, Concatenations.estimateBytesPerValue(call));
     memory.addBytes(workingBytes);
-    Object result = OrderedResults.computeResult(call, values);
+    Object result = Concatenations.computeResult(call, values);
     if (!(result instanceof List)) {
       memory.addBytes((result instanceof String text ? text.length() : 0) - workingBytes);
     }

@@ -1,52 +1,68 @@
 package dev.skipline.engine.aggregate;
 
 import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.type.ByteWords;
 import dev.skipline.core.type.DataType;
-import dev.skipline.core.type.ValueOrder;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.core.vector.VectorBuilder;
-import dev.skipline.engine.memory.MemoryReservation;
 import java.util.List;
 
 /** The minimum or maximum of TEXT or OBJECT values. State: the value, or NULL. */
 final class VariableWidthExtremeAccumulator implements Accumulator {
-  private final DataType type;
-  private final boolean isMaximum;
+  private final int sign;
+  private final GroupCells extremes;
   private final MemoryReservation memory;
 
-  /** A one-row vector for each group that has a value. */
-  private Vector[] extremes = {};
+  /** Per group, a bound below which the key of a text is no new extreme; 0 is the least bound. */
+  private long[] bounds = {};
 
   VariableWidthExtremeAccumulator(DataType type, boolean isMaximum, MemoryReservation memory) {
-    this.type = type;
-    this.isMaximum = isMaximum;
+    sign = isMaximum ? 1 : -1;
     this.memory = memory;
+    extremes = new GroupCells(type, memory);
   }
 
   @Override
   public void ensureCapacity(int groupCount) {
-    extremes = memory.growArray(extremes, groupCount);
+    extremes.ensureCapacity(groupCount);
+    bounds = memory.growArray(bounds, groupCount);
   }
 
   @Override
   public void addValues(int[] groupIds, Batch batch) {
     Vector values = batch.getColumn(0);
+    if (values instanceof TextVector text) {
+      addTexts(groupIds, text, batch.rowCount());
+      return;
+    }
     for (int row = 0; row < batch.rowCount(); row++) {
-      Vector extreme = extremes[groupIds[row]];
-      if (!values.isNull(row) && (extreme == null || exceedsExtreme(values, row, extreme))) {
-        VectorBuilder builder = new VectorBuilder(type, 1);
-        builder.appendRow(values, row);
-        Vector copy = builder.build();
-        memory.addBytes(copy.estimateBytes() - (extreme == null ? 0 : extreme.estimateBytes()));
-        extremes[groupIds[row]] = copy;
+      if (!values.isNull(row)) {
+        addValue(groupIds[row], values, row);
       }
     }
   }
 
-  private boolean exceedsExtreme(Vector values, int row, Vector extreme) {
-    int comparison = ValueOrder.compareRows(values, row, extreme, 0);
-    return isMaximum ? comparison > 0 : comparison < 0;
+  /** A key is the first eight bytes, inverted for a minimum. */
+  private void addTexts(int[] groupIds, TextVector text, int rowCount) {
+    long inversion = sign >> 1;
+    byte[] bytes = text.bytes();
+    int[] starts = text.starts();
+    int[] ends = text.ends();
+    for (int row = 0; row < rowCount; row++) {
+      long key = ByteWords.readPrefix(bytes, starts[row], ends[row]) ^ inversion;
+      if (key >= bounds[groupIds[row]] + Long.MIN_VALUE && !text.isNull(row)) {
+        bounds[groupIds[row]] = key - Long.MIN_VALUE;
+        addValue(groupIds[row], text, row);
+      }
+    }
+  }
+
+  private void addValue(int group, Vector values, int row) {
+    if (extremes.isNull(group) || sign * extremes.compareRow(values, row, group) > 0) {
+      extremes.setValue(group, values, row);
+    }
   }
 
   @Override
@@ -56,15 +72,7 @@ final class VariableWidthExtremeAccumulator implements Accumulator {
 
   @Override
   public List<Vector> buildStates(int from, int count) {
-    VectorBuilder states = new VectorBuilder(type, count);
-    for (int group = from; group < from + count; group++) {
-      if (extremes[group] == null) {
-        states.appendNull();
-      } else {
-        states.appendRow(extremes[group], 0);
-      }
-    }
-    return List.of(states.build());
+    return List.of(extremes.buildValues(from, count));
   }
 
   @Override

@@ -1,6 +1,6 @@
 package dev.skipline.engine.collect;
 
-import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.core.memory.MemoryReservation;
 
 /** Sorts longs of a narrow range in a reused bitmap. A second bitmap marks its nonzero words. */
 final class BitmapSorter {

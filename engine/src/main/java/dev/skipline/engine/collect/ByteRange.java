@@ -9,14 +9,14 @@ import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 
 /** The bytes {@code [start, end)} of a serialized list or set. */
-record ByteRange(byte[] bytes, int start, int end) {
+public record ByteRange(byte[] bytes, int start, int end) {
   private static final long MAX_BYTES = 1 << 30;
 
   int getLength() {
     return end - start;
   }
 
-  static int checkSize(long byteCount) {
+  public static int checkSize(long byteCount) {
     if (byteCount > MAX_BYTES) {
       throw new SqlException(
           SqlState.OUT_OF_MEMORY, "values collected by an aggregate exceed 1 GiB");
@@ -47,7 +47,7 @@ record ByteRange(byte[] bytes, int start, int end) {
    *
    * @param charge accounts for bytes while they are copied; its arguments add up to 0
    */
-  static TextVector concatenateRows(
+  public static TextVector concatenateRows(
       int rowCount, IntFunction<List<ByteRange>> rangesByRow, LongConsumer charge) {
     int[] starts = new int[rowCount];
     int[] ends = new int[rowCount];

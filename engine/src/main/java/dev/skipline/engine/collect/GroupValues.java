@@ -1,8 +1,8 @@
 package dev.skipline.engine.collect;
 
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.memory.MemoryReservation;
 import java.util.List;
 
 /** A list or set of values for each group. */

@@ -1,6 +1,6 @@
 package dev.skipline.engine.collect;
 
-import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.core.memory.MemoryReservation;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.function.ObjIntConsumer;
 

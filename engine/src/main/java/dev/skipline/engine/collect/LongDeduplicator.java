@@ -1,6 +1,6 @@
 package dev.skipline.engine.collect;
 
-import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.core.memory.MemoryReservation;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package dev.skipline.engine.collect;
 
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.engine.group.KeyHashes;
-import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
 import java.util.List;

@@ -5,16 +5,16 @@ import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.io.LittleEndian;
 
 /** A serialized string: a length byte, or 255 and the length as a long, then the bytes. */
-final class TextEntries {
+public final class TextEntries {
   private static final int LONG_LENGTH_MARKER = 255;
 
   private TextEntries() {}
 
-  static int countBytes(int length) {
+  public static int countBytes(int length) {
     return length + (length < LONG_LENGTH_MARKER ? 1 : 1 + Long.BYTES);
   }
 
-  static void writeEntry(TextVector text, int row, byte[] target, int offset) {
+  public static void writeEntry(TextVector text, int row, byte[] target, int offset) {
     int length = text.getLength(row);
     target[offset] = (byte) Math.min(length, LONG_LENGTH_MARKER);
     if (length >= LONG_LENGTH_MARKER) {
@@ -25,11 +25,11 @@ final class TextEntries {
   }
 
   /** Returns the size of the entry at {@code offset}, its length field included. */
-  static int readSize(byte[] entries, int offset) {
+  public static int readSize(byte[] entries, int offset) {
     return countBytes(readLength(entries, offset));
   }
 
-  static int readLength(byte[] entries, int offset) {
+  public static int readLength(byte[] entries, int offset) {
     int length = entries[offset] & 0xff;
     return length < LONG_LENGTH_MARKER ? length : (int) LittleEndian.getLong(entries, offset + 1);
   }

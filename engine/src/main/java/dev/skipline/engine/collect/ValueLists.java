@@ -1,9 +1,9 @@
 package dev.skipline.engine.collect;
 
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -81,7 +81,7 @@ final class ValueLists implements GroupValues {
     if (values instanceof TextVector text) {
       addText(groupIds, text);
     } else {
-      addLongs(groupIds, Vectors.toSortKeys(values), values.nulls(), values.size());
+      addLongs(groupIds, Vectors.toReversibleSortKeys(values), values.nulls(), values.size());
     }
   }
 

@@ -26,7 +26,8 @@ final class DoubleSumSlots extends SlotAccumulator {
       sums = new double[IntMath.ceilingPowerOfTwo(count)];
       errors = new double[sums.length];
     }
-    Arrays.fill(sums, 0, count, 0);
+    // Only -0.0 leaves every addend unchanged.
+    Arrays.fill(sums, 0, count, -0.0);
     Arrays.fill(errors, 0, count, 0);
   }
 
@@ -52,6 +53,7 @@ final class DoubleSumSlots extends SlotAccumulator {
   List<Vector> buildStates(OccupiedCodes occupied) {
     int count = occupied.getCount();
     double[] totalSums = new double[count];
+    Arrays.fill(totalSums, -0.0);
     double[] totalErrors = new double[count];
     for (int i = 0; i < count; i++) {
       for (int replica = 0; replica < occupied.replicaCount(); replica++) {

@@ -37,7 +37,7 @@ final class ExtremeSlots extends SlotAccumulator {
     long[] keys;
     if (vector instanceof DoubleVector doubles) {
       sortKeys = LongArrays.grow(sortKeys, vector.size(), 0);
-      DenseKernels.convertToSortKeys(doubles.values(), vector.size(), sortKeys);
+      DenseKernels.convertToSortKeys(doubles.values(), vector.size(), true, sortKeys);
       keys = sortKeys;
     } else {
       keys = ((LongVector) vector).values();

@@ -27,7 +27,7 @@ class SlotAccumulator {
 
   /**
    * Adds each row to its slot. If {@code slots} is null, rows may go to any of the first {@link
-   * DenseAggregator#MAX_REPLICAS} slots, which lets a kernel use one slot per SIMD lane.
+   * DenseAggregator#MAX_REPLICAS} slots, which lets a kernel use one slot per SIMD worker.
    */
   void addValues(int @Nullable [] slots, Vector values) {
     boolean[] nulls = values.nulls();

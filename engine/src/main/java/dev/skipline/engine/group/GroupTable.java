@@ -2,38 +2,56 @@ package dev.skipline.engine.group;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.SortKeys;
+import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.memory.MemoryBudget;
-import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Maps rows of key columns to dense group IDs in first-seen order. NULL equals NULL. Keys are
- * packed into as few 64-bit words as their types allow, variable-width values as interned IDs. Not
- * thread-safe.
+ * packed into as few 64-bit words as their types allow, variable-width values as interned IDs. A
+ * group's key is that of its first row. Not thread-safe.
  */
 public final class GroupTable implements AutoCloseable {
   private static final int BLOCK_ROWS = 256;
+  private static final int MAX_RESERVED_GROUPS = 16_000;
 
   /** The position of {@code bitCount} bits in a packed key. */
   private record Field(int word, int shift, int bitCount) {}
 
-  /** A key column has an interner, which gives NULL an ID, or else a NULL flag. */
+  /**
+   * A key column has an interner, which gives NULL an ID, or else a NULL flag.
+   *
+   * @param negativeZeros the groups whose first row holds -0.0, which is packed as 0.0
+   * @param variants the first rows' values that are not identical to their interned values
+   */
   private record KeyColumn(
-      DataType type, Field value, @Nullable Field nullFlag, @Nullable ValueInterner interner) {}
+      DataType type,
+      Field value,
+      @Nullable Field nullFlag,
+      @Nullable ValueInterner interner,
+      BitSet negativeZeros,
+      KeyVariants variants) {}
 
   private final MemoryReservation memory;
   private final List<KeyColumn> columns = new ArrayList<>();
   private final int width;
   private final PackedKeyTable table;
+  private final GroupIdCache cache;
 
   /** The interner of a sole key column, whose IDs are the group IDs. */
   private final @Nullable ValueInterner soleInterner;
@@ -54,7 +72,10 @@ public final class GroupTable implements AutoCloseable {
           switch (type.getRepresentation()) {
             case LONG, DOUBLE -> null;
             case TEXT -> new TextInterner(memory);
-            case OBJECT -> new ObjectInterner(type, memory);
+            case OBJECT ->
+                type.kind() == TypeKind.NUMERIC
+                    ? new NumericInterner(memory)
+                    : new ObjectInterner(type, memory);
           };
       int bitCount =
           switch (type.kind()) {
@@ -66,10 +87,16 @@ public final class GroupTable implements AutoCloseable {
       Field value = allocateField(usedBits, bitCount);
       columns.add(
           new KeyColumn(
-              type, value, interner == null ? allocateField(usedBits, 1) : null, interner));
+              type,
+              value,
+              interner == null ? allocateField(usedBits, 1) : null,
+              interner,
+              new BitSet(),
+              new KeyVariants(memory)));
     }
     width = usedBits.size();
     table = new PackedKeyTable(width, memory);
+    cache = new GroupIdCache(columns.size(), memory);
     soleInterner = columns.size() == 1 ? columns.getFirst().interner : null;
   }
 
@@ -83,9 +110,56 @@ public final class GroupTable implements AutoCloseable {
     return new Field(word, usedBits.set(word, usedBits.getInt(word) + bitCount), bitCount);
   }
 
+  /**
+   * Saves the rehashing on the way to {@code groupCount} groups, as far as they fit the CPU cache.
+   */
+  public void reserveGroups(int groupCount) {
+    if (soleInterner == null && !columns.isEmpty()) {
+      table.ensureCapacity(Math.min(groupCount, MAX_RESERVED_GROUPS));
+    }
+  }
+
   /** Writes each row's group ID to {@code groupIds}, adding groups as needed. */
   public void addKeys(Batch keys, int[] groupIds) {
+    int firstNewGroup = getGroupCount();
     mapKeys(keys, true, groupIds);
+    for (int i = 0; i < columns.size() && getGroupCount() > firstNewGroup; i++) {
+      if (keys.getColumn(i) instanceof DoubleVector doubles) {
+        markNegativeZeros(columns.get(i), doubles.values(), groupIds, firstNewGroup);
+      } else if (soleInterner == null && keys.getColumn(i) instanceof ObjectVector objects) {
+        recordVariants(columns.get(i), objects, groupIds, firstNewGroup);
+      }
+    }
+  }
+
+  private void recordVariants(KeyColumn column, Vector values, int[] groupIds, int firstNewGroup) {
+    Vector interned = requireNonNull(column.interner).getValues();
+    for (int row = 0, group = firstNewGroup, groupCount = getGroupCount();
+        group < groupCount;
+        row++) {
+      if (groupIds[row] == group) {
+        Object value = values.getValue(row);
+        if (value != null
+            && !value.equals(interned.getValue((int) readField(group, column.value)))) {
+          column.variants.addVariant(group, value);
+        }
+        group++;
+      }
+    }
+  }
+
+  private void markNegativeZeros(
+      KeyColumn column, double[] values, int[] groupIds, int firstNewGroup) {
+    for (int row = 0, group = firstNewGroup, groupCount = getGroupCount();
+        group < groupCount;
+        row++) {
+      if (groupIds[row] == group) {
+        if (Double.compare(values[row], -0.0) == 0) {
+          column.negativeZeros.set(group);
+        }
+        group++;
+      }
+    }
   }
 
   /**
@@ -105,13 +179,31 @@ public final class GroupTable implements AutoCloseable {
    * and are cheaper to look up. Scans use it to hash a dictionary once instead of every row.
    */
   public Vector internValues(int column, Vector values) {
-    return soleInterner == null ? toFixedWidth(columns.get(column), values, true) : values;
+    if (soleInterner != null) {
+      return values;
+    }
+    KeyColumn keyColumn = columns.get(column);
+    Vector ids = toFixedWidth(keyColumn, values, true);
+    if (values instanceof ObjectVector) {
+      // An ID cannot represent a variant of its interned value.
+      Vector interned = requireNonNull(keyColumn.interner).getValues();
+      long[] idValues = ((LongVector) ids).values();
+      for (int row = 0; row < values.size(); row++) {
+        if (!Objects.equals(values.getValue(row), interned.getValue((int) idValues[row]))) {
+          return values;
+        }
+      }
+    }
+    return ids;
   }
 
   /** Removes all groups. Vectors returned earlier stay valid. */
   public void clearGroups() {
     table.clearKeys();
+    cache.clearGroups();
     for (KeyColumn column : columns) {
+      column.negativeZeros.clear();
+      column.variants.clearVariants();
       if (column.interner != null) {
         column.interner.clearValues();
       }
@@ -128,6 +220,11 @@ public final class GroupTable implements AutoCloseable {
     if (soleInterner instanceof TextInterner text) {
       text.setAppendsOnly(allowed);
     }
+  }
+
+  /** Returns the bytes charged to the table's reservation. */
+  public long getUsedBytes() {
+    return memory.getUsedBytes();
   }
 
   public int getGroupCount() {
@@ -160,6 +257,32 @@ public final class GroupTable implements AutoCloseable {
     for (int i = 0; i < values.length; i++) {
       values[i] = Vectors.toSortKeys(toFixedWidth(columns.get(i), keys.getColumn(i), insert));
     }
+    int[] missingRows =
+        insert && !allowsDuplicateKeys
+            ? cache.findGroups(values, keys, keys.rowCount(), groupIds)
+            : null;
+    if (missingRows == null) {
+      hashKeys(values, keys, insert, groupIds);
+    } else if (missingRows.length > 0) {
+      List<Vector> missing = new ArrayList<>(values.length);
+      for (int i = 0; i < values.length; i++) {
+        LongVector column =
+            new LongVector(keys.rowCount(), values[i], keys.getColumn(i).nulls())
+                .selectRows(missingRows, missingRows.length);
+        missing.add(column);
+        values[i] = column.values();
+      }
+      int[] missingIds = new int[missingRows.length];
+      hashKeys(values, new Batch(missingRows.length, missing), true, missingIds);
+      for (int i = 0; i < missingRows.length; i++) {
+        groupIds[missingRows[i]] = missingIds[i];
+        cache.addGroup(missingRows[i], missingIds[i]);
+      }
+    }
+  }
+
+  /** {@code values} are the fixed-width forms of {@code keys}, which supply the NULL flags. */
+  private void hashKeys(long[][] values, Batch keys, boolean insert, int[] groupIds) {
     for (int from = 0; from < keys.rowCount(); from += BLOCK_ROWS) {
       int count = Math.min(BLOCK_ROWS, keys.rowCount() - from);
       packedKeys = memory.growArray(packedKeys, (long) count * width);
@@ -208,7 +331,8 @@ public final class GroupTable implements AutoCloseable {
       for (int i = 0; i < count; i++) {
         ids[i] = (int) readField(groupIds[i], column.value);
       }
-      return column.interner.getValues().selectRows(ids, count);
+      return column.variants.applyVariants(
+          column.interner.getValues().selectRows(ids, count), groupIds);
     }
     Field nullFlag = requireNonNull(column.nullFlag);
     long[] values = new long[count];
@@ -218,6 +342,11 @@ public final class GroupTable implements AutoCloseable {
       if (readField(groupIds[i], nullFlag) != 0) {
         nulls = nulls == null ? new boolean[count] : nulls;
         nulls[i] = true;
+      }
+    }
+    for (int i = 0; !column.negativeZeros.isEmpty() && i < count; i++) {
+      if (column.negativeZeros.get(groupIds[i])) {
+        values[i] = SortKeys.fromDoubleWithSignedZero(-0.0);
       }
     }
     return Vectors.fromSortKeys(column.type, count, values, nulls);

@@ -1,9 +1,14 @@
 package dev.skipline.engine.group;
 
+import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.UnboxedDecimals;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.io.LittleEndian;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.math.BigDecimal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cheap hashes of keys under SQL equality. They are equal on all nodes but never stored, and only
@@ -31,7 +36,27 @@ public final class KeyHashes {
       hashTexts(text, rowCount, buffer);
       return ValueHashes.replaceNulls(buffer, text, rowCount, buffer);
     }
+    if (column instanceof ObjectVector objects) {
+      boolean isUnboxed = UnboxedDecimals.find(objects) != null;
+      for (int row = 0; row < rowCount; row++) {
+        long key =
+            isUnboxed && !objects.isNull(row)
+                ? NumericKeys.computeKey(objects, row)
+                : NumericKeys.NO_KEY;
+        buffer[row] =
+            key == NumericKeys.NO_KEY
+                ? hashObject(objects.getValue(row))
+                : HashCommon.murmurHash3(key);
+      }
+      return buffer;
+    }
     return ValueHashes.toWords(column, rowCount, buffer);
+  }
+
+  private static long hashObject(@Nullable Object value) {
+    long key =
+        value instanceof BigDecimal number ? NumericKeys.computeKey(number) : NumericKeys.NO_KEY;
+    return key == NumericKeys.NO_KEY ? ValueHashes.hashObject(value) : HashCommon.murmurHash3(key);
   }
 
   /** Updates {@code hashes}, which start as zeros, with the words of one more column. */

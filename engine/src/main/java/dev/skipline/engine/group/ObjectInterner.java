@@ -1,15 +1,15 @@
 package dev.skipline.engine.group;
 
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.ValueOrder;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
-import dev.skipline.engine.memory.MemoryReservation;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Interns numerics, intervals and arrays under SQL equality. */
+/** Interns intervals and arrays under SQL equality. */
 final class ObjectInterner implements ValueInterner {
   private static final int BYTES_PER_VALUE = 128;
 

@@ -1,7 +1,8 @@
 package dev.skipline.engine.group;
 
-import dev.skipline.engine.memory.MemoryReservation;
+import dev.skipline.core.memory.MemoryReservation;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -24,6 +25,9 @@ final class PackedKeyTable {
   private int keyCount;
   private boolean appendsOnly;
   private int[] missingRows = {};
+
+  /** Each row's hash, and then its difference from its first slot. */
+  private long[] rowWords = {};
 
   PackedKeyTable(int width, MemoryReservation memory) {
     this.width = width;
@@ -60,7 +64,7 @@ final class PackedKeyTable {
       keyCount += count;
       return;
     }
-    int missingCount = width <= 2 ? findInFirstSlots(input, count, ids, offset) : count;
+    int missingCount = findInFirstSlots(input, count, ids, offset);
     if (2 * missingCount < count) {
       for (int i = 0; i < missingCount; i++) {
         ids[offset + missingRows[i]] = mapKey(input, missingRows[i] * width, insert);
@@ -77,8 +81,8 @@ final class PackedKeyTable {
   }
 
   /**
-   * Looks up keys of one or two words in their first slots, and lists the others in {@link
-   * #missingRows}. With no branch and no store to the table, the cache misses of the rows overlap.
+   * Looks up keys in their first slots, and lists the others in {@link #missingRows}. With no
+   * branch and no store to the table, the cache misses of the rows overlap.
    */
   private int findInFirstSlots(long[] input, int count, int[] ids, int offset) {
     missingRows = IntArrays.grow(missingRows, count, 0);
@@ -88,6 +92,8 @@ final class PackedKeyTable {
         long difference = table[(int) (mixWord(0, input[i]) >>> -slotBits)] ^ input[i];
         ids[offset + i] = toId(difference, 0);
       }
+    } else if (width > 2) {
+      findLongKeys(input, count, ids, offset);
     } else {
       for (int i = 0; i < count; i++) {
         int index = 2 * (int) (mixWord(mixWord(0, input[2 * i]), input[2 * i + 1]) >>> -slotBits);
@@ -101,6 +107,32 @@ final class PackedKeyTable {
     }
 
     return missing;
+  }
+
+  /** Works word by word, so that the loops are short enough for many loads to be in flight. */
+  private void findLongKeys(long[] input, int count, int[] ids, int offset) {
+    rowWords = LongArrays.grow(rowWords, count, 0);
+    long[] words = rowWords;
+    long[] table = slots;
+    int stride = width;
+    Arrays.fill(words, 0, count, 0);
+    for (int word = 0; word < stride; word++) {
+      for (int i = 0; i < count; i++) {
+        words[i] = mixWord(words[i], input[i * stride + word]);
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      ids[offset + i] = stride * (int) (words[i] >>> -slotBits);
+      words[i] = 0;
+    }
+    for (int word = 1; word < stride; word++) {
+      for (int i = 0; i < count; i++) {
+        words[i] |= table[ids[offset + i] + word] ^ input[i * stride + word];
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      ids[offset + i] = toId(table[ids[offset + i]] ^ input[i * stride], words[i]);
+    }
   }
 
   /**
@@ -221,16 +253,21 @@ final class PackedKeyTable {
       return;
     }
     slotBits = 64 - Long.numberOfLeadingZeros(minSlots);
-    memory.addBytes(-8L * slots.length);
-    slots = new long[0];
-    slots = memory.growArray(slots, (long) width << slotBits);
-    for (int id = 0; id < keyCount; id++) {
-      int index = findFirstIndex(keys, id * width);
-      while (slots[index] != 0) {
-        index = findNextIndex(index);
+    long[] oldSlots = slots;
+    slots = memory.growArray(LongArrays.EMPTY_ARRAY, (long) width << slotBits);
+    // A slot index is a prefix of the hash, so both tables are traversed sequentially.
+    for (int oldIndex = 0; oldIndex < oldSlots.length; oldIndex += width) {
+      long id = oldSlots[oldIndex] & ID_MASK;
+      if (id != 0) {
+        oldSlots[oldIndex] -= id;
+        int index = findFirstIndex(oldSlots, oldIndex);
+        while (slots[index] != 0) {
+          index = findNextIndex(index);
+        }
+        copyKey(oldSlots, oldIndex, slots, index);
+        slots[index] |= id;
       }
-      copyKey(keys, id * width, slots, index);
-      slots[index] |= id + 1L;
     }
+    memory.addBytes(-8L * oldSlots.length);
   }
 }

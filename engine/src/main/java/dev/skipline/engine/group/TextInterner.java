@@ -1,8 +1,8 @@
 package dev.skipline.engine.group;
 
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
 

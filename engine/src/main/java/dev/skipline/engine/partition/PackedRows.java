@@ -4,13 +4,15 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
- * The rows of a partial batch whose keys hash to one partition, in a compact form: row {@code
- * index} of a <i>packed batch</i>. Millions of groups are kept and sent this way, because it takes
- * a few bytes per row and a few objects per batch.
+ * The rows of a batch whose keys hash to one partition, in a compact form: row {@code index} of a
+ * <i>packed batch</i>. Millions of groups are kept and sent this way, because it takes a few bytes
+ * per row and a few objects per batch.
  *
  * <p>A packed batch has a TEXT column of <i>cells</i> and a BIGINT column with the partition times
  * 2^32 plus the row count. The latter repeats if the original has two columns too, so that the
@@ -24,7 +26,7 @@ import java.util.List;
  * base (8 bytes), width (1 byte), whether there are flags (1 byte)
  * </pre>
  *
- * An OBJECT column is packed as the TEXT of its encoded values.
+ * An OBJECT column is packed as the TEXT that {@link ObjectCodec} makes of it.
  */
 public record PackedRows(Batch batch, int index) {
   static final int PARTITION_BITS = 9;
@@ -43,6 +45,42 @@ public record PackedRows(Batch batch, int index) {
 
   public int getRowCount() {
     return (int) getHeader();
+  }
+
+  public int getByteCount() {
+    return getCells().getLength(index);
+  }
+
+  /** Copies {@code cells}, which are not empty and have equal types, into one packed batch. */
+  public static Batch concatenateCells(List<PackedRows> cells) {
+    int[] starts = new int[cells.size()];
+    int[] ends = new int[cells.size()];
+    long[] headers = new long[cells.size()];
+    byte[] bytes = new byte[Math.toIntExact(sumBytes(cells))];
+    int end = 0;
+    for (int i = 0; i < cells.size(); i++) {
+      PackedRows cell = cells.get(i);
+      TextVector source = cell.getCells();
+      System.arraycopy(
+          source.bytes(), source.starts()[cell.index], bytes, end, cell.getByteCount());
+      starts[i] = end;
+      end += cell.getByteCount();
+      ends[i] = end;
+      headers[i] = cell.getHeader();
+    }
+    List<Vector> columns =
+        new ArrayList<>(
+            Collections.nCopies(cells.getFirst().batch.columns().size(), LongVector.of(headers)));
+    columns.set(0, new TextVector(cells.size(), bytes, starts, ends, null));
+    return new Batch(cells.size(), columns);
+  }
+
+  public static long sumBytes(List<PackedRows> cells) {
+    long byteCount = 0;
+    for (PackedRows cell : cells) {
+      byteCount += cell.getByteCount();
+    }
+    return byteCount;
   }
 
   TextVector getCells() {

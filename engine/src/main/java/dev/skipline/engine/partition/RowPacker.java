@@ -1,21 +1,17 @@
 package dev.skipline.engine.partition;
 
-import dev.skipline.core.codec.RecordCodec;
-import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.group.KeyHashes;
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +42,18 @@ public final class RowPacker {
    * Returns the packed form of {@code batch}, whose first {@code keyCount} columns are its keys.
    */
   public static Batch packBatch(Batch batch, int keyCount) {
-    RowPacker packer =
-        new RowPacker(KeyHashes.hashRows(batch.columns().subList(0, keyCount), batch.rowCount()));
+    return packBatch(
+        batch, KeyHashes.hashRows(batch.columns().subList(0, keyCount), batch.rowCount()));
+  }
+
+  /** Returns a hash of {@code partition}, for rows that are not assigned by their keys. */
+  public static long toHash(int partition) {
+    return (long) partition << (Long.SIZE - PackedRows.PARTITION_BITS);
+  }
+
+  /** Packs each row into the partition of its hash. Rows keep their order within a partition. */
+  public static Batch packBatch(Batch batch, long[] hashes) {
+    RowPacker packer = new RowPacker(hashes);
     Vector cells = packer.packColumns(batch.columns().stream().map(ColumnLayout::of).toList());
     Vector headers = LongVector.of(packer.headers.toLongArray());
     return new Batch(
@@ -74,7 +80,8 @@ public final class RowPacker {
   private record ColumnLayout(
       @Nullable TextVector text, boolean @Nullable [] nulls, long[] numbers, long base, int width) {
     static ColumnLayout of(Vector original) {
-      Vector column = original instanceof ObjectVector objects ? encodeObjects(objects) : original;
+      Vector column =
+          original instanceof ObjectVector objects ? ObjectCodec.encodeValues(objects) : original;
       long[] numbers = toNumbers(column);
       long base = DenseKernels.findGreatest(numbers, column.size(), -1);
       long range = DenseKernels.findGreatest(numbers, column.size(), 0) - base;
@@ -85,18 +92,6 @@ public final class RowPacker {
           base,
           Long.BYTES - Long.numberOfLeadingZeros(range) / Byte.SIZE);
     }
-  }
-
-  private static Vector encodeObjects(ObjectVector column) {
-    VectorBuilder encoded = new VectorBuilder(DataType.TEXT, column.size());
-    for (int row = 0; row < column.size(); row++) {
-      ByteBuffer message =
-          RecordCodec.encode(ObjectVector.class, column.selectRows(new int[] {row}, 1));
-      byte[] bytes = new byte[message.remaining()];
-      message.get(bytes);
-      encoded.appendText(bytes, 0, bytes.length);
-    }
-    return encoded.build();
   }
 
   private Vector packColumns(List<ColumnLayout> columns) {

@@ -1,17 +1,13 @@
 package dev.skipline.engine.partition;
 
-import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
-import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -42,6 +38,15 @@ public final class RowUnpacker {
     }
   }
 
+  /** Returns the rows of {@code packed} as one batch, which the caller may retain. */
+  public static Batch unpackBatch(List<DataType> types, List<PackedRows> packed) {
+    int rowCount = 0;
+    for (PackedRows rows : packed) {
+      rowCount += rows.getRowCount();
+    }
+    return new RowUnpacker(types).unpackCells(packed, rowCount);
+  }
+
   /** The unread start of one cell. */
   private static final class Cell {
     final byte[] bytes;
@@ -67,7 +72,7 @@ public final class RowUnpacker {
             case LONG -> numbers;
             case DOUBLE -> toDoubles(numbers.values(), rowCount, numbers.nulls());
             case TEXT -> unpackText(cells, numbers);
-            case OBJECT -> decodeObjects(types.get(column), unpackText(cells, numbers));
+            case OBJECT -> ObjectCodec.decodeValues(types.get(column), unpackText(cells, numbers));
           };
     }
     return new Batch(rowCount, Arrays.asList(columns));
@@ -138,16 +143,5 @@ public final class RowUnpacker {
       firstRow += cell.rowCount;
     }
     return new TextVector(starts.length, bytes, starts, ends, lengths.nulls());
-  }
-
-  private static Vector decodeObjects(DataType type, TextVector encoded) {
-    VectorBuilder builder = new VectorBuilder(type, encoded.size());
-    for (int row = 0; row < encoded.size(); row++) {
-      builder.appendVector(
-          RecordCodec.decode(
-              ObjectVector.class,
-              ByteBuffer.wrap(encoded.bytes(), encoded.starts()[row], encoded.getLength(row))));
-    }
-    return builder.build();
   }
 }

@@ -1,15 +1,16 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.partition.BucketBounds;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.part.FileId;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Computes {@link ScanOutput.GroupBounds}, with one array of bounds for each lane. */
+/** Computes {@link ScanOutput.GroupBounds}, with one array of bounds for each worker. */
 final class BucketBoundsBuilder implements ResultBuilder {
   private final ScanOutput.GroupBounds output;
   private final MemoryBudget memory;
@@ -26,6 +27,9 @@ final class BucketBoundsBuilder implements ResultBuilder {
     BucketBounds bounds = new BucketBounds(output.bucketCount());
     KeyHasher keys = new KeyHasher(output.keys(), reader);
     ChunkExpression weight = new ChunkExpression(output.weight(), reader);
+    BlockSplitter splitter =
+        BlockSplitter.forExpressions(
+            Stream.concat(keys.listExpressions().stream(), Stream.of(weight)).toList());
     float nullWeight = output.nullsFirst() ? Float.POSITIVE_INFINITY : 0;
     return new Collector() {
       @Override
@@ -33,9 +37,11 @@ final class BucketBoundsBuilder implements ResultBuilder {
         int rowCount = selection.countRows();
         keys.prepareChunk(rowCount);
         weight.prepareChunk(rowCount);
-        selection.forEachBlock(block ->
-            bounds.addRows(
-                keys.hashRows(block), (LongVector) weight.readTransient(block), nullWeight));
+        selection.forEachBlock(
+            splitter,
+            block ->
+                bounds.addRows(
+                    keys.hashRows(block), (LongVector) weight.readTransient(block), nullWeight));
       }
 
       @Override

@@ -14,11 +14,15 @@ record CandidateGroupsBuilder(ScanOutput.CandidateGroups output, ResultBuilder g
     Collector collector = groups.createCollector(reader);
     long[] buckets = BucketBounds.toBitmap(output.bucketGaps(), output.bucketCount());
     KeyHasher keys = new KeyHasher(output.groups().keys(), reader);
+    BlockSplitter splitter = BlockSplitter.forExpressions(keys.listExpressions());
+    ScanWorkerMemory.Charge charge = reader.getMemory().createCharge();
     return new Collector() {
       @Override
       public void collectRows(FileId segmentId, RowSelection selection) {
+        charge.declareBytes((long) Long.BYTES * buckets.length);
         keys.prepareChunk(selection.countRows());
         selection.retainRows(
+            splitter,
             block -> BucketBounds.testMembership(keys.hashRows(block), block.getCount(), buckets));
         if (!selection.isEmpty()) {
           collector.collectRows(segmentId, selection);

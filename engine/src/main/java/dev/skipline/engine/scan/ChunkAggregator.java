@@ -36,36 +36,49 @@ final class ChunkAggregator {
   private static final int MAX_BOUNDED_CODES = 256;
   private static final int MAX_BOUNDED_GROUP_SPAN = 2048;
 
+  /** The most bytes of one slot, and of the slots of all inputs. */
+  private static final long SLOT_BYTES = 24;
+
+  private static final long MAX_SLOT_ARRAY_BYTES = 32 << 20;
+
   /** {@code slots} serves the input when it has its own pass. */
   private record Input(
-      int index,
-      List<ChunkExpression> values,
-      @Nullable FirstOccurrences occurrences,
-      Slots slots) {}
+      int index, List<ChunkExpression> values, @Nullable CodedInput coded, Slots slots) {}
 
   private record InputSet(@Nullable ChunkFilter filter, List<Input> inputs, Slots slots) {}
 
-  /** The pre-aggregation of one pass, for rows with any keys and for those of one group. */
-  private record Slots(DenseAggregator byCode, DenseAggregator uniform) {}
+  /**
+   * The pre-aggregation of one pass, for rows with coded keys, with other keys and of one group.
+   */
+  private record Slots(DenseAggregator byCode, GroupSlots byGroup, DenseAggregator uniform) {}
 
   private final Aggregator aggregator;
   private final ChunkReader reader;
   private final GroupAssigner groups;
   private final Map<Expression, InputSet> inputSets = new LinkedHashMap<>();
   private final List<DenseAggregator> slotsByCode = new ArrayList<>();
+  private final List<Runnable> flushers = new ArrayList<>();
   private final int[] uniformGroup = new int[1];
+  private final ScanWorkerMemory.Charge charge;
+  private final int inputCount;
 
   ChunkAggregator(Aggregator aggregator, ChunkReader reader) {
     this.aggregator = aggregator;
     this.reader = reader;
-    groups = new GroupAssigner(aggregator, reader, this::flushStates);
+    charge = reader.getMemory().createCharge();
+    inputCount = aggregator.getInputs().size();
+    groups = new GroupAssigner(aggregator, reader, this::flushCodeSlots);
     // The unfiltered pass creates the groups, even if it has no input.
     inputSets.put(Expression.TRUE, new InputSet(null, new ArrayList<>(), createSlots()));
     int index = 0;
     for (AggregateInput input : aggregator.getInputs()) {
-      StateType.Kind kind = aggregator.getStateType(index).kind();
-      boolean isDistinct =
-          kind == StateType.Kind.DISTINCT_VALUES || kind == StateType.Kind.DISTINCT_SKETCH;
+      CodedInput coded =
+          input.values().size() != 1
+              ? null
+              : CodedInput.create(aggregator, index, reader.getMemory());
+      if (coded != null) {
+        flushers.add(coded::flushStates);
+      }
       inputSets
           .computeIfAbsent(input.filter(), this::compileFilter)
           .inputs
@@ -73,7 +86,7 @@ final class ChunkAggregator {
               new Input(
                   index++,
                   ChunkExpression.compileAll(input.values(), reader),
-                  isDistinct ? new FirstOccurrences() : null,
+                  coded,
                   createSlots()));
     }
   }
@@ -88,12 +101,16 @@ final class ChunkAggregator {
   private Slots createSlots() {
     slotsByCode.add(
         new DenseAggregator(aggregator, codes -> groups.mapCombinations(codes, codes.length)));
-    return new Slots(slotsByCode.getLast(), new DenseAggregator(aggregator, _ -> uniformGroup));
+    GroupSlots byGroup = new GroupSlots(aggregator);
+    flushers.add(byGroup::flushStates);
+    return new Slots(
+        slotsByCode.getLast(), byGroup, new DenseAggregator(aggregator, _ -> uniformGroup));
   }
 
   /** Adds rows of the current chunk, which the aggregator may lack until {@link #flushStates}. */
   void addRows(RowSelection selection) {
     groups.prepareChunk(selection.countRows());
+    charge.declareBytes(groups.countArrayBytes() + (allowsSlotsByCode() ? estimateSlotBytes() : 0));
     for (InputSet inputSet : inputSets.values()) {
       RowSelection matches = selection;
       if (inputSet.filter != null) {
@@ -104,12 +121,25 @@ final class ChunkAggregator {
       divideByKey(matches, inputSet);
     }
     if (groups.decodesFromChunk()) {
-      flushStates();
+      flushCodeSlots();
     }
+  }
+
+  private long estimateSlotBytes() {
+    return SLOT_BYTES * inputCount * groups.getCombinationCount();
+  }
+
+  private boolean allowsSlotsByCode() {
+    return groups.isDense() && estimateSlotBytes() <= MAX_SLOT_ARRAY_BYTES;
   }
 
   /** Completes the aggregator. This reads no segment. */
   void flushStates() {
+    flushCodeSlots();
+    flushers.forEach(Runnable::run);
+  }
+
+  private void flushCodeSlots() {
     slotsByCode.forEach(DenseAggregator::flushStates);
   }
 
@@ -141,8 +171,8 @@ final class ChunkAggregator {
       }
       for (ChunkExpression value : input.values) {
         CodedValues coded = value.prepareChunk(rowCount);
-        if (input.occurrences != null) {
-          input.occurrences.prepareChunk(coded);
+        if (input.coded != null) {
+          input.coded.prepareChunk(coded);
         }
       }
       ColumnReader column = findSeparableColumn(input, rowCount);
@@ -248,34 +278,50 @@ final class ChunkAggregator {
       Slots slots,
       @Nullable ColumnReader nonNullColumn) {
     int[] indexes = new int[inputs.size()];
+    List<ChunkExpression> expressions =
+        new ArrayList<>(group == NO_GROUP ? groups.getKeys() : List.of());
     for (int i = 0; i < indexes.length; i++) {
       indexes[i] = inputs.get(i).index;
+      expressions.addAll(inputs.get(i).values);
     }
     boolean isUniform = group != NO_GROUP;
     DenseAggregator dense = isUniform ? slots.uniform : slots.byCode;
     boolean usesSlots =
-        (isUniform || groups.isDense())
+        (isUniform || allowsSlotsByCode())
             && dense.beginRows(
                 indexes, isUniform ? 1 : groups.getCombinationCount(), selection.countRows());
+    boolean usesGroupSlots =
+        !usesSlots
+            && !isUniform
+            && !groups.isDense()
+            && slots.byGroup.beginRows(indexes, selection.countRows());
     boolean[] fitsSlots = {usesSlots};
-    selection.forEachBlock(block -> {
-      List<Batch> values =
-          nonNullColumn == null
-              ? null
-              : List.of(
-                  new Batch(block.getCount(), List.of(nonNullColumn.readTransient(block, false))));
-      if (!usesSlots
-          || !dense.addRows(
-              isUniform ? null : groups.readCombinations(block),
-              block.getCount(),
-              values == null ? readValues(inputs, block) : values)) {
-        fitsSlots[0] = false;
-        addToGroups(
-            block,
-            isUniform ? Vectors.repeatValue(group, block.getCount()) : groups.assignGroups(block),
-            inputs);
-      }
-    });
+    selection.forEachBlock(
+        BlockSplitter.forExpressions(expressions),
+        block -> {
+          List<Batch> values =
+              nonNullColumn == null
+                  ? null
+                  : List.of(
+                      new Batch(
+                          block.getCount(), List.of(nonNullColumn.readTransient(block, false))));
+          if (!usesSlots
+              || !dense.addRows(
+                  isUniform ? null : groups.readCombinations(block),
+                  block.getCount(),
+                  values == null ? readValues(inputs, block) : values)) {
+            fitsSlots[0] = false;
+            int[] groupIds =
+                isUniform
+                    ? Vectors.repeatValue(group, block.getCount())
+                    : groups.assignGroups(block);
+            if (!usesGroupSlots
+                || !slots.byGroup.hasRoom()
+                || !slots.byGroup.addRows(groupIds, block.getCount(), readValues(inputs, block))) {
+              addToGroups(block, groupIds, inputs);
+            }
+          }
+        });
     if (isUniform) {
       uniformGroup[0] = group;
       dense.flushStates();
@@ -285,14 +331,13 @@ final class ChunkAggregator {
 
   private void addToGroups(RowBlock block, int[] groupIds, List<Input> inputs) {
     for (Input input : inputs) {
-      if (input.occurrences == null
-          || !input.occurrences.addRows(aggregator, input.index, block, groupIds)) {
+      if (input.coded == null || !input.coded.addRows(block, groupIds)) {
         aggregator.addRows(input.index, groupIds, readValues(input, block));
       }
     }
   }
 
-  private static List<Batch> readValues(List<Input> inputs, RowBlock block) {
+  private List<Batch> readValues(List<Input> inputs, RowBlock block) {
     List<Batch> values = new ArrayList<>(inputs.size());
     for (Input input : inputs) {
       values.add(readValues(input, block));
@@ -300,10 +345,12 @@ final class ChunkAggregator {
     return values;
   }
 
-  private static Batch readValues(Input input, RowBlock block) {
+  private Batch readValues(Input input, RowBlock block) {
     List<Vector> vectors = new ArrayList<>(input.values.size());
     for (ChunkExpression value : input.values) {
-      vectors.add(value.readTransient(block));
+      // An accumulator may retain the bytes of a serialized state.
+      boolean isRetained = aggregator.mergesInput() && !value.getTextColumns().isEmpty();
+      vectors.add(isRetained ? value.readVector(block) : value.readTransient(block));
     }
     return new Batch(block.getCount(), vectors);
   }
@@ -330,7 +377,10 @@ final class ChunkAggregator {
               : new Batch(rowCount - column.accessPages(0).getNullCount(), List.of());
       case MIN, MAX -> {
         Vector extremes = column.accessPages(0).getChunkSynopsis().getExtremes(0);
-        yield extremes == null ? null : new Batch(2, List.of(extremes));
+        int row = aggregator.getStateType(input.index).kind() == StateType.Kind.MIN ? 0 : 1;
+        yield extremes == null || Vectors.isFloatingPointZero(extremes, row)
+            ? null
+            : new Batch(2, List.of(extremes));
       }
       default -> null;
     };

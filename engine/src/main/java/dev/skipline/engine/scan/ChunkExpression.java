@@ -6,50 +6,106 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An expression over a {@link ChunkReader}'s current chunk. An expression of one column is
- * evaluated once per dictionary entry or time bucket when that is less work than once per row.
+ * An expression over a {@link ChunkReader}'s current chunk. It is evaluated once per dictionary
+ * entry, time bucket or combination of these when that is less work than once per row. Otherwise
+ * the same applies to its {@link ExpressionOperands operands}.
  */
 final class ChunkExpression {
   /** The dictionary entries that a bulk read decodes in the time of one random access. */
   private static final int TEXT_RANDOM_ACCESS_COST = 8;
 
+  /**
+   * Once a worker holds this much for a chunk, as with very many columns, it maps no dictionary.
+   */
+  private static final long MAX_MAPPING_WORKER_BYTES = 32 << 20;
+
+  /** Fewer rows do not repay the analysis of an expression of several columns. */
+  private static final int MIN_ANALYZED_ROWS = 1024;
+
+  private static final int MAX_COMBINATIONS = 1 << 16;
+
+  /** Many combinations occur in no row, so each must be paid for by this many rows. */
+  private static final int MIN_ROWS_PER_COMBINATION = 4;
+
   private final Expression expression;
-  private final ExpressionEvaluator evaluator;
-  private final Map<Integer, ColumnReader> columns = new HashMap<>();
+  private final ChunkReader reader;
+  private final ScanWorkerMemory memory;
+  private final ScanWorkerMemory.Charge charge;
+  private final List<ColumnReader> textColumns = new ArrayList<>(0);
+  private final Map<Integer, ColumnReader> columns = new LinkedHashMap<>();
   private @Nullable CodedValues codedValues;
   private @Nullable TimeCoder timeCoder;
+  private @Nullable WidenedCodes widenedCodes;
+  private final @Nullable LookupCodes lookupCodes;
+
+  /** Whether decoding and evaluating a row is faster than looking up its code. */
+  private final boolean isCheap;
+
+  /** Whether an operand is a coded column of a join table. */
+  private final boolean hasLookup;
+
   private @Nullable Object lastDictionaryKey;
-  private @Nullable CodedValues lastMapping;
+  private CodedValues.@Nullable Mapped lastMapping;
+  private CodedValues.@Nullable Mapped lastDistinctMapping;
   private int rowsUntilMapping;
-  private boolean readsText;
   private int[] codes = {};
+  private final ScratchArrays scratchArrays = new ScratchArrays();
+  private final ScanWorkerMemory.Charge scratchCharge;
+  private @Nullable List<ChunkExpression> operands;
+
+  /** The operands, at any depth, that are looked up by code in the current chunk. */
+  private List<ChunkExpression> mappedOperands = List.of();
+
+  private final Map<List<ChunkExpression>, ExpressionEvaluator> evaluators = new HashMap<>(2);
 
   ChunkExpression(Expression expression, ChunkReader reader) {
     this.expression = expression;
-    evaluator = ExpressionEvaluator.compile(expression);
+    this.reader = reader;
+    memory = reader.getMemory();
+    charge = memory.createCharge();
+    scratchCharge = memory.createCharge();
+    hasLookup = reader.isPruningEnabled() && ExpressionOperands.hasLookup(expression);
+    lookupCodes =
+        hasLookup && LookupCodes.isCodedColumn(expression)
+            ? new LookupCodes((Expression.Call) expression, reader)
+            : null;
+    isCheap = Vectors.hasSortKeys(expression.type()) && !ExpressionOperands.isCostly(expression);
     Set<Expression.ColumnReference> references = Expressions.collectColumns(expression);
     for (Expression.ColumnReference column : references) {
       columns.put(column.column(), reader.getColumn(column));
-      readsText |= !Vectors.hasSortKeys(column.type());
+      if (!Vectors.hasSortKeys(column.type())) {
+        textColumns.add(reader.getColumn(column));
+      }
       if (references.size() == 1
           && reader.isPruningEnabled()
           && (column.type().kind() == TypeKind.TIMESTAMP
               || column.type().kind() == TypeKind.TIMESTAMPTZ)) {
         timeCoder = new TimeCoder(expression, column, reader.getColumn(column));
+      }
+      if (references.size() == 1
+          && reader.isPruningEnabled()
+          && column.type().kind().isInteger()
+          && !column.equals(expression)) {
+        widenedCodes = new WidenedCodes(reader.getColumn(column));
       }
     }
   }
@@ -60,6 +116,10 @@ final class ChunkExpression {
       compiled.add(new ChunkExpression(expression, reader));
     }
     return compiled;
+  }
+
+  List<ColumnReader> getTextColumns() {
+    return textColumns;
   }
 
   /** Returns the column, if the expression is nothing else. */
@@ -78,53 +138,192 @@ final class ChunkExpression {
     codedValues = null;
     if (columns.isEmpty()) {
       codedValues = new CodedValues.Uniform(readVector(RowBlock.ofRows(0)));
-    } else if (columns.size() == 1) {
+    } else if (lookupCodes != null) {
+      lookupCodes.prepareChunk(rowCount);
+      codedValues =
+          findMapping(
+              lookupCodes,
+              rowCount,
+              Math.ceilDiv(lookupCodes.getCodeCount(), TEXT_RANDOM_ACCESS_COST),
+              lookupCodes::readDictionary);
+    } else if (columns.size() == 1 && !hasLookup) {
       CodedValues source = new CodedValues.Stored(columns.values().iterator().next());
       boolean isColumn = expression instanceof Expression.ColumnReference;
       if (!isColumn && timeCoder != null) {
         source = Objects.requireNonNullElse(timeCoder.findBuckets(rowCount), source);
+      }
+      if (widenedCodes != null && widenedCodes.prepareChunk(rowCount)) {
+        codedValues = findColumnMapping(widenedCodes, rowCount);
+        if (codedValues != null) {
+          return codedValues;
+        }
+        // The expression fails for some value of the range.
+        widenedCodes = null;
       }
       if (source.getCodeCount() == 0) {
         return null;
       }
       // Numbers are decoded faster than they are looked up.
       if (!isColumn || !Vectors.hasSortKeys(expression.type())) {
-        codedValues = findMapping(source, rowCount);
+        codedValues = findColumnMapping(source, rowCount);
       }
       return isColumn && codedValues == null ? source : codedValues;
+    } else if (rowCount >= MIN_ANALYZED_ROWS && reader.isPruningEnabled()) {
+      codedValues = prepareOperands(rowCount);
+    } else {
+      mappedOperands = List.of();
     }
     return codedValues;
   }
 
-  /** Evaluates a dictionary once the rows of the chunks that share it are enough to repay that. */
-  private @Nullable CodedValues findMapping(CodedValues source, int rowCount) {
+  /** Like {@link #prepareChunk}, with one code per distinct value if that gives far fewer codes. */
+  @Nullable CodedValues prepareDistinct(int rowCount) {
+    CodedValues coded = prepareChunk(rowCount);
+    if (!(coded instanceof CodedValues.Mapped mapped)
+        || expression instanceof Expression.ColumnReference) {
+      return coded;
+    }
+    if (lastDistinctMapping == null) {
+      lastDistinctMapping = DistinctCodes.removeDuplicates(mapped);
+    }
+    return lastDistinctMapping;
+  }
+
+  private @Nullable CodedValues findColumnMapping(CodedValues source, int rowCount) {
+    return findMapping(
+        source,
+        rowCount,
+        source instanceof WidenedCodes
+            ? 1
+            : Math.ceilDiv(
+                source.getCodeCount(), textColumns.isEmpty() ? 1 : TEXT_RANDOM_ACCESS_COST),
+        () -> {
+          Vector dictionary = source.readDictionary();
+          return compileEvaluator(List.of()).evaluate(_ -> dictionary, dictionary.size());
+        });
+  }
+
+  /** Combines the codes of the columns or, failing that, of the operands. */
+  private @Nullable CodedValues prepareOperands(int rowCount) {
+    boolean isCostly = ExpressionOperands.isCostly(expression);
+    List<@Nullable CodedValues> inputs = new ArrayList<>();
+    columns.values().forEach(column -> inputs.add(new CodedValues.Stored(column)));
+    if (isCostly
+        && !hasLookup
+        && countCombinations(inputs) * MIN_ROWS_PER_COMBINATION <= rowCount) {
+      mappedOperands = List.of();
+      return findCombinedMapping(List.of(), inputs, rowCount);
+    }
+    if (operands == null) {
+      operands = compileAll(ExpressionOperands.listOperands(expression), reader);
+    }
+    List<ChunkExpression> mapped = new ArrayList<>();
+    inputs.clear();
+    for (ChunkExpression operand : operands) {
+      inputs.add(operand.prepareDistinct(rowCount));
+      mapped.addAll(operand.codedValues == null ? operand.mappedOperands : List.of(operand));
+    }
+    mappedOperands = mapped;
+    return isCostly && !inputs.isEmpty() && countCombinations(inputs) <= MAX_COMBINATIONS
+        ? findCombinedMapping(operands, inputs, rowCount)
+        : null;
+  }
+
+  /** Returns infinity if one of {@code inputs} has no codes. */
+  private static double countCombinations(List<@Nullable CodedValues> inputs) {
+    double product = 1;
+    for (CodedValues input : inputs) {
+      product *=
+          input == null || input.getCodeCount() == 0
+              ? Double.POSITIVE_INFINITY
+              : input.getCodeCount();
+    }
+    return product;
+  }
+
+  /** {@code inputs} are the codes of {@code inputOperands} or, if that is empty, of the columns. */
+  private @Nullable CodedValues findCombinedMapping(
+      List<ChunkExpression> inputOperands, List<@Nullable CodedValues> inputs, int rowCount) {
+    List<CodedValues> digits = inputs.stream().map(Objects::requireNonNull).toList();
+    int codeCount = (int) countCombinations(inputs);
+    CombinedCodes source =
+        new CombinedCodes(
+            digits,
+            codeCount,
+            List.of(inputOperands, digits.stream().map(CodedValues::getDictionaryKey).toList()));
+    return findMapping(
+        source,
+        rowCount,
+        MIN_ROWS_PER_COMBINATION * codeCount,
+        () -> {
+          List<Integer> columnIds = List.copyOf(columns.keySet());
+          IntFunction<Vector> dictionaries =
+              id -> source.readInputDictionary(id < 0 ? ~id : columnIds.indexOf(id));
+          return compileEvaluator(inputOperands).evaluate(memoizeVectors(dictionaries), codeCount);
+        });
+  }
+
+  /** Evaluates a dictionary once the chunks that share it have had {@code minRowCount} rows. */
+  private @Nullable CodedValues findMapping(
+      CodedValues source, int rowCount, int minRowCount, Supplier<Vector> evaluation) {
     Object dictionaryKey = source.getDictionaryKey();
     if (!dictionaryKey.equals(lastDictionaryKey)) {
       lastDictionaryKey = dictionaryKey;
       lastMapping = null;
-      rowsUntilMapping =
-          readsText
-              ? Math.ceilDiv(source.getCodeCount(), TEXT_RANDOM_ACCESS_COST)
-              : source.getCodeCount();
+      lastDistinctMapping = null;
+      rowsUntilMapping = minRowCount;
     }
     if (rowsUntilMapping > 0) {
       rowsUntilMapping -= rowCount;
-      lastMapping = rowsUntilMapping > 0 ? null : mapDictionary(source);
+      lastMapping = rowsUntilMapping > 0 ? null : mapDictionary(source, dictionaryKey, evaluation);
+    }
+    if (lastMapping != null) {
+      charge.declareBytes(
+          lastMapping.dictionary().estimateBytes()
+              + Integer.BYTES * (2L * codes.length + lastMapping.getCodeCount()));
     }
     return lastMapping;
   }
 
-  private @Nullable CodedValues mapDictionary(CodedValues source) {
-    Vector dictionary = source.readDictionary();
+  private CodedValues.@Nullable Mapped mapDictionary(
+      CodedValues source, Object dictionaryKey, Supplier<Vector> evaluation) {
+    if (memory.getChunkBytes() > MAX_MAPPING_WORKER_BYTES) {
+      return null;
+    }
     try {
-      return new CodedValues.Mapped(
-          source,
-          evaluator.evaluate(_ -> dictionary, dictionary.size()),
-          source.getDictionaryKey());
+      return new CodedValues.Mapped(source, evaluation.get(), dictionaryKey);
     } catch (SqlException _) {
+      Cancellation.checkCurrent();
       // The failing entry may belong to no selected row, so only row-wise evaluation may fail.
       return null;
     }
+  }
+
+  /** Returns an evaluator that reads element {@code i} of {@code inputs} as column {@code ~i}. */
+  private ExpressionEvaluator compileEvaluator(List<ChunkExpression> inputs) {
+    return evaluators.computeIfAbsent(
+        inputs,
+        _ -> {
+          List<Expression> replaced = inputs.stream().map(input -> input.expression).toList();
+          return reader
+              .getContext()
+              .getEvaluator(
+                  inputs.isEmpty()
+                      ? expression
+                      : Expressions.rewrite(
+                          expression,
+                          node -> {
+                            int index = replaced.indexOf(node);
+                            return index < 0
+                                ? null
+                                : new Expression.ColumnReference(~index, node.type());
+                          }));
+        });
+  }
+
+  private static IntFunction<Vector> memoizeVectors(IntFunction<Vector> reader) {
+    Map<Integer, Vector> vectors = new HashMap<>();
+    return id -> vectors.computeIfAbsent(id, reader::apply);
   }
 
   /** Returns the values of {@code block} in a vector that the caller may retain. */
@@ -134,22 +333,32 @@ final class ChunkExpression {
 
   /** Returns the values of {@code block} in a vector that is valid until another block is read. */
   Vector readTransient(RowBlock block) {
-    return evaluateBlock(block, ColumnReader::readTransient);
+    Vector values =
+        scratchArrays.callReusing(() -> evaluateBlock(block, ColumnReader::readTransient));
+    scratchCharge.declareBytes(scratchArrays.getRetainedBytes());
+    return values;
   }
 
   private Vector evaluateBlock(RowBlock block, BiFunction<ColumnReader, RowBlock, Vector> read) {
-    if (codedValues != null) {
+    // Evaluating each row needs buffers for the decoded column, beside the mapping.
+    boolean evaluatesRows =
+        isCheap && columns.size() == 1 && memory.getChunkBytes() <= MAX_MAPPING_WORKER_BYTES;
+    if (codedValues != null && !evaluatesRows) {
       codes = IntArrays.grow(codes, block.getCapacity(), 0);
       codedValues.readCodes(block, codes);
-      return codedValues.decodeCodes(codes, block.getCount());
+      return codedValues instanceof CodedValues.Mapped mapped
+          ? ScratchArrays.selectRows(mapped.dictionary(), codes, block.getCount())
+          : codedValues.decodeCodes(codes, block.getCount());
     }
     ColumnReader column = findPlainColumn();
     if (column != null) {
       return read.apply(column, block);
     }
-    Map<Integer, Vector> vectors = new HashMap<>();
-    return evaluator.evaluate(
-        id -> vectors.computeIfAbsent(id, _ -> read.apply(requireNonNull(columns.get(id)), block)),
-        block.getCount());
+    IntFunction<Vector> inputs =
+        id ->
+            id < 0
+                ? mappedOperands.get(~id).evaluateBlock(block, read)
+                : read.apply(requireNonNull(columns.get(id)), block);
+    return compileEvaluator(mappedOperands).evaluate(memoizeVectors(inputs), block.getCount());
   }
 }

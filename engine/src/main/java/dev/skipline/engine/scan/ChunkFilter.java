@@ -1,16 +1,23 @@
 package dev.skipline.engine.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
-import dev.skipline.core.function.LikePattern;
+import dev.skipline.core.filter.TextPreimages;
+import dev.skipline.core.join.KeyIndex;
+import dev.skipline.core.join.KeySet;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.CodeSet;
-import dev.skipline.storage.encoding.ColumnChunk;
-import dev.skipline.storage.segment.Segment;
 import dev.skipline.storage.synopsis.Pruner;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,15 +39,6 @@ final class ChunkFilter {
     root = compileNode(filter);
   }
 
-  /** Returns the pages of {@code chunk} that the membership filters do not rule out. */
-  static long probeMembershipFilters(Filter filter, Segment segment, int chunk) {
-    return Pruner.findPossibleMatches(
-        filter,
-        id -> segment.getMembershipFilter(chunk, id),
-        0,
-        ColumnChunk.getAllPages(segment.getRowCount(chunk)));
-  }
-
   /** Returns the {@code pages} that the page synopses do not rule out. */
   long prunePages(long pages) {
     return reader.isPruningEnabled()
@@ -60,13 +58,17 @@ final class ChunkFilter {
         ColumnReader column = reader.getColumn(leaf.column());
         yield selection -> retainDomain(column, leaf.domain(), selection);
       }
-      case Filter.Residual residual -> new PredicateTest(residual.predicate());
+      case Filter.Residual residual -> {
+        KeySet set = findColumnKeySet(residual);
+        yield set == null ? new PredicateTest(residual.predicate()) : new KeySetTest(set);
+      }
       case Filter.And and -> new Conjunction(and.operands());
-      case Filter.Or or -> new Disjunction(or.operands().stream().map(this::compileNode).toList());
+      case Filter.Or or -> new Disjunction(or.operands());
     };
   }
 
   private void retainDomain(ColumnReader column, Domain domain, RowSelection selection) {
+    Cancellation.checkCurrent();
     long pages = selection.getPages();
     long matchingPages =
         reader.isPruningEnabled()
@@ -80,26 +82,82 @@ final class ChunkFilter {
     }
   }
 
+  private @Nullable KeySet findColumnKeySet(Filter filter) {
+    KeySet set =
+        filter instanceof Filter.Residual(Expression predicate) && reader.isPruningEnabled()
+            ? KeySet.match(predicate)
+            : null;
+    return set != null && set.findColumn() != null ? set : null;
+  }
+
+  /** Probes a key set once per row, or once per code if the column has few codes. */
+  private final class KeySetTest implements Node {
+    private static final int MIN_ROWS_PER_CODE = 16;
+
+    private final KeyIndex index;
+    private final ColumnReader column;
+    private final PredicateTest byCode;
+    private final boolean[] flags = new boolean[RowBlock.MAX_ROWS + Long.SIZE];
+
+    KeySetTest(KeySet set) {
+      index = KeyIndex.of(set.keys());
+      column = reader.getColumn(requireNonNull(set.findColumn()));
+      byCode = new PredicateTest(set.toCall());
+    }
+
+    @Override
+    public void retainMatches(RowSelection selection) {
+      int codeCount = column.accessPages(0).getCodeCount();
+      if (!Vectors.hasSortKeys(column.getType())
+          || (codeCount > 0 && codeCount * MIN_ROWS_PER_CODE <= selection.countRows())) {
+        byCode.retainMatches(selection);
+        return;
+      }
+      selection.retainFlaggedRows(block -> {
+        Vector values = column.readTransient(block);
+        index.findMembers(values, flags);
+        boolean[] nulls = values.nulls();
+        for (int row = 0; nulls != null && row < values.size(); row++) {
+          flags[row] &= !nulls[row];
+        }
+        return flags;
+      });
+    }
+  }
+
   /** Any expression; one of a single column is evaluated for each dictionary entry if possible. */
   private final class PredicateTest implements Node {
     /** Fewer strings are decoded faster than the tables of a substring search are built. */
     private static final int MIN_SEARCHED_ROWS = 512;
 
+    private static final int SKIPPED_ROWS_PER_CREDIT = 8;
+
     private final ChunkExpression predicate;
+    private final BlockSplitter splitter;
     private @Nullable ColumnReader searchedColumn;
     private byte[] requiredSubstring = {};
+
+    /** The rows that the search has removed less those it has kept. It pauses while negative. */
+    private long searchCredit;
+
     private @Nullable Object dictionaryKey;
-    private CodeSet matchingCodes = new CodeSet();
+
+    /** The first code and the end of each range of codes that match. */
+    private final IntArrayList matchingBounds = new IntArrayList(0);
+
+    private @Nullable CodeSet matchingCodes;
+    private int matchingOffset;
+    private int matchingLimit;
     private int matchingCodeCount;
 
     PredicateTest(Expression expression) {
       predicate = new ChunkExpression(expression, reader);
+      splitter = BlockSplitter.forExpressions(List.of(predicate));
       if (reader.isPruningEnabled()
           && expression instanceof Expression.Call call
-          && call.function().equals("like")
-          && call.arguments().getFirst() instanceof Expression.ColumnReference column
-          && call.arguments().get(1) instanceof Expression.Constant(String pattern, _)) {
-        requiredSubstring = new LikePattern(pattern, false).getLongestLiteral();
+          && !call.arguments().isEmpty()
+          && call.arguments().getFirst() instanceof Expression.ColumnReference column) {
+        requiredSubstring = TextPreimages.findRequiredLiterals(call).longest();
         searchedColumn = requiredSubstring.length == 0 ? null : reader.getColumn(column);
       }
     }
@@ -110,37 +168,76 @@ final class ChunkFilter {
       long pages = selection.getPages();
       if (predicate.prepareChunk(rowCount)
           instanceof CodedValues.Mapped(CodedValues source, LongVector results, Object key)) {
+        ColumnReader column =
+            switch (source) {
+              case CodedValues.Stored stored -> stored.column();
+              case WidenedCodes widened -> widened.getColumn();
+              default -> null;
+            };
+        int offset = source instanceof WidenedCodes widened ? widened.getOffset() : 0;
         if (!key.equals(dictionaryKey)) {
           dictionaryKey = key;
-          collectMatchingCodes(results);
+          collectMatchingRanges(results);
         }
         if (matchingCodeCount == 0 || matchingCodeCount == results.size()) {
           selection.retainPages(matchingCodeCount == 0 ? 0 : -1L);
           return;
         }
-        if (source instanceof CodedValues.Stored(ColumnReader column)) {
+        if (column != null) {
           selection.retainPages(
-              column.accessPages(pages).retainCodes(matchingCodes, pages, selection.getBitmap()));
+              column
+                  .accessPages(pages)
+                  .retainCodes(
+                      getMatchingCodes(offset, column.accessPages(0).getCodeCount()),
+                      pages,
+                      selection.getBitmap()));
           return;
         }
-      } else if (searchedColumn != null && rowCount >= MIN_SEARCHED_ROWS) {
+      } else if (searchedColumn != null && rowCount >= MIN_SEARCHED_ROWS && searchCredit >= 0) {
         selection.retainPages(
             searchedColumn
                 .accessPages(pages)
                 .retainPossibleSuperstrings(requiredSubstring, pages, selection.getBitmap()));
+        searchCredit += rowCount - 2L * selection.countRows();
+      } else {
+        searchCredit += rowCount / SKIPPED_ROWS_PER_CREDIT;
       }
-      selection.retainRows(predicate::readTransient);
+      selection.retainRows(splitter, predicate::readTransient);
     }
 
-    private void collectMatchingCodes(LongVector results) {
-      matchingCodes = new CodeSet();
+    private void collectMatchingRanges(LongVector results) {
+      matchingBounds.clear();
+      matchingCodes = null;
       matchingCodeCount = 0;
-      for (int code = 0; code < results.size(); code++) {
-        if (!results.isNull(code) && results.values()[code] != 0) {
-          matchingCodes.addRange(code, code);
-          matchingCodeCount++;
+      boolean wasMatch = false;
+      for (int code = 0; code <= results.size(); code++) {
+        boolean isMatch =
+            code < results.size() && !results.isNull(code) && results.values()[code] != 0;
+        if (isMatch != wasMatch) {
+          matchingBounds.add(code);
+        }
+        matchingCodeCount += isMatch ? 1 : 0;
+        wasMatch = isMatch;
+      }
+    }
+
+    /** Returns the stored codes below {@code codeCount} that match once {@code offset} is added. */
+    private CodeSet getMatchingCodes(int offset, int codeCount) {
+      if (matchingCodes == null || offset != matchingOffset || codeCount > matchingLimit) {
+        matchingCodes = new CodeSet();
+        matchingOffset = offset;
+        matchingLimit = codeCount;
+        int index =
+            Arrays.binarySearch(matchingBounds.elements(), 0, matchingBounds.size(), offset);
+        for (index = (index >= 0 ? index : ~index) & ~1;
+            index < matchingBounds.size() && matchingBounds.getInt(index) - offset < codeCount;
+            index += 2) {
+          matchingCodes.addRange(
+              Math.max(0, matchingBounds.getInt(index) - offset),
+              matchingBounds.getInt(index + 1) - offset - 1);
         }
       }
+      return matchingCodes;
     }
   }
 
@@ -151,9 +248,9 @@ final class ChunkFilter {
     private long inputRows = 2;
     private long outputRows = 1;
 
-    DomainTest(Node node, Domain domain) {
+    DomainTest(Node node, int cost) {
       this.node = node;
-      cost = domain instanceof LongDomain ranges && ranges.bounds().length <= 2 ? 1 : 2;
+      this.cost = cost;
     }
 
     double getCostPerRemovedRow() {
@@ -162,10 +259,11 @@ final class ChunkFilter {
   }
 
   /**
-   * Tests domains first, ordered by observed cost per removed row. The other operands can fail, so
-   * they keep their order, in which one may guard the next.
+   * Tests domains and key sets first, ordered by observed cost per removed row. The other operands
+   * can fail, so they keep their order, in which one may guard the next.
    */
   private final class Conjunction implements Node {
+    private static final int KEY_SET_COST = 6;
     private static final Comparator<DomainTest> BY_COST =
         Comparator.comparingDouble(DomainTest::getCostPerRemovedRow);
 
@@ -175,7 +273,11 @@ final class ChunkFilter {
     Conjunction(List<Filter> operands) {
       for (Filter operand : operands) {
         if (operand instanceof Filter.InDomain leaf) {
-          domainTests.add(new DomainTest(compileNode(leaf), leaf.domain()));
+          boolean isRange =
+              leaf.domain() instanceof LongDomain ranges && ranges.getRangeCount() <= 1;
+          domainTests.add(new DomainTest(compileNode(leaf), isRange ? 1 : 2));
+        } else if (findColumnKeySet(operand) != null) {
+          domainTests.add(new DomainTest(compileNode(operand), KEY_SET_COST));
         } else {
           otherOperands.add(compileNode(operand));
         }
@@ -200,11 +302,27 @@ final class ChunkFilter {
   }
 
   /** Evaluates each operand only on the rows that no earlier operand has matched. */
-  private static final class Disjunction implements Node {
+  private final class Disjunction implements Node {
+    private final List<Filter> filters;
     private final List<Node> operands;
 
-    Disjunction(List<Node> operands) {
-      this.operands = operands;
+    Disjunction(List<Filter> filters) {
+      this.filters = filters;
+      operands = filters.stream().map(ChunkFilter.this::compileNode).toList();
+    }
+
+    /** The pages that one operand cannot rule out would otherwise be read for all operands. */
+    private long findPossiblePages(Filter operand, long pages) {
+      if (!reader.isPruningEnabled()) {
+        return pages;
+      }
+      long members =
+          Pruner.findPossibleMatches(
+              operand,
+              id -> reader.getSegment().getMembershipFilter(reader.getChunk(), id),
+              0,
+              pages);
+      return Pruner.findPossibleMatches(operand, reader::getPageSynopses, 0, members);
     }
 
     @Override
@@ -213,8 +331,10 @@ final class ChunkFilter {
       RowSelection matched = unmatched.getScratch();
       unmatched.copyFrom(selection);
       for (int i = 0; i < operands.size() && !unmatched.isEmpty(); i++) {
-        matched.copyFrom(unmatched);
-        operands.get(i).retainMatches(matched);
+        matched.copyPages(unmatched, findPossiblePages(filters.get(i), unmatched.getPages()));
+        if (!matched.isEmpty()) {
+          operands.get(i).retainMatches(matched);
+        }
         unmatched.removeAll(matched);
       }
       selection.removeAll(unmatched);

@@ -5,25 +5,31 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Filter;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.segment.MembershipProbe;
+import dev.skipline.storage.segment.ReadPlan;
 import dev.skipline.storage.segment.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Predicts which bytes a lane will read from some chunks, and brings them into the page cache. It
+ * Predicts which bytes a worker will read from some chunks, and brings them into the page cache. It
  * runs the filter on a chunk, then reads a column in bulk if many of its pages are needed and by
  * row otherwise. Thread-safe.
  */
@@ -39,54 +45,86 @@ final class ChunkPrefetcher {
   private final AtomicLong remainingRows;
 
   private final boolean isPaged;
+  private final boolean readsAllChunks;
+  private final long rowLimit;
 
   /**
    * Per filter, the columns read in bulk from a chunk of which no page was pruned. Later chunks are
    * assumed to need the same, so that a long scan does not evaluate its filter twice.
    */
-  private final Map<Filter, Set<ColumnReference>> scannedColumns = new ConcurrentHashMap<>();
+  private final Map<Filter, Set<ColumnReference>> scannedColumns =
+      Collections.synchronizedMap(new IdentityHashMap<>(4));
 
-  ChunkPrefetcher(ScanOutput output, boolean pruning, SegmentSource segments) {
-    this.pruning = pruning;
+  ChunkPrefetcher(ScanOutput output, SegmentSource segments) {
+    pruning = segments.context().isPruningEnabled();
     this.segments = segments;
-    outputColumns = Suppliers.memoize(() -> collectColumns(streamInputs(output)));
-    isPaged = output instanceof ScanOutput.Rows rows && rows.order().isEmpty();
+    outputColumns = Suppliers.memoize(() -> collectColumns(output.streamEagerExpressions()));
+    isPaged = output.isPaged();
+    readsAllChunks = output.isAggregated();
+    rowLimit = isPaged ? output.getRowLimit() : Long.MAX_VALUE;
     remainingRows =
-        new AtomicLong(
-            isPaged
-                ? Math.min(((ScanOutput.Rows) output).limit(), ColumnChunk.MAX_ROWS / 2)
-                : Long.MAX_VALUE);
+        new AtomicLong(isPaged ? Math.min(rowLimit, ColumnChunk.MAX_ROWS / 2) : Long.MAX_VALUE);
   }
 
   boolean hasEnoughRows() {
     return remainingRows.get() <= 0;
   }
 
+  /** Returns false if a limit or a bound may end the scan before its last chunk. */
+  boolean readsAllChunks() {
+    return readsAllChunks;
+  }
+
+  int[] getOutputColumnIds() {
+    return listIds(outputColumns.get());
+  }
+
+  /** Returns the first of {@code pages}, as many as the row limit can need if each has a match. */
+  long limitPages(long pages) {
+    long limited = pages;
+    while (Long.bitCount(limited) > rowLimit) {
+      limited ^= Long.highestOneBit(limited);
+    }
+    return limited;
+  }
+
   void prefetchChunks(SegmentScan scan) {
+    ReadForecast forecast = new ReadForecast(this);
     segments.prefetchRows(
-        segments.readSegment(scan.segment(), segment -> prefetchColumns(segment, scan)),
+        segments.readSegment(
+            scan.segment(),
+            segment -> forecast.callBound(() -> prefetchColumns(segment, scan, forecast))),
         outputColumns.get());
   }
 
   /** Reads the filter's input and the bulk columns, and returns the rows that remain to be read. */
-  private List<SegmentSource.ChunkRows> prefetchColumns(Segment segment, SegmentScan scan) {
+  private List<SegmentSource.ChunkRows> prefetchColumns(
+      Segment segment, SegmentScan scan, ReadForecast forecast) {
     List<SegmentSource.ChunkRows> sparseRows = new ArrayList<>();
     Map<ColumnReference, BitSet> bulkChunks = new HashMap<>();
+    MembershipProbe probe = new MembershipProbe(segment, scan.filter());
     for (int chunk : scan.chunks()) {
+      Cancellation.checkCurrent();
+      forecast.expectProbe();
       long allPages = ColumnChunk.getAllPages(segment.getRowCount(chunk));
-      long pages =
-          pruning ? ChunkFilter.probeMembershipFilters(scan.filter(), segment, chunk) : allPages;
+      long pages = pruning ? probe.findPages(chunk) : allPages;
       if (pages == 0 || hasEnoughRows()) {
         continue;
       }
       Set<ColumnReference> columns = pages == allPages ? scannedColumns.get(scan.filter()) : null;
       if (columns == null) {
-        columns = filterChunk(segment, scan, chunk, pages, sparseRows);
+        try (ChunkReader reader = new ChunkReader(segments.context())) {
+          reader.beginChunk(segment, chunk);
+          forecast.expectFilter(scan, chunk, reader.getRowCount(), pages);
+          columns = filterChunk(reader, scan, pages, forecast, sparseRows);
+        }
       }
       columns.forEach(column -> bulkChunks.computeIfAbsent(column, _ -> new BitSet()).set(chunk));
     }
-    bulkChunks.forEach((column, chunks) ->
-        segments.prefetchPool().runBulkRead(() -> segment.prefetchColumn(column.column(), chunks)));
+    bulkChunks.keySet().stream()
+        .collect(Collectors.groupingBy(bulkChunks::get))
+        .forEach((chunks, columns) ->
+            segment.prefetchColumns(new ReadPlan(listIds(columns), chunks, ReadPlan.ALL_PAGES)));
     return sparseRows;
   }
 
@@ -94,15 +132,15 @@ final class ChunkPrefetcher {
    * Returns the columns to read in bulk. Adds the matches to {@code sparseRows} if they are few.
    */
   private Set<ColumnReference> filterChunk(
-      Segment segment,
+      ChunkReader reader,
       SegmentScan scan,
-      int chunk,
       long candidatePages,
+      ReadForecast forecast,
       List<SegmentSource.ChunkRows> sparseRows) {
-    ChunkReader reader = new ChunkReader(pruning);
+
     ChunkFilter filter = new ChunkFilter(scan.filter(), reader);
-    reader.beginChunk(segment, chunk);
     long pages = filter.prunePages(candidatePages);
+    forecast.narrowPages(pages);
     RowSelection selection = new RowSelection();
     selection.selectPages(pages, reader.getRowCount());
     filter.retainMatches(selection);
@@ -120,7 +158,7 @@ final class ChunkPrefetcher {
       int[] rows = new RowBlock(selection.getBitmap(), selection.getPages(), rowCount).listRows();
       sparseRows.add(
           new SegmentSource.ChunkRows(
-              scan.segment(), chunk, RowBlock.ofRows(Arrays.copyOf(rows, rowCount))));
+              scan.segment(), reader.getChunk(), RowBlock.ofRows(Arrays.copyOf(rows, rowCount))));
     }
     if (!isPaged
         && Long.bitCount(pages) >= MIN_BULK_PAGES
@@ -128,6 +166,10 @@ final class ChunkPrefetcher {
       scannedColumns.put(scan.filter(), columns);
     }
     return columns;
+  }
+
+  static int[] listIds(Collection<ColumnReference> columns) {
+    return columns.stream().mapToInt(ColumnReference::column).toArray();
   }
 
   static Set<ColumnReference> collectColumns(Stream<? extends Expression> expressions) {
@@ -142,32 +184,6 @@ final class ChunkPrefetcher {
       case Filter.Residual residual -> Stream.of(residual.predicate());
       case Filter.And and -> and.operands().stream().flatMap(ChunkPrefetcher::streamInputs);
       case Filter.Or or -> or.operands().stream().flatMap(ChunkPrefetcher::streamInputs);
-    };
-  }
-
-  /** Returns the expressions that {@code output} evaluates for every matching row. */
-  private static Stream<Expression> streamInputs(ScanOutput output) {
-    return switch (output) {
-      case ScanOutput.Rows rows ->
-          rows.order().isEmpty()
-              ? rows.columns().stream()
-              : rows.order().stream().limit(1).map(key -> rows.columns().get(key.column()));
-      case ScanOutput.Groups groups ->
-          Stream.concat(
-              groups.keys().stream(),
-              groups.aggregates().stream()
-                  .flatMap(
-                      call -> Stream.concat(call.arguments().stream(), Stream.of(call.filter()))));
-      case ScanOutput.MergedGroups groups ->
-          Stream.concat(
-              groups.keys().stream(),
-              groups.states().stream()
-                  .flatMap(
-                      state -> Stream.concat(state.columns().stream(), Stream.of(state.filter()))));
-      case ScanOutput.GroupBounds bounds ->
-          Stream.concat(bounds.keys().stream(), Stream.of(bounds.weight()));
-      case ScanOutput.LeadingGroups leading -> streamInputs(leading.groups());
-      case ScanOutput.CandidateGroups candidates -> streamInputs(candidates.groups());
     };
   }
 }

@@ -1,21 +1,23 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Hands out the chunks of one request to its lanes. Thread-safe. */
+/** Hands out the chunks of one request to its workers. Thread-safe. */
 final class ChunkQueue {
   private final List<ResultGroup> groups = new ArrayList<>();
   private final AtomicLong resultBytes = new AtomicLong();
+  private final List<ScanResult.Remainder> remainders = new ArrayList<>();
   private final long maxResultBytes;
 
   /** Whether the scan can stop at the byte limit, and so must take chunks in request order. */
@@ -28,10 +30,9 @@ final class ChunkQueue {
 
   ChunkQueue(List<List<SegmentScan>> resultGroups, ScanOutput output, ScanOptions options) {
     maxResultBytes = options.maxResultBytes();
-    isPaged = output instanceof ScanOutput.Rows rows && rows.order().isEmpty();
+    isPaged = output.isPaged();
     // Chunks ascend by time and cluster key, so a descending top-N finds its bound at the end.
-    boolean reversesChunks =
-        !isPaged && output instanceof ScanOutput.Rows rows && rows.order().getFirst().descending();
+    boolean reversesChunks = output.isDescending();
     for (List<SegmentScan> scans : resultGroups) {
       groups.add(new ResultGroup(scans, createBuilder(output, options.memory()), reversesChunks));
       remainingChunks += groups.getLast().getRemainingChunks();
@@ -42,7 +43,7 @@ final class ChunkQueue {
     return switch (output) {
       case ScanOutput.Rows rows ->
           isPaged
-              ? new RowResultBuilder(rows, memory, resultBytes)
+              ? new RowResultBuilder(rows, memory, resultBytes, maxResultBytes)
               : new TopRowsBuilder(rows, memory);
       case ScanOutput.Groups _, ScanOutput.MergedGroups _ ->
           new GroupResultBuilder(output, true, memory);
@@ -56,12 +57,15 @@ final class ChunkQueue {
   }
 
   /**
-   * Returns the next chunk for a lane that had {@code previous}, or null at the end. A lane that
-   * gets a chunk of another group has joined that group.
+   * Returns the next chunk for a worker that had {@code previous}, or null at the end. A worker
+   * that gets a chunk of another group has joined that group.
    */
   synchronized ResultGroup.@Nullable Assignment takeChunk(
       ResultGroup.@Nullable Assignment previous) {
     ResultGroup current = previous == null ? null : previous.group();
+    if (current != null && current.getBuilder().exceedsGroupLimit()) {
+      discardRemaining();
+    }
     while (remainingChunks > 0) {
       ResultGroup group = selectGroup(current);
       if (group.getBuilder().isComplete()) {
@@ -70,14 +74,14 @@ final class ChunkQueue {
         discardRemaining();
       } else {
         countTaken(1);
-        group.addLanes(group.equals(current) ? 0 : 1);
+        group.addWorkers(group.equals(current) ? 0 : 1);
         return isPaged ? group.takeFirstChunk() : group.takeChunkAfter(previous);
       }
     }
     return null;
   }
 
-  /** Prefers a group that no other lane works on, since sharing one costs a merge. */
+  /** Prefers a group that no other worker works on, since sharing one costs a merge. */
   private ResultGroup selectGroup(@Nullable ResultGroup current) {
     if (current != null && current.getRemainingChunks() > 0) {
       return current;
@@ -99,9 +103,23 @@ final class ChunkQueue {
     remainingChunks -= count;
   }
 
-  /** Removes a lane from an exhausted group, and returns whether it was the last one. */
+  /** Reports the rows of {@code work} that a paged scan's collector left in {@code selection}. */
+  void recordRemainder(ResultGroup.Assignment work, RowSelection selection) {
+    if (!isPaged || selection.isEmpty()) {
+      return;
+    }
+    int scanIndex = work.scanIndex();
+    for (ResultGroup earlier : groups.subList(0, groups.indexOf(work.group()))) {
+      scanIndex += earlier.getScanCount();
+    }
+    synchronized (this) {
+      remainders.add(new ScanResult.Remainder(scanIndex, work.chunk(), selection.findFirstRow()));
+    }
+  }
+
+  /** Removes a worker from an exhausted group, and returns whether it was the last one. */
   synchronized boolean leaveGroup(ResultGroup group) {
-    return group.addLanes(-1) == 0;
+    return group.addWorkers(-1) == 0;
   }
 
   synchronized void discardRemaining() {
@@ -114,8 +132,12 @@ final class ChunkQueue {
   }
 
   synchronized ScanResult buildResult(ScanStatistics statistics) {
+    if (groups.stream().anyMatch(group -> group.getBuilder().exceedsGroupLimit())) {
+      return new ScanResult(
+          Collections.nCopies(groups.size(), List.of()), 0, List.of(), statistics, true);
+    }
     List<List<Batch>> partials = new ArrayList<>(groups.size());
     groups.forEach(group -> partials.add(group.getResult()));
-    return new ScanResult(partials, takenChunks, statistics);
+    return new ScanResult(partials, takenChunks, List.copyOf(remainders), statistics, false);
   }
 }

@@ -14,7 +14,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's position in a scan: the current chunk, its columns and the read statistics. */
-final class ChunkReader {
+final class ChunkReader implements AutoCloseable {
+  private final ScanContext context;
+  private final ScanWorkerMemory memory;
   private final boolean pruning;
   private final Int2ObjectMap<ColumnReader> columns = new Int2ObjectOpenHashMap<>();
   private final List<ColumnReader> openColumns = new ArrayList<>();
@@ -22,8 +24,18 @@ final class ChunkReader {
   private int chunk;
   private ScanStatistics statistics = ScanStatistics.ZERO;
 
-  ChunkReader(boolean pruning) {
-    this.pruning = pruning;
+  ChunkReader(ScanContext context) {
+    this.context = context;
+    memory = new ScanWorkerMemory(context.getMemory());
+    pruning = context.isPruningEnabled();
+  }
+
+  ScanContext getContext() {
+    return context;
+  }
+
+  ScanWorkerMemory getMemory() {
+    return memory;
   }
 
   boolean isPruningEnabled() {
@@ -41,6 +53,7 @@ final class ChunkReader {
   }
 
   void beginChunk(Segment newSegment, int newChunk) {
+    memory.beginChunk();
     segment = newSegment;
     chunk = newChunk;
   }
@@ -92,5 +105,10 @@ final class ChunkReader {
 
   ScanStatistics getStatistics() {
     return statistics;
+  }
+
+  @Override
+  public void close() {
+    memory.close();
   }
 }

@@ -5,6 +5,8 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
+import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
@@ -16,18 +18,21 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads blocks of one column in a {@link ChunkReader}'s current chunk, and records the pages. */
-final class ColumnReader {
+final class ColumnReader implements ColumnChunk.RangeEstimator {
   private final ChunkReader owner;
   private final Expression.ColumnReference column;
+  private final ScanWorkerMemory.Charge charge;
   private @Nullable ColumnChunk chunk;
   private long readPages;
   private @Nullable RowBlock transientBlock;
   private @Nullable Vector transientValues;
+  private final ScratchArrays scratchArrays = new ScratchArrays();
   private final Buffers transientBuffers = new Buffers();
 
   ColumnReader(ChunkReader owner, Expression.ColumnReference column) {
     this.owner = owner;
     this.column = column;
+    charge = owner.getMemory().createCharge();
   }
 
   /** Returns the encoded column, of which the caller is about to read {@code pages}. */
@@ -37,6 +42,11 @@ final class ColumnReader {
     }
     readPages |= pages;
     return chunk;
+  }
+
+  @Override
+  public long estimateTextBytes(int from, int to) {
+    return accessPages(0).estimateTextBytes(from, to);
   }
 
   DataType getType() {
@@ -56,6 +66,8 @@ final class ColumnReader {
     int byteCount = chunk == null || readPages == 0 ? 0 : chunk.countBytes(readPages);
     chunk = null;
     readPages = 0;
+    transientBlock = null;
+    transientValues = null;
     return byteCount;
   }
 
@@ -73,9 +85,15 @@ final class ColumnReader {
         Math.min(
             source.getRowCount(),
             (Long.SIZE - Long.numberOfLeadingZeros(block.getPages())) * ColumnChunk.PAGE_ROWS);
-    return to - from == count
-        ? source.readVector(from, to)
-        : source.readVector(block.listRows(), count);
+    Vector values =
+        to - from == count
+            ? source.readVector(from, to)
+            : source.readVector(block.listRows(), count);
+    if (values instanceof TextVector) {
+      // Includes the dictionary, if the chunk has decoded it.
+      charge.declareBytes(values.estimateBytes());
+    }
+    return values;
   }
 
   /** Returns the values of {@code block} in buffers that reading another block overwrites. */
@@ -90,8 +108,10 @@ final class ColumnReader {
       transientValues =
           bitmap != null && Vectors.hasSortKeys(column.type())
               ? readNumbers(block, bitmap, mayHaveNulls, transientBuffers)
-              : readVector(block);
+              : scratchArrays.callReusing(() -> readVector(block));
       transientBlock = block;
+      charge.declareBytes(
+          Math.max(transientValues.estimateBytes(), scratchArrays.getRetainedBytes()));
     }
     return transientValues;
   }

@@ -9,20 +9,30 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Feeds a DISTINCT aggregate of coded values only the first row of each pair of group and code, so
+ * Feeds an aggregate that ignores duplicates only the first row of each pair of group and code, so
  * that the other rows are never decoded or hashed.
  */
-final class FirstOccurrences {
+final class FirstOccurrences implements CodedInput {
   private static final int MAX_BITS = 1 << 22;
 
+  private final Aggregator aggregator;
+  private final int input;
   private @Nullable Object dictionaryKey;
   private @Nullable CodedValues values;
   private long[] seenPairs = {};
   private int[] codes = {};
   private int[] newGroupIds = {};
 
-  /** Adds the rows of {@code block} to an input, unless they have no codes or too many pairs. */
-  boolean addRows(Aggregator aggregator, int input, RowBlock block, int[] groupIds) {
+  private final ScanWorkerMemory.Charge charge;
+
+  FirstOccurrences(Aggregator aggregator, int input, ScanWorkerMemory memory) {
+    this.aggregator = aggregator;
+    this.input = input;
+    charge = memory.createCharge();
+  }
+
+  @Override
+  public boolean addRows(RowBlock block, int[] groupIds) {
     if (values == null) {
       return false;
     }
@@ -34,6 +44,7 @@ final class FirstOccurrences {
     seenPairs = LongArrays.grow(seenPairs, (int) (bitCount / Long.SIZE) + 1);
     codes = IntArrays.grow(codes, block.getCapacity(), 0);
     newGroupIds = IntArrays.grow(newGroupIds, block.getCount(), 0);
+    charge.declareBytes((long) Long.BYTES * (seenPairs.length + codes.length));
     values.readCodes(block, codes);
     int count = 0;
     for (int row = 0; row < block.getCount(); row++) {
@@ -49,7 +60,8 @@ final class FirstOccurrences {
     return true;
   }
 
-  void prepareChunk(@Nullable CodedValues chunkValues) {
+  @Override
+  public void prepareChunk(@Nullable CodedValues chunkValues) {
     values = chunkValues;
     Object newKey = values == null ? null : values.getDictionaryKey();
     if (newKey != null && !newKey.equals(dictionaryKey)) {

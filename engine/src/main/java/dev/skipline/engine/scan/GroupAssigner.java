@@ -53,12 +53,20 @@ final class GroupAssigner {
     Arrays.setAll(integerCoders, _ -> new IntegerCoder());
   }
 
+  List<ChunkExpression> getKeys() {
+    return keys;
+  }
+
+  long countArrayBytes() {
+    return (long) Integer.BYTES * (groupsByCombination.length + 3L * groupIds.length);
+  }
+
   /** Prepares for {@code rowCount} rows, at least one, of the reader's current chunk. */
   void prepareChunk(int rowCount) {
     @Nullable CodedValues[] chunkKeys = new CodedValues[codedKeys.length];
     double product = 1;
     for (int key = 0; key < chunkKeys.length; key++) {
-      CodedValues coded = keys.get(key).prepareChunk(rowCount);
+      CodedValues coded = keys.get(key).prepareDistinct(rowCount);
       if (coded instanceof CodedValues.Stored stored) {
         coded = integerCoders[key].recodeChunk(stored, rowCount);
       }
@@ -192,7 +200,7 @@ final class GroupAssigner {
       if (radix > 1) {
         coded.readCodes(block, isFirst ? combinations : codes);
         if (!isFirst) {
-          appendDigits(combinations, radix, codes, block.getCount());
+          CombinedCodes.appendDigits(combinations, radix, codes, block.getCount());
         }
         isFirst = false;
       }
@@ -204,12 +212,6 @@ final class GroupAssigner {
     groupIds = IntArrays.grow(groupIds, count, 0);
     codes = IntArrays.grow(codes, count, 0);
     combinations = IntArrays.grow(combinations, count, 0);
-  }
-
-  private static void appendDigits(int[] numbers, int radix, int[] digits, int count) {
-    for (int i = 0; i < count; i++) {
-      numbers[i] = numbers[i] * radix + digits[i];
-    }
   }
 
   /** Returns the group of each combination, in an array that the next call overwrites. */

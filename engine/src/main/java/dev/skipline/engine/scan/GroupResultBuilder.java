@@ -1,12 +1,10 @@
 package dev.skipline.engine.scan;
 
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.aggregate.PartitionedPartials;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.part.FileId;
 import java.util.ArrayList;
@@ -14,7 +12,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Aggregates matching rows into partial batches, with one aggregator for each lane. */
+/** Aggregates matching rows into partial batches, with one aggregator for each worker. */
 final class GroupResultBuilder implements ResultBuilder {
   /** The most groups for which one large table is cheaper than partitioning repeated keys. */
   private static final int MAX_TABLE_GROUPS = 1 << 19;
@@ -26,15 +24,16 @@ final class GroupResultBuilder implements ResultBuilder {
   private final boolean allowsPartitions;
   private final MemoryBudget memory;
 
-  /** The groups of the lanes that never partitioned theirs. */
+  /** The groups of the workers that never partitioned theirs. */
   private final List<Batch> partials = new ArrayList<>();
 
-  private int unpartitionedLaneCount;
+  private int unpartitionedWorkerCount;
   private volatile int maxGroupCount = PartialMerger.MAX_UNPARTITIONED_GROUPS;
 
-  /** Whether a lane has found that keys hardly repeat. */
+  /** Whether a worker has found that keys hardly repeat. */
   private volatile boolean skipsTable;
 
+  private volatile boolean exceedsGroupLimit;
   private @Nullable PartitionedPartials partitions;
 
   /**
@@ -57,8 +56,16 @@ final class GroupResultBuilder implements ResultBuilder {
   }
 
   @Override
+  public boolean exceedsGroupLimit() {
+    return exceedsGroupLimit;
+  }
+
+  @Override
   public synchronized List<Batch> buildResult(ChunkReader reader, SegmentSource segments) {
-    if (unpartitionedLaneCount > 1
+    if (exceedsGroupLimit) {
+      return List.of();
+    }
+    if (unpartitionedWorkerCount > 1
         && partitions == null
         && (!allowsPartitions
             || partials.stream()
@@ -83,7 +90,7 @@ final class GroupResultBuilder implements ResultBuilder {
     batches.forEach(batch -> memory.reserveBytes(batch.estimateBytes()));
     synchronized (this) {
       partials.addAll(batches);
-      unpartitionedLaneCount++;
+      unpartitionedWorkerCount++;
     }
   }
 
@@ -116,7 +123,7 @@ final class GroupResultBuilder implements ResultBuilder {
       rowCount += selection.countRows();
       int groupCount = aggregator.getGroupCount();
       if (!allowsPartitions && groupCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
-        throw SqlException.of(SqlState.TOO_MANY_GROUPS, "scan has %d groups or more", groupCount);
+        exceedsGroupLimit = true;
       }
       if (!allowsPartitions || groupCount < selectGroupLimit((double) rowCount / groupCount)) {
         return;
@@ -151,6 +158,10 @@ final class GroupResultBuilder implements ResultBuilder {
 
     @Override
     public void flushRows() {
+      if (exceedsGroupLimit) {
+        aggregator.close();
+        return;
+      }
       chunkAggregator.flushStates();
       if (skipsTable) {
         moveToPartitions();

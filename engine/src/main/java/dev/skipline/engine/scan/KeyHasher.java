@@ -29,6 +29,10 @@ final class KeyHasher {
     this.keys = ChunkExpression.compileAll(keys, reader).stream().map(Key::new).toList();
   }
 
+  List<ChunkExpression> listExpressions() {
+    return keys.stream().map(key -> key.expression).toList();
+  }
+
   /** Prepares for {@code rowCount} rows of the reader's current chunk. */
   void prepareChunk(int rowCount) {
     for (Key key : keys) {

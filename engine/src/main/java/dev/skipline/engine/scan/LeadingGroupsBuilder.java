@@ -16,4 +16,9 @@ record LeadingGroupsBuilder(GroupRanking ranking, ResultBuilder groups) implemen
   public List<Batch> buildResult(ChunkReader reader, SegmentSource segments) {
     return TruncatedPartials.truncatePartials(groups.buildResult(reader, segments), ranking);
   }
+
+  @Override
+  public boolean exceedsGroupLimit() {
+    return groups.exceedsGroupLimit();
+  }
 }

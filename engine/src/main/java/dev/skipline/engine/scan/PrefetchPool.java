@@ -1,25 +1,22 @@
 package dev.skipline.engine.scan;
 
+import com.google.common.base.Throwables;
+import dev.skipline.core.error.FatalErrors;
 import dev.skipline.storage.io.DiskWaitListener;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
  * A node's threads for reading ahead. A task has no effect on any result, so it may fail or be
- * dropped: the lane then reads the same bytes itself.
+ * dropped: the worker then reads the same bytes itself.
  */
 final class PrefetchPool implements AutoCloseable {
-  private static final int MAX_THREAD_COUNT = 128;
+  private static final int MAX_THREAD_COUNT = 256;
 
-  /** Enough to keep a disk busy, and few enough that a lookup's reads find a short queue. */
-  private static final int MAX_BULK_READS = 4;
-
-  private final Semaphore bulkReads = new Semaphore(MAX_BULK_READS, true);
   private final ExecutorService threads =
       new ThreadPoolExecutor(
           0,
@@ -34,7 +31,13 @@ final class PrefetchPool implements AutoCloseable {
     try {
       return CompletableFuture.runAsync(
               () -> ScopedValue.where(DiskWaitListener.CURRENT, listener).run(task), threads)
-          .handle((_, _) -> true);
+          .handle((_, failure) -> {
+            if (failure != null) {
+              // The worker meets any lasting failure itself.
+              FatalErrors.exitIfFatal(Throwables.getRootCause(failure));
+            }
+            return true;
+          });
     } catch (RejectedExecutionException saturated) {
       return CompletableFuture.completedFuture(false);
     }
@@ -50,15 +53,6 @@ final class PrefetchPool implements AutoCloseable {
       } finally {
         listener.endWait();
       }
-    }
-  }
-
-  void runBulkRead(Runnable read) {
-    bulkReads.acquireUninterruptibly();
-    try {
-      read.run();
-    } finally {
-      bulkReads.release();
     }
   }
 

@@ -13,14 +13,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads ahead of one request's lanes, so that its disk reads overlap. It is idle until a lane waits
- * for the disk, and again once {@link #WINDOW_RUNS} runs in a row were cached. Thread-safe.
+ * Reads ahead of one request's workers, so that its disk reads overlap. It is idle until a worker
+ * waits for the disk, and again once {@link #WINDOW_RUNS} runs in a row were cached. Thread-safe.
  */
 final class Prefetcher {
   /** The chunks of one segment that one task reads. */
-  private static final int RUN_CHUNKS = 8;
+  static final int RUN_CHUNKS = 16;
 
-  /** The runs that may be in progress from a lane's position on. */
+  /** The runs that may be in progress from a worker's position on. */
   private static final int WINDOW_RUNS = 8;
 
   private static final class Run {
@@ -34,7 +34,7 @@ final class Prefetcher {
 
   private final List<List<SegmentScan>> resultGroups;
 
-  private final PrefetchPool pool;
+  private final SegmentSource segments;
   private final ChunkPrefetcher chunks;
   private final List<Run> runs = new ArrayList<>();
   private final IdentityHashMap<SegmentScan, Integer> firstRunIndexes = new IdentityHashMap<>(0);
@@ -42,18 +42,26 @@ final class Prefetcher {
   /** How many more runs may start before another disk wait is observed. */
   private final AtomicInteger allowedRunCount = new AtomicInteger();
 
-  Prefetcher(
-      List<List<SegmentScan>> resultGroups,
-      ScanOutput output,
-      boolean pruning,
-      SegmentSource segments) {
+  Prefetcher(List<List<SegmentScan>> resultGroups, ScanOutput output, SegmentSource segments) {
     this.resultGroups = resultGroups;
 
-    pool = segments.prefetchPool();
-    chunks = new ChunkPrefetcher(output, pruning, segments);
+    this.segments = segments;
+    chunks = new ChunkPrefetcher(output, segments);
   }
 
-  void recordDiskWait() {
+  ReadForecast createForecast() {
+    return new ReadForecast(chunks);
+  }
+
+  /** Starts to read ahead from {@code current}, the chunk for which a worker waits. */
+  void recordDiskWait(ResultGroup.@Nullable Assignment current) {
+    allowMoreRuns();
+    if (current != null) {
+      var _ = startRuns(current);
+    }
+  }
+
+  private void allowMoreRuns() {
     allowedRunCount.set(WINDOW_RUNS);
   }
 
@@ -77,7 +85,7 @@ final class Prefetcher {
           && !chunks.hasEnoughRows()
           && allowedRunCount.getAndDecrement() > 0) {
         run.completion =
-            pool.startTask(() -> chunks.prefetchChunks(run.scan), this::recordDiskWait);
+            segments.startPrefetch(() -> chunks.prefetchChunks(run.scan), this::allowMoreRuns);
       }
     }
     return runs.get(first).completion;
@@ -87,10 +95,7 @@ final class Prefetcher {
     firstRunIndexes.put(scan, runs.size());
     for (int start = 0; start < scan.chunks().length; start += RUN_CHUNKS) {
       int end = Math.min(scan.chunks().length, start + RUN_CHUNKS);
-      runs.add(
-          new Run(
-              new SegmentScan(
-                  scan.segment(), Arrays.copyOfRange(scan.chunks(), start, end), scan.filter())));
+      runs.add(new Run(scan.selectChunks(Arrays.copyOfRange(scan.chunks(), start, end), 0)));
     }
   }
 }

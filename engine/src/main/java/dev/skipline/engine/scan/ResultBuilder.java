@@ -5,9 +5,9 @@ import dev.skipline.storage.part.FileId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the result of one result group from the chunks that one or more lanes scan. */
+/** Builds the result of one result group from the chunks that one or more workers scan. */
 interface ResultBuilder {
-  /** One lane's contribution. */
+  /** One worker's contribution. */
   interface Collector {
     /** Consumes the selected rows, at least one, of the reader's current chunk. */
     void collectRows(FileId segmentId, RowSelection selection);
@@ -25,6 +25,11 @@ interface ResultBuilder {
 
   /** Whether no further chunk can change the result. */
   default boolean isComplete() {
+    return false;
+  }
+
+  /** Whether the scan must stop with {@code ScanResult.exceedsGroupLimit}. */
+  default boolean exceedsGroupLimit() {
     return false;
   }
 

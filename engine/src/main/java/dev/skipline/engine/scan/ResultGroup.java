@@ -8,7 +8,11 @@ import org.jspecify.annotations.Nullable;
 /** The chunks that form one partial result. The owning {@link ChunkQueue} guards its state. */
 final class ResultGroup {
   /** One chunk to scan, from the group's scan number {@code scanIndex}. */
-  record Assignment(ResultGroup group, int scanIndex, SegmentScan scan, int chunk) {}
+  record Assignment(ResultGroup group, int scanIndex, SegmentScan scan, int chunk) {
+    int getFirstRow() {
+      return chunk == scan.chunks()[0] ? scan.firstRow() : 0;
+    }
+  }
 
   private final List<SegmentScan> scans;
   private final ResultBuilder builder;
@@ -17,7 +21,7 @@ final class ResultGroup {
   private int remainingChunks;
   private int firstOpenScan;
   private int firstUnstartedScan;
-  private int laneCount;
+  private int workerCount;
   private volatile List<Batch> result = List.of();
 
   ResultGroup(List<SegmentScan> scans, ResultBuilder builder, boolean reversesChunks) {
@@ -34,6 +38,10 @@ final class ResultGroup {
       count += scan.chunks().length;
     }
     return count;
+  }
+
+  int getScanCount() {
+    return scans.size();
   }
 
   ResultBuilder getBuilder() {
@@ -60,8 +68,8 @@ final class ResultGroup {
   }
 
   /**
-   * Returns a chunk for the lane that had {@code previous}. Lanes keep to segments of their own
-   * while there are enough, since each lane must decode a segment's dictionaries.
+   * Returns a chunk for the worker that had {@code previous}. Workers keep to segments of their own
+   * while there are enough, since each worker must decode a segment's dictionaries.
    */
   Assignment takeChunkAfter(@Nullable Assignment previous) {
     if (previous != null && previous.group.equals(this) && hasChunks(previous.scanIndex)) {
@@ -91,10 +99,10 @@ final class ResultGroup {
         scan.chunks()[reversesChunks ? scan.chunks().length - 1 - takenCount : takenCount]);
   }
 
-  /** Changes the number of lanes that work on this group, and returns the new number. */
-  int addLanes(int count) {
-    laneCount += count;
-    return laneCount;
+  /** Changes the number of workers that work on this group, and returns the new number. */
+  int addWorkers(int count) {
+    workerCount += count;
+    return workerCount;
   }
 
   void buildResult(ChunkReader reader, SegmentSource segments) {

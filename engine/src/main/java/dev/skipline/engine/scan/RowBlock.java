@@ -49,6 +49,39 @@ final class RowBlock {
     return count < MIN_BITMAP_ROWS ? null : bitmap;
   }
 
+  /** Whether the block has all rows that its selection has in {@link #getPages}. */
+  boolean coversPages() {
+    return bitmap != null;
+  }
+
+  /** The block must not be empty. */
+  int getFirstRow() {
+    if (bitmap == null) {
+      return listRows()[0];
+    }
+    int word = Long.numberOfTrailingZeros(pages) * PAGE_WORDS;
+    while (bitmap[word] == 0 || !hasWord(word)) {
+      word++;
+    }
+    return word * Long.SIZE + Long.numberOfTrailingZeros(bitmap[word]);
+  }
+
+  /** The block must not be empty. */
+  int getLastRow() {
+    if (bitmap == null) {
+      return listRows()[count - 1];
+    }
+    int word = (Long.SIZE - Long.numberOfLeadingZeros(pages)) * PAGE_WORDS - 1;
+    while (bitmap[word] == 0 || !hasWord(word)) {
+      word--;
+    }
+    return (word + 1) * Long.SIZE - 1 - Long.numberOfLeadingZeros(bitmap[word]);
+  }
+
+  private boolean hasWord(int word) {
+    return (pages >>> (word / PAGE_WORDS) & 1) != 0;
+  }
+
   /** Returns the length of an array into which the block can be read. */
   int getCapacity() {
     return findBitmap() == null ? count : count + PAGE_ROWS;

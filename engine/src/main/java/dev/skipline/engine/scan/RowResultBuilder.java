@@ -1,11 +1,13 @@
 package dev.skipline.engine.scan;
 
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.part.FileId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,49 +15,86 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Collects matching rows in any order, up to a limit. */
+/**
+ * Collects matching rows in any order, up to a limit in rows and one in bytes. At the byte limit,
+ * it leaves the rest of a chunk in its selection.
+ */
 final class RowResultBuilder implements ResultBuilder {
+  private static final long BLOCK_BYTES = 3 << 20;
+
+  /** Rows of a collector's first block, which shows how large its rows are. */
+  private static final int FIRST_BLOCK_ROWS = 16;
+
   private final List<Expression> columns;
   private final MemoryBudget memory;
   private final AtomicLong resultBytes;
+  private final long maxResultBytes;
   private final AtomicLong remainingRows;
   private final Queue<Batch> batches = new ConcurrentLinkedQueue<>();
 
   /** Adds the size of each batch to {@code resultBytes}. */
-  RowResultBuilder(ScanOutput.Rows output, MemoryBudget memory, AtomicLong resultBytes) {
+  RowResultBuilder(
+      ScanOutput.Rows output, MemoryBudget memory, AtomicLong resultBytes, long maxResultBytes) {
     this.memory = memory;
     this.resultBytes = resultBytes;
+    this.maxResultBytes = maxResultBytes;
     columns = output.columns();
     remainingRows = new AtomicLong(output.limit());
   }
 
   @Override
   public Collector createCollector(ChunkReader reader) {
-    List<ChunkExpression> expressions = ChunkExpression.compileAll(columns, reader);
-    return (_, selection) -> {
-      int rowCount = Math.clamp(remainingRows.get(), 0, selection.countRows());
-      expressions.forEach(expression -> expression.prepareChunk(rowCount));
-      selection.forEachBlock(block -> collectBlock(expressions, block));
-    };
+    return new RowCollector(ChunkExpression.compileAll(columns, reader));
   }
 
-  private void collectBlock(List<ChunkExpression> expressions, RowBlock block) {
-    int count = Math.clamp(remainingRows.getAndAdd(-block.getCount()), 0, block.getCount());
-    if (count == 0) {
-      return;
-    }
-    RowBlock taken =
-        count == block.getCount() ? block : RowBlock.ofRows(Arrays.copyOf(block.listRows(), count));
-    List<Vector> vectors = new ArrayList<>(expressions.size());
+  private final class RowCollector implements Collector {
+    private final List<ChunkExpression> expressions;
+    private final BlockSplitter splitter;
+    private int blockRows = FIRST_BLOCK_ROWS;
 
-    for (ChunkExpression expression : expressions) {
-      vectors.add(expression.readVector(taken));
+    RowCollector(List<ChunkExpression> expressions) {
+      this.expressions = expressions;
+      splitter = BlockSplitter.forExpressions(expressions);
     }
-    Batch batch = Vectors.compactText(new Batch(count, vectors));
-    long byteCount = batch.estimateBytes();
-    memory.reserveBytes(byteCount);
-    resultBytes.addAndGet(byteCount);
-    batches.add(batch);
+
+    @Override
+    public void collectRows(FileId segmentId, RowSelection selection) {
+      long pageRows = Math.max(1, maxResultBytes / (Long.BYTES * (columns.size() + 1L)));
+      int rowCount = Math.clamp(Math.min(remainingRows.get(), pageRows), 0, selection.countRows());
+      expressions.forEach(expression -> expression.prepareChunk(rowCount));
+      do {
+        Cancellation.checkCurrent();
+        collectBlock(selection.takeBlock(splitter, blockRows));
+        if (isComplete()) {
+          selection.retainPages(0);
+        }
+      } while (!selection.isEmpty() && resultBytes.get() < maxResultBytes);
+    }
+
+    private void collectBlock(RowBlock block) {
+      int count = Math.clamp(remainingRows.getAndAdd(-block.getCount()), 0, block.getCount());
+      if (count == 0) {
+        return;
+      }
+      RowBlock taken =
+          count == block.getCount()
+              ? block
+              : RowBlock.ofRows(Arrays.copyOf(block.listRows(), count));
+      List<Vector> vectors = new ArrayList<>(expressions.size());
+      long byteCount = 0;
+      long chargedBytes = 0;
+      for (ChunkExpression expression : expressions) {
+        vectors.add(Vectors.compactText(expression.readVector(taken)));
+        byteCount += vectors.getLast().estimateBytes();
+        if (byteCount - chargedBytes > BLOCK_BYTES || vectors.size() == expressions.size()) {
+          memory.reserveBytes(byteCount - chargedBytes);
+          chargedBytes = byteCount;
+        }
+      }
+      resultBytes.addAndGet(byteCount);
+      batches.add(new Batch(count, vectors));
+      blockRows = Math.clamp(BLOCK_BYTES * count / (byteCount + 1), 1, RowBlock.MAX_ROWS);
+    }
   }
 
   @Override

@@ -8,7 +8,9 @@ import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.storage.encoding.BitmapKernels;
 import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.part.DeletedRows;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -85,13 +87,39 @@ final class RowSelection {
   }
 
   /** Keeps the rows for which {@code predicate} returns TRUE. */
-  void retainRows(Function<RowBlock, Vector> predicate) {
-    forEachBlock(block -> removeMismatches(block, (LongVector) predicate.apply(block)));
+  void retainRows(BlockSplitter splitter, Function<RowBlock, Vector> predicate) {
+    forEachBlock(splitter, block -> removeMismatches(block, (LongVector) predicate.apply(block)));
+    dropEmptyPages();
+  }
+
+  /** Keeps the rows that {@code test} flags, in an array with 64 elements of slack. */
+  void retainFlaggedRows(Function<RowBlock, boolean[]> test) {
+    forEachBlock(
+        new BlockSplitter(List.of()),
+        block -> {
+          boolean[] flags = test.apply(block);
+          int index = 0;
+          for (long rest = block.getPages(); rest != 0; rest &= rest - 1) {
+            int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
+            for (int word = firstWord; word < firstWord + PAGE_WORDS; word++) {
+              long selected = bitmap[word];
+              bitmap[word] = Long.expand(DenseKernels.packFlags(flags, index), selected);
+              index += Long.bitCount(selected);
+            }
+          }
+        });
     dropEmptyPages();
   }
 
   private void removeMismatches(RowBlock block, LongVector matches) {
     long[] values = matches.values();
+    if (!block.coversPages()) {
+      int[] rows = block.listRows();
+      for (int i = 0; i < rows.length; i++) {
+        bitmap[rows[i] / Long.SIZE] &= ~(values[i] == 0 || matches.isNull(i) ? 1L << rows[i] : 0);
+      }
+      return;
+    }
     int index = 0;
     for (long rest = block.getPages(); rest != 0; rest &= rest - 1) {
       int firstWord = Long.numberOfTrailingZeros(rest) * PAGE_WORDS;
@@ -116,7 +144,7 @@ final class RowSelection {
   }
 
   /** Visits the rows in ascending order. A block is valid only until {@code visitor} returns. */
-  void forEachBlock(Consumer<RowBlock> visitor) {
+  void forEachBlock(BlockSplitter splitter, Consumer<RowBlock> visitor) {
     long rest = pages;
     while (rest != 0) {
       long blockPages = rest;
@@ -124,8 +152,61 @@ final class RowSelection {
       for (; rest != 0 && count <= RowBlock.MAX_ROWS - PAGE_ROWS; rest &= rest - 1) {
         count += countPageRows(Long.numberOfTrailingZeros(rest));
       }
-      visitor.accept(new RowBlock(bitmap, blockPages & ~rest, count));
+      splitter.forEachPiece(new RowBlock(bitmap, blockPages & ~rest, count), visitor);
     }
+  }
+
+  /** Returns the first row. The selection must not be empty. */
+  int findFirstRow() {
+    int word = getFirstWord();
+    while (bitmap[word] == 0) {
+      word++;
+    }
+    return word * Long.SIZE + Long.numberOfTrailingZeros(bitmap[word]);
+  }
+
+  void removeDeletedRows(@Nullable DeletedRows deletedRows, int chunk) {
+    if (deletedRows != null) {
+      deletedRows.forEachRow(chunk, row -> bitmap[row / Long.SIZE] &= ~(1L << row));
+      dropEmptyPages();
+    }
+  }
+
+  void removeRowsBefore(int row) {
+    if (row == 0) {
+      return;
+    }
+    int page = row / PAGE_ROWS;
+    pages &= -1L << page;
+    Arrays.fill(bitmap, page * PAGE_WORDS, row / Long.SIZE, 0);
+    bitmap[row / Long.SIZE] &= -1L << row;
+    dropEmptyPages();
+  }
+
+  /**
+   * Removes and returns leading rows, at most {@code maxRows}. The block may be empty, and is valid
+   * until the selection next changes.
+   */
+  RowBlock takeBlock(BlockSplitter splitter, int maxRows) {
+    long blockPages = 0;
+    int count = 0;
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      int pageRows = countPageRows(Long.numberOfTrailingZeros(rest));
+      if (blockPages != 0 && count + pageRows > Math.min(maxRows, RowBlock.MAX_ROWS)) {
+        break;
+      }
+      count += pageRows;
+      blockPages |= Long.lowestOneBit(rest);
+    }
+    RowBlock block = new RowBlock(bitmap, blockPages, count);
+    int takenCount = Math.min(maxRows, splitter.countLeadingRows(block));
+    if (takenCount == count) {
+      pages &= ~blockPages;
+      return block;
+    }
+    int[] rows = block.listRows();
+    removeRowsBefore(rows[takenCount]);
+    return RowBlock.ofRows(Arrays.copyOf(rows, takenCount));
   }
 
   private int countPageRows(int page) {

@@ -2,35 +2,45 @@ package dev.skipline.engine.scan;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.storage.disk.DiskScheduler;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.segment.Segment;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /** Runs a storage node's scan requests. Thread-safe. */
 public final class ScanExecutor implements AutoCloseable {
   private static final int MAX_SMALL_REQUEST_CHUNKS = 64;
 
-  private final FairScheduler scheduler;
+  private final CpuScheduler scheduler;
   private final PrefetchPool prefetchPool = new PrefetchPool();
   private final int maxRequestCount;
   private final Set<ScanJob> activeJobs = ConcurrentHashMap.newKeySet();
 
+  /** The active jobs that have waited for the disk. They have a limit of their own. */
+  private final AtomicInteger coldJobCount = new AtomicInteger();
+
   public ScanExecutor(int coreCount) {
-    scheduler = new FairScheduler(coreCount);
-    maxRequestCount = 512 + 64 * coreCount;
+    this(new CpuScheduler(coreCount));
+  }
+
+  public ScanExecutor(CpuScheduler scheduler) {
+    this.scheduler = scheduler;
+    maxRequestCount = 512 + 64 * scheduler.getCoreCount();
   }
 
   /**
    * Scans each of {@code resultGroups} into a partial result of its own; limits apply per group.
-   * Cancelling the future stops the work within a chunk. The future fails with {@link
+   * Cancelling the future stops the work within a block of rows. The future fails with {@link
    * SegmentException} if a segment is at fault, and at once with INSUFFICIENT_RESOURCES if too many
    * requests are active.
    */
@@ -45,7 +55,7 @@ public final class ScanExecutor implements AutoCloseable {
     }
     // Large requests are refused first, so that they cannot lock out lookups.
     int limit = chunkCount <= MAX_SMALL_REQUEST_CHUNKS ? maxRequestCount : maxRequestCount / 2;
-    if (activeJobs.size() >= limit) {
+    if (activeJobs.size() - coldJobCount.get() >= limit) {
       return CompletableFuture.failedFuture(
           SqlException.of(
               SqlState.INSUFFICIENT_RESOURCES,
@@ -54,17 +64,40 @@ public final class ScanExecutor implements AutoCloseable {
     }
     CompletableFuture<ScanResult> result = new CompletableFuture<>();
     ChunkQueue chunks = new ChunkQueue(resultGroups, output, options);
-    SegmentSource source = new SegmentSource(segments, prefetchPool);
-    Prefetcher prefetcher = new Prefetcher(resultGroups, output, options.pruning(), source);
-    ScanJob job = new ScanJob(chunks, options.pruning(), source, prefetcher, scheduler, result);
+    SegmentSource source =
+        new SegmentSource(
+            segments,
+            prefetchPool,
+            new ScanContext(
+                options.pruning(),
+                options.memory(),
+                DiskScheduler.SHARED.openAccount(options.account())));
+    Prefetcher prefetcher = new Prefetcher(resultGroups, output, source);
+    ScanJob job = new ScanJob(chunks, source, prefetcher, scheduler, options.account(), result);
     activeJobs.add(job);
     var _ =
-        result.whenComplete((_, _) -> {
+        result.whenComplete((_, failure) -> {
           activeJobs.remove(job);
           chunks.discardRemaining();
+          if (failure != null) {
+            job.stopWorkers();
+          }
         });
-    job.startLane();
+    var _ = job.getFirstDiskWait().thenRun(() -> admitColdJob(job, result, limit));
+    job.startWorker();
     return result;
+  }
+
+  private void admitColdJob(ScanJob job, CompletableFuture<?> result, int limit) {
+    boolean isRefused = coldJobCount.incrementAndGet() > limit;
+    var _ = result.whenComplete((_, _) -> coldJobCount.decrementAndGet());
+    if (isRefused) {
+      job.abortScan(
+          SqlException.of(
+              SqlState.INSUFFICIENT_RESOURCES,
+              "storage node is overloaded: %d scans wait for its disk",
+              limit));
+    }
   }
 
   /** Fails the active requests. */
@@ -73,7 +106,6 @@ public final class ScanExecutor implements AutoCloseable {
     SqlException failure =
         new SqlException(SqlState.CLUSTER_UNAVAILABLE, "storage node is shutting down");
     activeJobs.forEach(job -> job.abortScan(failure));
-    scheduler.close();
     prefetchPool.close();
   }
 }

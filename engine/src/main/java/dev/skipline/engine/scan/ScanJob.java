@@ -3,13 +3,17 @@ package dev.skipline.engine.scan;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Filter;
+import dev.skipline.core.task.CpuScheduler;
+import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.io.DiskWaitListener;
+import dev.skipline.storage.segment.MembershipProbe;
 import dev.skipline.storage.segment.Segment;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.IdentityHashMap;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -18,63 +22,97 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One running request. It starts with one <i>lane</i>, a sequential task with its own buffers, and
- * adds lanes only while cores are idle and the remaining work outweighs the cost of merging.
+ * One running request. It starts with one <i>worker</i>, a sequential task with its own buffers,
+ * and adds workers only while cores are idle and the remaining work outweighs the cost of merging.
  */
 final class ScanJob {
-  private static final long MIN_LANE_NANOS = 20_000_000;
+  private static final long MIN_WORKER_NANOS = 20_000_000;
+
+  /** Each compiled filter may keep a decoded dictionary. */
+  private static final int MAX_COMPILED_FILTERS = 16;
 
   private final ChunkQueue chunks;
-  private final boolean pruning;
+  private final ScanContext context;
   private final SegmentSource segments;
   private final Prefetcher prefetcher;
-  private final FairScheduler scheduler;
+  private final CpuScheduler scheduler;
   private final CompletableFuture<ScanResult> result;
-  private final AtomicLong attainedNanos = new AtomicLong();
-  private final AtomicInteger laneCount = new AtomicInteger();
+  private final ResourceAccount account;
+  private final CompletableFuture<Boolean> firstDiskWait = new CompletableFuture<>();
+  private final AtomicLong elapsedNanos = new AtomicLong();
+  private final AtomicInteger workerCount = new AtomicInteger();
   private final AtomicReference<ScanStatistics> statistics =
       new AtomicReference<>(ScanStatistics.ZERO);
 
   ScanJob(
       ChunkQueue chunks,
-      boolean pruning,
       SegmentSource segments,
       Prefetcher prefetcher,
-      FairScheduler scheduler,
+      CpuScheduler scheduler,
+      ResourceAccount account,
       CompletableFuture<ScanResult> result) {
     this.chunks = chunks;
-    this.pruning = pruning;
+    context = segments.context();
     this.segments = segments;
     this.prefetcher = prefetcher;
     this.scheduler = scheduler;
+    this.account = account;
     this.result = result;
+  }
+
+  /** Returns a future that completes when a worker first misses the page cache. */
+  CompletableFuture<?> getFirstDiskWait() {
+    return firstDiskWait;
   }
 
   void abortScan(SqlException failure) {
     result.completeExceptionally(failure);
   }
 
-  void startLane() {
-    laneCount.incrementAndGet();
-    scheduler.submitTask(new Lane());
+  /** Interrupts the running workers of a failed request, and drops the waiting ones. */
+  void stopWorkers() {
+    context
+        .getCancellation()
+        .cancel(new SqlException(SqlState.QUERY_CANCELED, "the scan was canceled"));
+    scheduler.removeTasks(task -> task instanceof ScanWorker worker && worker.hasEnded());
   }
 
-  private final class Lane implements FairScheduler.Task {
-    private final ChunkReader reader = new ChunkReader(pruning);
+  void startWorker() {
+    workerCount.incrementAndGet();
+    scheduler.submitTask(new ScanWorker());
+  }
+
+  private final class ScanWorker implements CpuScheduler.Task, DiskWaitListener {
+    private final ChunkReader reader = new ChunkReader(context);
     private final RowSelection selection = new RowSelection();
-    private final Map<Filter, ChunkFilter> filters = new HashMap<>();
+    private final ReadForecast forecast = prefetcher.createForecast();
+
+    /** By identity, since a request holds equal filters once and hashing a key list is slow. */
+    private final IdentityHashMap<Filter, ChunkFilter> filters = new IdentityHashMap<>(4);
+
     private @Nullable ResultGroup group;
     private ResultGroup.@Nullable Assignment assignment;
     private ResultBuilder.@Nullable Collector collector;
 
-    @Override
-    public long getAttainedNanos() {
-      return attainedNanos.get();
+    boolean hasEnded() {
+      return result.isDone();
     }
 
     @Override
-    public void recordDiskWait() {
-      prefetcher.recordDiskWait();
+    public ResourceAccount getAccount() {
+      return account;
+    }
+
+    @Override
+    public void beginWait() {
+      firstDiskWait.complete(true);
+      prefetcher.recordDiskWait(assignment);
+      CpuScheduler.beginWait();
+    }
+
+    @Override
+    public void endWait() {
+      CpuScheduler.endWait();
     }
 
     @Override
@@ -84,18 +122,22 @@ final class ScanJob {
         if (result.isDone()) {
           return false;
         }
-        if (scanChunks(deadlineNanos)) {
+        if (ScopedValue.where(DiskWaitListener.CURRENT, this)
+            .call(() -> context.callBound(() -> scanChunks(deadlineNanos)))) {
           double remainingNanos =
-              attainedNanos.addAndGet(System.nanoTime() - startNanos) * chunks.getRemainingRatio();
-          if (remainingNanos / (laneCount.get() + 1) > MIN_LANE_NANOS
-              && scheduler.canAddTask(laneCount.get())) {
-            startLane();
+              elapsedNanos.addAndGet(System.nanoTime() - startNanos) * chunks.getRemainingRatio();
+          if (remainingNanos / (workerCount.get() + 1) > MIN_WORKER_NANOS
+              && scheduler.canAddTask(account, workerCount.get())) {
+            startWorker();
           }
-          return true;
+          return !result.isDone();
         }
+        reader.close();
         statistics.accumulateAndGet(reader.getStatistics(), ScanStatistics::plus);
-        if (laneCount.decrementAndGet() == 0) {
-          result.complete(chunks.buildResult(requireNonNull(statistics.get())));
+        if (workerCount.decrementAndGet() == 0) {
+          result.complete(
+              chunks.buildResult(
+                  requireNonNull(statistics.get()).withDiskUsage(context.getDisk().getUsage())));
         }
       } catch (RuntimeException | Error failure) {
         abortScan(SqlException.from(failure));
@@ -103,7 +145,7 @@ final class ScanJob {
       return false;
     }
 
-    /** Returns whether this lane still has a chunk. */
+    /** Returns whether this worker still has a chunk. */
     private boolean scanChunks(long deadlineNanos) {
       if (group == null) {
         assignment = chunks.takeChunk(null);
@@ -115,7 +157,8 @@ final class ScanJob {
         assignment =
             segments
                 .readSegment(
-                    first.scan().segment(), segment -> scanSegment(segment, first, deadlineNanos))
+                    first.scan().segment(),
+                    segment -> forecast.callBound(() -> scanSegment(segment, first, deadlineNanos)))
                 .orElse(null);
         if (assignment == null || !assignment.group().equals(first.group())) {
           leaveGroup(first.group());
@@ -131,11 +174,19 @@ final class ScanJob {
     private Optional<ResultGroup.Assignment> scanSegment(
         Segment segment, ResultGroup.Assignment first, long deadlineNanos) {
       ResultGroup.Assignment next = first;
+      MembershipProbe probe = new MembershipProbe(segment, first.scan().filter());
+      int probedScanIndex = first.scanIndex();
       do {
+        if (next.scanIndex() != probedScanIndex) {
+          probedScanIndex = next.scanIndex();
+          probe = new MembershipProbe(segment, next.scan().filter());
+        }
+        assignment = next;
+        forecast.expectProbe();
         prefetcher.awaitChunk(next);
         long pages =
-            pruning
-                ? ChunkFilter.probeMembershipFilters(next.scan().filter(), segment, next.chunk())
+            context.isPruningEnabled()
+                ? probe.findPages(next.chunk())
                 : ColumnChunk.getAllPages(segment.getRowCount(next.chunk()));
         if (pages != 0) {
           scanChunk(segment, next, pages);
@@ -152,18 +203,27 @@ final class ScanJob {
       if (collector == null) {
         collector = work.group().getBuilder().createCollector(reader);
       }
+      if (filters.size() > MAX_COMPILED_FILTERS) {
+        filters.clear();
+      }
       ChunkFilter filter =
           filters.computeIfAbsent(work.scan().filter(), key -> new ChunkFilter(key, reader));
       ChunkFilter bound = collector.findBoundFilter();
       reader.beginChunk(segment, work.chunk());
-      selection.selectPages(
-          filter.prunePages(bound == null ? pages : bound.prunePages(pages)), reader.getRowCount());
+      forecast.expectFilter(work.scan(), work.chunk(), reader.getRowCount(), pages);
+      long remainingPages = filter.prunePages(bound == null ? pages : bound.prunePages(pages));
+      forecast.narrowPages(remainingPages);
+      selection.selectPages(remainingPages, reader.getRowCount());
+      selection.removeRowsBefore(work.getFirstRow());
+      selection.removeDeletedRows(work.scan().deletedRows(), work.chunk());
       if (bound != null) {
         bound.retainMatches(selection);
       }
       filter.retainMatches(selection);
       if (!selection.isEmpty()) {
+        forecast.expectOutput(selection);
         collector.collectRows(work.scan().segment(), selection);
+        chunks.recordRemainder(work, selection);
       }
       reader.endChunk(0);
     }

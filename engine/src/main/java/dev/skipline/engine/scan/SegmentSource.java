@@ -2,11 +2,15 @@ package dev.skipline.engine.scan;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.task.TaskMemory;
+import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.io.DiskWaitListener;
 import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.segment.ReadPlan;
 import dev.skipline.storage.segment.Segment;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
@@ -16,10 +20,33 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
 
 /** Gives guarded access to a request's segments and attributes their failures. */
-record SegmentSource(Function<FileId, Segment> segments, PrefetchPool prefetchPool) {
+record SegmentSource(
+    Function<FileId, Segment> segments, PrefetchPool prefetchPool, ScanContext context) {
   private static final int MAX_PARALLEL_READS = 8;
 
-  record ChunkRows(FileId segmentId, int chunk, RowBlock rows) {}
+  record ChunkRows(FileId segmentId, int chunk, RowBlock rows) {
+    ReadPlan createPlan(int[] columnIds) {
+      BitSet chunks = new BitSet();
+      chunks.set(chunk);
+      long pages = 0;
+      int[] rowIndexes = rows.listRows();
+      for (int index = 0; index < rows.getCount(); index++) {
+        pages |= 1L << (rowIndexes[index] / ColumnChunk.PAGE_ROWS);
+      }
+      return new ReadPlan(columnIds, chunks, pages);
+    }
+  }
+
+  /** Runs {@code task} on another thread, as part of this request. */
+  CompletableFuture<?> startPrefetch(Runnable task, DiskWaitListener listener) {
+    return prefetchPool.startTask(
+        () ->
+            context.callBound(() -> {
+              task.run();
+              return true;
+            }),
+        listener);
+  }
 
   /** Runs {@code reader}. Its first wait for the disk starts to prefetch the rows that it reads. */
   void runWithPrefetch(Runnable reader, Collection<ChunkRows> chunks, List<Expression> outputs) {
@@ -33,7 +60,7 @@ record SegmentSource(Function<FileId, Segment> segments, PrefetchPool prefetchPo
             if (!hasStarted) {
               hasStarted = true;
               var _ =
-                  prefetchPool.startTask(
+                  startPrefetch(
                       () -> prefetchRows(chunks, ChunkPrefetcher.collectColumns(outputs.stream())),
                       () -> {});
             }
@@ -53,7 +80,32 @@ record SegmentSource(Function<FileId, Segment> segments, PrefetchPool prefetchPo
    */
   void prefetchRows(Collection<ChunkRows> chunks, Set<Expression.ColumnReference> columns) {
     Queue<Runnable> reads = new ConcurrentLinkedQueue<>();
-    chunks.forEach(chunk -> columns.forEach(column -> reads.add(() -> readRows(chunk, column))));
+    int[] columnIds = ChunkPrefetcher.listIds(columns);
+    // Small column chunks come first and whole, since adjacent ones share a read.
+    chunks.forEach(chunk ->
+        reads.add(() ->
+            readSegment(
+                chunk.segmentId,
+                segment -> {
+                  segment.prefetchColumns(chunk.createPlan(columnIds));
+                  return true;
+                })));
+    runConcurrently(reads);
+    chunks.forEach(chunk -> columns.forEach(column -> reads.add(() -> readColumn(chunk, column))));
+    runConcurrently(reads);
+  }
+
+  /** Runs {@code reader}, which evaluates {@code outputs} for the rows of {@code chunk}. */
+  <T> T readRows(ChunkRows chunk, List<Expression> outputs, Function<Segment, T> reader) {
+    return ScopedValue.where(
+            ReadPlan.CURRENT,
+            () ->
+                chunk.createPlan(
+                    ChunkPrefetcher.listIds(ChunkPrefetcher.collectColumns(outputs.stream()))))
+        .call(() -> readSegment(chunk.segmentId, reader));
+  }
+
+  private void runConcurrently(Queue<Runnable> reads) {
     Runnable drainReads =
         () -> {
           for (Runnable read = reads.poll(); read != null; read = reads.poll()) {
@@ -62,20 +114,29 @@ record SegmentSource(Function<FileId, Segment> segments, PrefetchPool prefetchPo
         };
     List<CompletableFuture<?>> tasks = new ArrayList<>();
     while (tasks.size() + 1 < Math.min(MAX_PARALLEL_READS, reads.size())) {
-      tasks.add(prefetchPool.startTask(drainReads, () -> {}));
+      tasks.add(startPrefetch(drainReads, () -> {}));
     }
     drainReads.run();
     tasks.forEach(PrefetchPool::awaitTask);
   }
 
-  private void readRows(ChunkRows chunk, Expression.ColumnReference column) {
+  private void readColumn(ChunkRows chunk, Expression.ColumnReference column) {
     var _ =
         readSegment(
             chunk.segmentId,
-            segment ->
-                segment
-                    .openColumn(chunk.chunk, column.column(), column.type())
-                    .readVector(chunk.rows.listRows(), chunk.rows.getCount()));
+            segment -> {
+              ColumnChunk values = segment.openColumn(chunk.chunk, column.column(), column.type());
+              new BlockSplitter(List.of(values::estimateTextBytes))
+                  .forEachPiece(
+                      chunk.rows,
+                      block -> {
+                        // The result is dropped at once, so it only has to fit.
+                        TaskMemory.chargeBuffer(
+                            values.estimateTextBytes(block.getFirstRow(), block.getLastRow() + 1));
+                        var _ = values.readVector(block.listRows(), block.getCount());
+                      });
+              return true;
+            });
   }
 
   <T> T readSegment(FileId id, Function<Segment, T> reader) {

@@ -1,15 +1,11 @@
 package dev.skipline.engine.scan;
 
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.filter.TimeBucket;
-import dev.skipline.core.type.DataType;
-import dev.skipline.core.type.Interval;
-import dev.skipline.core.type.Timestamps;
+import dev.skipline.core.filter.BucketWidthFinder;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.encoding.ColumnChunk;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,23 +13,11 @@ import org.jspecify.annotations.Nullable;
  * constant within evenly spaced buckets. The value of a code is the start of its bucket.
  */
 final class TimeCoder {
-  private static final long[] WIDTH_SECONDS = {86_400, 3600, 900, 300, 60, 5, 1};
-
-  /** How far around a chunk a width is verified, so that one verification serves many chunks. */
-  private static final long VERIFIED_MARGIN_MICROS = 400 * Timestamps.MICROS_PER_DAY;
-
-  private final Expression expression;
-  private final Expression.ColumnReference reference;
+  private final BucketWidthFinder widths;
   private final ColumnReader column;
-  private long verifiedMin = Long.MAX_VALUE;
-  private long verifiedMax = Long.MIN_VALUE;
-
-  /** The bucket width in microseconds over the verified range, or 0 if there is none. */
-  private long verifiedWidth;
 
   TimeCoder(Expression expression, Expression.ColumnReference reference, ColumnReader column) {
-    this.expression = expression;
-    this.reference = reference;
+    widths = new BucketWidthFinder(expression, reference);
     this.column = column;
   }
 
@@ -46,38 +30,16 @@ final class TimeCoder {
     }
     long min = extremes.values()[0];
     long max = extremes.values()[1];
-    if (min < verifiedMin || max > verifiedMax) {
-      verifiedMin = min - VERIFIED_MARGIN_MICROS;
-      verifiedMax = max + VERIFIED_MARGIN_MICROS;
-      verifiedWidth = findWidth();
-    }
-    if (verifiedWidth == 0) {
+    long width = widths.findWidth(min, max);
+    if (width == 0) {
       return null;
     }
-    long start = min - Math.floorMod(min, verifiedWidth);
-    long count = (max - start) / verifiedWidth + 1;
-    long oddFactor = verifiedWidth >> Long.numberOfTrailingZeros(verifiedWidth);
+    long start = min - Math.floorMod(min, width);
+    long count = (max - start) / width + 1;
+    long oddFactor = width >> Long.numberOfTrailingZeros(width);
     return count <= Math.min(maxCodeCount, (1 << 30) / oddFactor)
-        ? new Buckets(column, start, verifiedWidth, (int) count)
+        ? new Buckets(column, start, width, (int) count)
         : null;
-  }
-
-  private long findWidth() {
-    for (long seconds : WIDTH_SECONDS) {
-      Interval width = new Interval(0, 0, seconds * 1_000_000);
-      List<Expression> arguments =
-          List.of(
-              new Expression.Constant(width, DataType.INTERVAL),
-              reference,
-              new Expression.Constant(0L, reference.type()));
-      TimeBucket bucket =
-          TimeBucket.of(new Expression.Call("date_bin", arguments, reference.type()));
-      if (bucket != null
-          && bucket.rewrite(expression, reference, verifiedMin, verifiedMax) != null) {
-        return width.microseconds();
-      }
-    }
-    return 0;
   }
 
   private record Buckets(ColumnReader column, long start, long width, int count)

@@ -2,11 +2,12 @@ package dev.skipline.engine.scan;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.sort.RowSorter;
@@ -22,17 +23,22 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the first N rows of an order. Lanes share one sorter that holds only sort keys and row
+ * Finds the first N rows of an order. Workers share one sorter that holds only sort keys and row
  * locations; its N-th row is a filter on later chunks, and the other columns are read at the end
  * for the N rows alone.
  */
 final class TopRowsBuilder implements ResultBuilder {
   private static final int MAX_BOUND_KEYS = 2;
 
+  /**
+   * Larger results stay in the pieces and the order in which they were read, which saves a copy.
+   */
+  private static final long MAX_CONCATENATED_BYTES = 8 << 20;
+
   private record VisitedChunk(FileId segmentId, int chunk, long readPages) {}
 
   private final ScanOutput.Rows output;
-  private final MemoryBudget memory;
+  private final MemoryReservation rowMemory;
   private final List<Expression> keys = new ArrayList<>();
   private final List<VisitedChunk> visitedChunks = new ArrayList<>();
 
@@ -41,7 +47,7 @@ final class TopRowsBuilder implements ResultBuilder {
 
   TopRowsBuilder(ScanOutput.Rows output, MemoryBudget memory) {
     this.output = output;
-    this.memory = memory;
+    rowMemory = new MemoryReservation(memory);
     List<SortKey> order = new ArrayList<>();
     for (SortKey key : output.order()) {
       order.add(new SortKey(keys.size(), key.descending(), key.nullsFirst()));
@@ -62,13 +68,13 @@ final class TopRowsBuilder implements ResultBuilder {
     try (sorter) {
       List<Batch> batches = new ArrayList<>();
       for (Batch sorted : sorter.buildBatches()) {
-        batches.add(materializeRows(sorted, reader, segments));
+        batches.addAll(materializeRows(sorted, reader, segments));
       }
       return batches;
     }
   }
 
-  private Batch materializeRows(Batch sorted, ChunkReader reader, SegmentSource segments) {
+  private List<Batch> materializeRows(Batch sorted, ChunkReader reader, SegmentSource segments) {
     long[] unsortedLocations = Vectors.toSortKeys(sorted.getColumn(keys.size()));
     int[] storageOrder =
         RowSorter.sortRows(sorted, List.of(new SortKey(keys.size(), false, false)));
@@ -82,6 +88,7 @@ final class TopRowsBuilder implements ResultBuilder {
       resultOrder[storageOrder[i]] = i;
     }
     List<ChunkExpression> columns = ChunkExpression.compileAll(output.columns(), reader);
+    BlockSplitter splitter = BlockSplitter.forExpressions(columns);
     List<Batch> pieces = new ArrayList<>();
     Map<Integer, SegmentSource.ChunkRows> chunks = new LinkedHashMap<>();
     rowsByChunk.forEach((index, rows) -> {
@@ -93,23 +100,34 @@ final class TopRowsBuilder implements ResultBuilder {
     });
     Runnable readChunks =
         () ->
-            chunks.forEach((index, chunk) -> {
-              Batch piece =
-                  segments.readSegment(
-                      chunk.segmentId(),
-                      segment -> {
-                        reader.beginChunk(segment, chunk.chunk());
-                        List<Vector> vectors = new ArrayList<>(columns.size());
-                        columns.forEach(column -> vectors.add(column.readVector(chunk.rows())));
-                        reader.endChunk(visitedChunks.get(index).readPages);
-                        return new Batch(chunk.rows().getCount(), vectors);
-                      });
-              memory.reserveBytes(piece.estimateBytes());
-              pieces.add(piece);
-            });
+            chunks.forEach((index, chunk) ->
+                segments.readRows(
+                    chunk,
+                    output.columns(),
+                    segment -> {
+                      reader.beginChunk(segment, chunk.chunk());
+                      splitter.forEachPiece(
+                          chunk.rows(), block -> pieces.add(readPiece(columns, block)));
+                      reader.endChunk(visitedChunks.get(index).readPages);
+                      return true;
+                    }));
     segments.runWithPrefetch(readChunks, chunks.values(), output.columns());
-    return Vectors.concatenateBatches(Vectors.getTypes(output.columns()), pieces)
-        .selectRows(resultOrder, resultOrder.length);
+    if (pieces.stream().mapToLong(piece -> piece.estimateCopyBytes(0, piece.rowCount())).sum()
+        > MAX_CONCATENATED_BYTES) {
+      return pieces;
+    }
+    return List.of(
+        Vectors.concatenateBatches(Vectors.getTypes(output.columns()), pieces)
+            .selectRows(resultOrder, resultOrder.length));
+  }
+
+  private Batch readPiece(List<ChunkExpression> columns, RowBlock block) {
+    List<Vector> vectors = new ArrayList<>(columns.size());
+    for (ChunkExpression column : columns) {
+      vectors.add(Vectors.compactText(column.readVector(block)));
+      rowMemory.addBytes(vectors.getLast().estimateBytes());
+    }
+    return new Batch(block.getCount(), vectors);
   }
 
   private synchronized @Nullable Batch findLastRow() {
@@ -132,10 +150,12 @@ final class TopRowsBuilder implements ResultBuilder {
   private final class KeyCollector implements Collector {
     private final ChunkReader reader;
     private final List<ChunkExpression> keyExpressions;
+    private final BlockSplitter splitter;
 
     KeyCollector(ChunkReader reader) {
       this.reader = reader;
       keyExpressions = ChunkExpression.compileAll(keys, reader);
+      splitter = BlockSplitter.forExpressions(keyExpressions);
     }
 
     @Override
@@ -178,7 +198,7 @@ final class TopRowsBuilder implements ResultBuilder {
         RowSelection sample = selection.getScratch();
         sample.copyFrom(selection);
         sample.retainPattern(pattern);
-        sample.forEachBlock(block -> collectBlock(index, block));
+        sample.forEachBlock(splitter, block -> collectBlock(index, block));
         selection.retainPattern(~pattern);
         ChunkFilter bound = findBoundFilter();
         if (bound != null) {
@@ -186,7 +206,7 @@ final class TopRowsBuilder implements ResultBuilder {
           bound.retainMatches(selection);
         }
       }
-      selection.forEachBlock(block -> collectBlock(index, block));
+      selection.forEachBlock(splitter, block -> collectBlock(index, block));
       setVisitedChunk(index, new VisitedChunk(segmentId, reader.getChunk(), reader.getReadPages()));
     }
 

@@ -2,7 +2,7 @@ package dev.skipline.engine.scan;
 
 /**
  * Finds large subsets of a chunk's rows that have one key code, without decoding the key. Such a
- * subset is aggregated in SIMD lanes and counted from its bitmap.
+ * subset is aggregated in SIMD workers and counted from its bitmap.
  */
 final class UniformSubsets {
   /** Smaller subsets do not repay the cost of merging their states. */

@@ -23,7 +23,8 @@ public final class RowComparator {
     return 0;
   }
 
-  static int compareValues(Vector left, int leftRow, Vector right, int rightRow, SortKey key) {
+  public static int compareValues(
+      Vector left, int leftRow, Vector right, int rightRow, SortKey key) {
     boolean isLeftNull = left.isNull(leftRow);
     if (isLeftNull != right.isNull(rightRow)) {
       return isLeftNull == key.nullsFirst() ? -1 : 1;

@@ -1,5 +1,6 @@
 package dev.skipline.engine.sort;
 
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
@@ -49,6 +50,7 @@ public final class RowSorter {
     }
     RowSorter sorter = new RowSorter(batch.rowCount());
     for (SortKey key : order.reversed()) {
+      Cancellation.checkCurrent();
       sorter.addKey(batch.getColumn(key.column()), key);
     }
     sorter.sortWords();
@@ -112,6 +114,7 @@ public final class RowSorter {
       int passCount = Math.ceilDiv(usedBits - indexBits, Math.min(MAX_DIGIT_BITS, indexBits));
       int digitBits = Math.ceilDiv(usedBits - indexBits, passCount);
       for (int shift = indexBits; shift < usedBits; shift += digitBits) {
+        Cancellation.checkCurrent();
         sortByDigit(words, buffer, shift, digitBits);
         long[] sorted = buffer;
         buffer = words;

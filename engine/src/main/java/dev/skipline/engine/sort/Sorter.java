@@ -1,12 +1,13 @@
 package dev.skipline.engine.sort;
 
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.memory.MemoryBudget;
-import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -84,6 +85,7 @@ public final class Sorter implements AutoCloseable {
     int resultRows = (int) Math.min(limit, rows.length);
     List<Batch> result = new ArrayList<>();
     for (int from = 0; from < resultRows; from += Vectors.MAX_OUTPUT_ROWS) {
+      Cancellation.checkCurrent();
       int count = Math.min(resultRows - from, Vectors.MAX_OUTPUT_ROWS);
       result.add(
           Vectors.compactText(all.selectRows(Arrays.copyOfRange(rows, from, from + count), count)));

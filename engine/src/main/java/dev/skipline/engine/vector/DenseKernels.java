@@ -103,15 +103,16 @@ public final class DenseKernels {
     }
   }
 
+  /** Replaces NULLs by -0.0, which leaves every sum unchanged. */
   public static void zeroNulls(double[] values, boolean[] nulls, int count, double[] output) {
     int i = 0;
     for (; i <= count - LONG_LANES; i += LONG_LANES) {
       DoubleVector.fromArray(DOUBLES, values, i)
-          .blend(0.0, VectorMask.fromArray(DOUBLES, nulls, i))
+          .blend(-0.0, VectorMask.fromArray(DOUBLES, nulls, i))
           .intoArray(output, i);
     }
     for (; i < count; i++) {
-      output[i] = nulls[i] ? 0 : values[i];
+      output[i] = nulls[i] ? -0.0 : values[i];
     }
   }
 
@@ -125,6 +126,15 @@ public final class DenseKernels {
     }
     for (; i < count; i++) {
       bits |= (nulls != null && nulls[from + i] ? 0 : values[from + i]) << i;
+    }
+    return bits;
+  }
+
+  /** Returns {@code flags[from..from + 64)} as bits. */
+  public static long packFlags(boolean[] flags, int from) {
+    long bits = 0;
+    for (int bit = 0; bit < Long.SIZE; bit += BYTE_LANES) {
+      bits |= VectorMask.fromArray(BYTES, flags, from + bit).toLong() << bit;
     }
     return bits;
   }
@@ -291,14 +301,17 @@ public final class DenseKernels {
     }
   }
 
-  /** The SIMD form of {@link SortKeys#fromDouble}. */
-  public static void convertToSortKeys(double[] values, int count, long[] keys) {
+  /** The SIMD form of {@link SortKeys#fromDouble} and {@link SortKeys#fromDoubleWithSignedZero}. */
+  public static void convertToSortKeys(
+      double[] values, int count, boolean keepsSignedZero, long[] keys) {
+    // Adding 0.0 turns -0.0 into 0.0, and adding -0.0 changes no value.
+    double zero = keepsSignedZero ? -0.0 : 0.0;
     int i = 0;
     for (; i <= count - LONG_LANES; i += LONG_LANES) {
       DoubleVector value = DoubleVector.fromArray(DOUBLES, values, i);
       LongVector bits =
           value
-              .add(0.0)
+              .add(zero)
               .blend(Double.NaN, value.compare(VectorOperators.NE, value))
               .reinterpretAsLongs();
       bits.lanewise(
@@ -306,7 +319,7 @@ public final class DenseKernels {
           .intoArray(keys, i);
     }
     for (; i < count; i++) {
-      keys[i] = SortKeys.fromDouble(values[i]);
+      keys[i] = SortKeys.fromDoubleWithSignedZero(values[i] + zero);
     }
   }
 }

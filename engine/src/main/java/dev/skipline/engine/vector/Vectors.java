@@ -7,9 +7,9 @@ import dev.skipline.core.type.SortKeys;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.storage.io.LittleEndian;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,16 +31,25 @@ public final class Vectors {
 
   /** Returns the sort keys of a LONG or DOUBLE vector. The caller must not modify them. */
   public static long[] toSortKeys(Vector vector) {
+    return convertToSortKeys(vector, false);
+  }
+
+  /** Like {@link #toSortKeys}, but -0.0 precedes 0.0, so that {@link #fromSortKeys} restores it. */
+  public static long[] toReversibleSortKeys(Vector vector) {
+    return convertToSortKeys(vector, true);
+  }
+
+  private static long[] convertToSortKeys(Vector vector, boolean keepsSignedZero) {
     if (vector instanceof LongVector longs) {
       return longs.values();
     }
     double[] values = ((DoubleVector) vector).values();
     long[] keys = new long[vector.size()];
-    DenseKernels.convertToSortKeys(values, keys.length, keys);
+    DenseKernels.convertToSortKeys(values, keys.length, keepsSignedZero, keys);
     return keys;
   }
 
-  /** The inverse of {@link #toSortKeys}; the result may share {@code keys}. */
+  /** The inverse of {@link #toReversibleSortKeys}; the result may share {@code keys}. */
   public static Vector fromSortKeys(
       DataType type, int size, long[] keys, boolean @Nullable [] nulls) {
     if (type.getRepresentation() == Representation.LONG) {
@@ -51,6 +60,13 @@ public final class Vectors {
       values[row] = SortKeys.toDouble(keys[row]);
     }
     return new DoubleVector(size, values, nulls);
+  }
+
+  /** Whether {@code row} holds 0.0 or -0.0, which a sort key or a synopsis does not tell apart. */
+  public static boolean isFloatingPointZero(Vector vector, int row) {
+    return vector instanceof DoubleVector doubles
+        && !doubles.isNull(row)
+        && doubles.values()[row] == 0;
   }
 
   public static List<DataType> getTypes(List<? extends Expression> expressions) {
@@ -187,12 +203,33 @@ public final class Vectors {
     }
     List<Vector> columns = new ArrayList<>(types.size());
     for (int column = 0; column < types.size(); column++) {
-      VectorBuilder builder = new VectorBuilder(types.get(column), rowCount);
-      for (Batch batch : batches) {
-        builder.appendVector(batch.getColumn(column));
-      }
-      columns.add(builder.build());
+      int index = column;
+      columns.add(
+          VectorConcatenation.concatenateVectors(
+              types.get(column),
+              batches.stream()
+                  .filter(batch -> batch.rowCount() > 0)
+                  .map(batch -> batch.getColumn(index))
+                  .toList(),
+              rowCount));
     }
     return new Batch(rowCount, columns);
+  }
+
+  /** Returns the {@code rows} of a nonempty vector, and NULL for each negative index. */
+  public static Vector selectRowsOrNull(Vector values, int[] rows) {
+    int[] indexes = new int[rows.length];
+    boolean[] nulls = new boolean[rows.length];
+    for (int i = 0; i < rows.length; i++) {
+      indexes[i] = Math.max(0, rows[i]);
+      nulls[i] = rows[i] < 0 || values.isNull(indexes[i]);
+    }
+    return switch (values.selectRows(indexes, rows.length)) {
+      case LongVector longs -> new LongVector(rows.length, longs.values(), nulls);
+      case DoubleVector doubles -> new DoubleVector(rows.length, doubles.values(), nulls);
+      case TextVector text ->
+          new TextVector(rows.length, text.bytes(), text.starts(), text.ends(), nulls);
+      case ObjectVector objects -> objects.shareValues(rows.length, nulls);
+    };
   }
 }

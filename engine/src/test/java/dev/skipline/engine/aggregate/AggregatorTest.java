@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.TestRows;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOutput;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigDecimal;
@@ -181,7 +181,8 @@ class AggregatorTest {
         .containsExactly(0);
     assertThat(AggregateStates.findStateColumns(createDistinct("count", value), stored)).isNull();
     assertThat(AggregateStates.findStateColumns(createAggregate("max", value), stored)).isNull();
-    assertThat(AggregateStates.isStorable(createDistinct("count", value))).isFalse();
+    assertThat(AggregateStates.isCompact(createDistinct("count", value))).isFalse();
+    assertThat(AggregateStates.isStorable(createAggregate("array_agg", value))).isFalse();
   }
 
   /** The sizes cross the thresholds of partitioned merging and of each way to remove duplicates. */

@@ -45,7 +45,8 @@ class TruncatedPartialsTest {
                       LongVector.of(counts)));
           TruncatedPartials.truncatePartials(List.of(partial), ranking).forEach(merger::addPartial);
         }
-        var candidates = TruncatedPartials.findCandidates(merger.buildPartialBatches(), ranking);
+        var candidates =
+            TruncatedPartials.findCandidates(merger.buildPartialBatches(), ranking).orElse(null);
         if (candidates != null) {
           assertCandidates(candidates, totals, ranking.limit(), seed);
           countsByCompleteness[candidates.isComplete() ? 1 : 0] += candidates.isTruncated() ? 1 : 0;

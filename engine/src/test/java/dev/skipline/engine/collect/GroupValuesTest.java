@@ -2,14 +2,14 @@ package dev.skipline.engine.collect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.TestRows;
-import dev.skipline.engine.memory.MemoryBudget;
-import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
 import java.util.Arrays;

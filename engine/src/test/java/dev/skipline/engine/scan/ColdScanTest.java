@@ -3,38 +3,54 @@ package dev.skipline.engine.scan;
 import static dev.skipline.engine.TestExpressions.createAggregate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.ScanResult;
+import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.engine.plan.SortKey;
+import dev.skipline.storage.disk.DiskAccount;
+import dev.skipline.storage.disk.DiskScheduler;
+import dev.skipline.storage.disk.DiskUsage;
+import dev.skipline.storage.disk.MemoryStatus;
+import dev.skipline.storage.disk.ProbationQueue;
+import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.io.DiskWaitListener;
+import dev.skipline.storage.io.DurableFiles;
+import dev.skipline.storage.io.WrittenFiles;
 import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.segment.ReadPlan;
 import dev.skipline.storage.segment.Segment;
 import dev.skipline.storage.segment.SegmentWriter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -49,6 +65,7 @@ class ColdScanTest {
   private static final int CHUNK_COUNT = 20;
   private static final int CHUNK_ROWS = 32_768;
   private static final int BLOCK_BYTES = 4096;
+  private static final long MAX_METADATA_READS = 6;
   private static final Column SEQUENCE = new Column(0, "sequence", DataType.BIGINT);
   private static final Column AMOUNT = new Column(1, "amount", DataType.BIGINT);
   private static final Column LABEL = new Column(2, "label", DataType.TEXT);
@@ -104,6 +121,7 @@ class ColdScanTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lookupReadsFewBlocksPerColumn(boolean isOrdered) throws IOException {
+    long earlierReadCount = countQueryReads();
     Batch result =
         scanSegment(
             new Filter.InDomain(
@@ -117,7 +135,9 @@ class ColdScanTest {
       assertThat(result.getColumn(column.id()).getValue(0))
           .isEqualTo(chunks.get(7).getColumn(column.id()).getValue(5000));
     }
-    assertThat(countCachedBytes()).isLessThan(Files.size(path) / 10);
+    // The page filters of all chunks take 12 bits per row, and are read in blocks of 32 KiB.
+    assertThat(countCachedBytes()).isLessThan(Files.size(path) / 8);
+    assertThat(countQueryReads() - earlierReadCount).isBetween(1L, 2L * CHUNK_COUNT);
   }
 
   @Test
@@ -126,7 +146,11 @@ class ColdScanTest {
       BitSet allChunks = new BitSet();
       allChunks.set(0, CHUNK_COUNT);
       for (Column column : List.of(LABEL, LAST, IDENTIFIER)) {
-        assertThat(countDiskWaits(() -> segment.prefetchColumn(column.id(), allChunks))).isOne();
+        assertThat(
+                countDiskWaits(() ->
+                    segment.prefetchColumns(
+                        new ReadPlan(new int[] {column.id()}, allChunks, ReadPlan.ALL_PAGES))))
+            .isOne();
         assertThat(countDiskWaits(() -> readColumn(segment, column))).as(column.name()).isZero();
       }
       assertThat(countDiskWaits(() -> readColumn(segment, AMOUNT))).isPositive();
@@ -153,18 +177,176 @@ class ColdScanTest {
     }
   }
 
+  @Test
+  void scanReadsItsColumnsInFewLargeReads() throws IOException {
+    try (Segment segment = Segment.open(path);
+        ScanExecutor executor = new ScanExecutor(1)) {
+      ScanStatistics statistics = startDenseScan(executor, segment).join().statistics();
+      DiskUsage disk = statistics.disk();
+      assertThat(disk.byteCount())
+          .isBetween(statistics.bytesRead() * 9 / 10, statistics.bytesRead() * 12 / 10);
+      assertThat(disk.byteCount() / disk.readCount()).isGreaterThan(128 << 10);
+      assertThat(disk.waitNanos()).isPositive();
+      assertThat(countCachedBytes()).isCloseTo(disk.byteCount(), withinPercentage(3));
+      assertThat(startDenseScan(executor, segment).join().statistics().disk())
+          .isEqualTo(DiskUsage.ZERO);
+    }
+  }
+
+  @Test
+  void laterChunkIsPrefetchedWithItsSharedDictionary() throws IOException {
+    try (Segment segment = Segment.open(path)) {
+      BitSet chunk = new BitSet();
+      chunk.set(5);
+      segment.prefetchColumns(new ReadPlan(new int[] {LABEL.id()}, chunk, ReadPlan.ALL_PAGES));
+      // The codes of one chunk, a dictionary of 3,000 labels, and the metadata.
+      assertThat(countCachedBytes()).isLessThan(CHUNK_ROWS * 12 / Byte.SIZE + 48_000 + 40_000);
+      assertThat(
+              countDiskWaits(
+                  () -> segment.openColumn(5, LABEL.id(), DataType.TEXT).readVector(0, CHUNK_ROWS)))
+          .isZero();
+    }
+  }
+
+  @Test
+  void wholeRowTakesAtMostOneReadPerColumn() throws Exception {
+    SplittableRandom random = new SplittableRandom(2);
+    List<Column> columns =
+        IntStream.range(0, 64).mapToObj(id -> new Column(id, "c" + id, DataType.TEXT)).toList();
+    Batch chunk =
+        new Batch(
+            CHUNK_ROWS,
+            columns.stream()
+                .map(_ -> {
+                  VectorBuilder values = new VectorBuilder(DataType.TEXT, CHUNK_ROWS);
+                  random
+                      .ints(CHUNK_ROWS, 0, 3000)
+                      .forEach(value -> values.appendValue("v" + value));
+                  return values.build();
+                })
+                .toList());
+    SegmentWriter.writeSegment(path, columns, Collections.nCopies(4, chunk));
+    runDd("oflag=nocache", "count=0");
+    try (Segment segment = Segment.open(path);
+        ScanExecutor executor = new ScanExecutor(1)) {
+      ScanResult result =
+          executor
+              .submitScan(
+                  List.of(
+                      List.of(
+                          new SegmentScan(
+                              new FileId(1, 0), new int[] {1}, Filter.ALL, 20_000, null))),
+                  new ScanOutput.Rows(
+                      columns.stream().<Expression>map(Column::toReference).toList(), List.of(), 1),
+                  new ScanOptions(true, 1 << 20, new MemoryBudget("test", 1 << 30, null)),
+                  _ -> segment)
+              .join();
+      assertThat(result.partials().getFirst().getFirst().getColumn(63).getValue(0))
+          .isEqualTo(chunk.getColumn(63).getValue(20_000));
+      assertThat(result.statistics().disk().readCount())
+          .isBetween(1L, columns.size() + MAX_METADATA_READS);
+    }
+  }
+
+  @Test
+  void scatteredLookupsFillAColumnInFewReads() throws IOException {
+    DiskAccount account = new DiskScheduler().getMaintenanceAccount();
+    SplittableRandom random = new SplittableRandom(3);
+    try (Segment segment = Segment.open(path)) {
+      for (int lookup = 0; lookup < 5000; lookup++) {
+        int[] rows = {random.nextInt(CHUNK_ROWS)};
+        ColumnChunk column =
+            segment.openColumn(random.nextInt(CHUNK_COUNT), IDENTIFIER.id(), DataType.BIGINT);
+        account.callBound(() -> segment.readGuarded(() -> column.readVector(rows, 1)));
+      }
+    }
+    int blockCount = CHUNK_COUNT * CHUNK_ROWS * 50 / Byte.SIZE / BLOCK_BYTES;
+    assertThat(account.getUsage().readCount()).isLessThan(blockCount / 5);
+  }
+
+  @Test
+  void writtenFileKeepsOnlyWhatWasReadWhenMemoryIsShort() throws IOException {
+    // Writes of one block keep the kernel from caching the file in larger units.
+    byte[] content = Files.readAllBytes(path);
+    path = directory.resolve("written");
+    try (OutputStream output = Files.newOutputStream(path)) {
+      for (int offset = 0; offset < content.length; offset += BLOCK_BYTES) {
+        output.write(content, offset, Math.min(BLOCK_BYTES, content.length - offset));
+      }
+    }
+    DurableFiles.syncPath(path);
+    try (Segment segment = Segment.open(path)) {
+      readColumn(segment, AMOUNT);
+      for (boolean isShort : List.of(false, true)) {
+        WrittenFiles.putOnProbation(
+            path,
+            content.length,
+            new ProbationQueue(() -> new MemoryStatus(0, isShort), Duration.ZERO));
+        assertThat(countCachedBytes() < content.length / 4).isEqualTo(isShort);
+      }
+      assertThat(countCachedBytes()).isGreaterThan(CHUNK_COUNT * CHUNK_ROWS * 12L / Byte.SIZE);
+    }
+  }
+
+  @Test
+  void concurrentScansShareTheirReads() throws IOException {
+    try (Segment segment = Segment.open(path);
+        ScanExecutor executor = new ScanExecutor(4)) {
+      List<CompletableFuture<ScanResult>> scans =
+          IntStream.range(0, 8).mapToObj(_ -> startDenseScan(executor, segment)).toList();
+      long byteCount =
+          scans.stream().mapToLong(scan -> scan.join().statistics().disk().byteCount()).sum();
+      assertThat(countCachedBytes()).isCloseTo(byteCount, withinPercentage(3));
+    }
+  }
+
+  @Test
+  void backgroundReadsLeaveThePageCacheAndCanBeRepeated() throws IOException {
+    DiskScheduler disk = new DiskScheduler();
+    disk.setProbationQueue(
+        new ProbationQueue(() -> new MemoryStatus(4 << 20, true), Duration.ZERO));
+    try (Segment segment = Segment.open(path)) {
+      readColumn(segment, AMOUNT);
+      long hotBytes = countCachedBytes();
+      disk.getMaintenanceAccount()
+          .callBound(() -> {
+            readColumn(segment, IDENTIFIER);
+            return true;
+          });
+      assertThat(disk.getMaintenanceAccount().getUsage().byteCount()).isGreaterThan(4_000_000);
+      assertThat(countCachedBytes()).isBetween(hotBytes, hotBytes + (600 << 10));
+      assertThat(countDiskWaits(() -> readColumn(segment, AMOUNT))).isZero();
+      Vector values =
+          segment.readGuarded(() ->
+              segment.openColumn(3, IDENTIFIER.id(), DataType.BIGINT).readVector(0, CHUNK_ROWS));
+      assertThat(((LongVector) values).values())
+          .isEqualTo(((LongVector) chunks.get(3).getColumn(IDENTIFIER.id())).values());
+    }
+  }
+
+  private static CompletableFuture<ScanResult> startDenseScan(
+      ScanExecutor executor, Segment segment) {
+    return startScan(
+        executor,
+        segment,
+        new Filter.InDomain(AMOUNT.toReference(), LongDomain.ofRange(0, 999)),
+        new ScanOutput.Groups(
+            List.of(LABEL.toReference()),
+            List.of(createAggregate("sum", IDENTIFIER.toReference()))));
+  }
+
+  private static CompletableFuture<ScanResult> startScan(
+      ScanExecutor executor, Segment segment, Filter filter, ScanOutput output) {
+    SegmentScan scan =
+        new SegmentScan(new FileId(1, 0), IntStream.range(0, CHUNK_COUNT).toArray(), filter);
+    ScanOptions options = new ScanOptions(true, 1 << 20, new MemoryBudget("test", 1 << 30, null));
+    return executor.submitScan(List.of(List.of(scan)), output, options, _ -> segment);
+  }
+
   private Batch scanSegment(Filter filter, ScanOutput output) throws IOException {
     try (Segment segment = Segment.open(path);
         ScanExecutor executor = new ScanExecutor(1)) {
-      SegmentScan scan =
-          new SegmentScan(new FileId(1, 0), IntStream.range(0, CHUNK_COUNT).toArray(), filter);
-      ScanOptions options = new ScanOptions(true, 1 << 20, new MemoryBudget("test", 1 << 30, null));
-      return executor
-          .submitScan(List.of(List.of(scan)), output, options, _ -> segment)
-          .join()
-          .partials()
-          .getFirst()
-          .getFirst();
+      return startScan(executor, segment, filter, output).join().partials().getFirst().getFirst();
     }
   }
 
@@ -181,6 +363,10 @@ class ColdScanTest {
     AtomicInteger waitCount = new AtomicInteger();
     ScopedValue.where(DiskWaitListener.CURRENT, waitCount::incrementAndGet).run(reader);
     return waitCount.get();
+  }
+
+  private static long countQueryReads() {
+    return DiskScheduler.SHARED.getUsage(DiskScheduler.Purpose.QUERY).readCount();
   }
 
   private long countCachedBytes() throws IOException {

@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.filter.FilterTranslator;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
@@ -20,6 +22,7 @@ import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.segment.Segment;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -113,6 +116,7 @@ class RandomScanTest extends ScanFixture {
         Batch matching = filterRows(Vectors.concatenateBatches(TYPES, chunks), predicate);
         checkGroups(random, predicate, matching);
         checkRows(random, predicate, matching);
+        checkGroupScanner(new Random(31L * seed + query), predicate, matching);
       }
     }
   }
@@ -126,6 +130,37 @@ class RandomScanTest extends ScanFixture {
     expected.addInput(matching::getColumn, matching.rowCount());
     assertSameRows(
         mergeGroups(output, scanAll(predicate, output, random.nextInt(4) > 0)),
+        TestRows.listRows(expected.buildFinalBatches()),
+        output + " where " + predicate);
+  }
+
+  /** Up to 20 keys, which can need more than one word, and a size that may flush the groups. */
+  private void checkGroupScanner(Random random, Expression predicate, Batch matching) {
+    ScanOutput.Groups output =
+        new ScanOutput.Groups(
+            Stream.generate(() -> generateValue(random))
+                .limit(pickElement(random, List.of(0, 1, 2, 3, 6, 20)))
+                .toList(),
+            Stream.generate(() -> generateAggregate(random)).limit(random.nextInt(8)).toList());
+    Aggregator actual = new Aggregator(output, TestRows.createBudget());
+    MemoryBudget memory = TestRows.createBudget();
+    try (GroupScanner scanner =
+        new GroupScanner(
+            output,
+            random.nextBoolean() ? 50_000 : 1 << 30,
+            memory,
+            partials -> partials.forEach(actual::mergePartial))) {
+      for (Segment segment : segments.values()) {
+        scanner.addSegment(
+            segment, FilterTranslator.translate(predicate), DeletedRows.NONE, () -> {});
+      }
+      scanner.flushGroups();
+    }
+    assertThat(memory.getReservedBytes()).isZero();
+    Aggregator expected = new Aggregator(output, TestRows.createBudget());
+    expected.addInput(matching::getColumn, matching.rowCount());
+    assertSameRows(
+        TestRows.listRows(actual.buildFinalBatches()),
         TestRows.listRows(expected.buildFinalBatches()),
         output + " where " + predicate);
   }

@@ -5,16 +5,15 @@ import static dev.skipline.engine.TestExpressions.createCall;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.TestRows;
 import dev.skipline.engine.aggregate.PartialMerger;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
@@ -22,6 +21,7 @@ import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.engine.plan.SortKey;
+import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.segment.Segment;
@@ -167,7 +167,7 @@ class ScanExecutorTest extends ScanFixture {
   }
 
   @Test
-  void parallelLanesCountEveryChunkOnce() throws IOException {
+  void parallelWorkersCountEveryChunkOnce() throws IOException {
     addSequence();
     ScanOutput.Groups output =
         new ScanOutput.Groups(
@@ -222,19 +222,28 @@ class ScanExecutorTest extends ScanFixture {
   }
 
   @Test
-  void rowScanStopsAfterLeadingChunksAtByteLimit() throws IOException {
+  void rowScanStopsWithinChunkAtByteLimitAndResumes() throws IOException {
     addSequence();
-    ScanOutput output = new ScanOutput.Rows(List.of(NUMBER), List.of(), ScanOutput.NO_LIMIT);
-    ScanResult result =
-        executor
-            .submitScan(
-                List.of(listScans(Expression.TRUE)),
-                output,
-                new ScanOptions(true, 50_000, TestRows.createBudget()),
-                segments::get)
-            .join();
-    assertThat(result.completedChunks()).isEqualTo(1);
-    assertSameRows(listRows(result), TestRows.listRows(chunks.subList(0, 1)), "leading chunks");
+    ScanOutput output =
+        new ScanOutput.Rows(Collections.nCopies(500, NUMBER), List.of(), ScanOutput.NO_LIMIT);
+    SegmentScan whole = listScans(Expression.TRUE).getFirst();
+    List<Object> numbers = new ArrayList<>();
+    for (int firstRow = 0; firstRow >= 0; ) {
+      ScanResult result =
+          executor
+              .submitScan(
+                  List.of(List.of(whole.selectChunks(new int[] {0}, firstRow))),
+                  output,
+                  new ScanOptions(true, 1 << 20, TestRows.createBudget()),
+                  segments::get)
+              .join();
+      List<Batch> page = result.partials().getFirst();
+      assertThat(Batch.sumBytes(page)).isLessThan(5 << 20);
+      assertThat(result.completedChunks()).isEqualTo(1);
+      page.forEach(batch -> numbers.addAll(Vectors.boxValues(batch.getColumn(499))));
+      firstRow = result.remainders().isEmpty() ? -1 : result.remainders().getFirst().firstRow();
+    }
+    assertThat(numbers).isEqualTo(Vectors.boxValues(chunks.getFirst().getColumn(0)));
   }
 
   @Test
@@ -258,7 +267,10 @@ class ScanExecutorTest extends ScanFixture {
     Function<FileId, Segment> blockedSegments =
         id -> {
           openCount.incrementAndGet();
-          Uninterruptibles.awaitUninterruptibly(unblocked);
+          // A thread that blocked would give its core to the next request.
+          while (unblocked.getCount() > 0) {
+            Thread.onSpinWait();
+          }
           return segments.get(id);
         };
     for (int request = 0; request < 1000; request++) {

@@ -11,8 +11,8 @@ import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.TestRows;
-import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.exchange.TestMerges;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
@@ -98,19 +98,13 @@ abstract class ScanFixture {
   }
 
   static List<List<Object>> mergeGroups(ScanOutput.Groups output, ScanResult result) {
-    List<Batch> results = new ArrayList<>();
     boolean byValue = PartialPartitioner.canSplitByValue(output) && output.keys().size() != 1;
-    for (List<Batch> partition :
-        PartialPartitioner.partitionPartials(output, result.partials().getFirst(), 3, byValue)) {
-      PartialMerger merger = new PartialMerger(output, TestRows.createBudget());
-      partition.forEach(merger::addPartial);
-      results.addAll(merger.buildFinalBatches(() -> {}));
-    }
     return TestRows.listRows(
-        PartialPartitioner.combineResults(output, results, byValue, TestRows.createBudget()));
+        TestMerges.mergeByBucket(
+            output, result.partials().getFirst(), byValue, TestRows.createBudget()));
   }
 
-  /** Scans each segment {@code repeatCount} times in a row, on one lane. */
+  /** Scans each segment {@code repeatCount} times in a row, on one worker. */
   ScanResult scanRepeatedly(
       Expression predicate, ScanOutput output, boolean pruning, int repeatCount) {
     List<SegmentScan> scans =

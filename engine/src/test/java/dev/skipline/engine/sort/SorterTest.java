@@ -3,13 +3,16 @@ package dev.skipline.engine.sort;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.TestRows;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongConsumer;
@@ -49,6 +52,34 @@ class SorterTest {
                     .limit(limit)
                     .toList());
       }
+    }
+  }
+
+  @Test
+  void sortsStringsThatDifferInFewBits() {
+    for (int seed = 0; seed < 300; seed++) {
+      Random random = new Random(seed);
+      String alphabet = TestRows.pickElement(random, List.of("0123456789", "\0\1", "ab", "09afé"));
+      String prefix = "+".repeat(random.nextInt(random.nextBoolean() ? 3 : 40));
+      int minLength = random.nextInt(20);
+      int maxLength = minLength + (random.nextBoolean() ? 0 : random.nextInt(20));
+      List<Object> strings = new ArrayList<>();
+      for (int count = 0; count < 200; count++) {
+        StringBuilder string = new StringBuilder(prefix);
+        random
+            .ints(random.nextInt(minLength, maxLength + 1), 0, alphabet.length())
+            // Most strings share their first characters.
+            .forEach(index ->
+                string.append(
+                    alphabet.charAt(string.length() < 15 && random.nextInt(9) > 0 ? 0 : index)));
+        strings.add(string.toString());
+      }
+      Batch batch =
+          new Batch(strings.size(), List.of(VectorBuilder.buildVector(DataType.TEXT, strings)));
+      int[] order = RowSorter.sortRows(batch, List.of(new SortKey(0, false, false)));
+      assertThat(Arrays.stream(order).mapToObj(strings::get).toList())
+          .as("seed %d", seed)
+          .isEqualTo(strings.stream().sorted(TestRows.VALUE_ORDER).toList());
     }
   }
 

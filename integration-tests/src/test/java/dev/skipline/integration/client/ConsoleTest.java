@@ -1,6 +1,7 @@
 package dev.skipline.integration.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.skipline.integration.CommandResult;
@@ -9,12 +10,18 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
@@ -22,18 +29,31 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
 
-/** Drives the web console in Chromium, and saves screenshots in {@code target/screenshots}. */
+/**
+ * Drives the web console in Chromium over TLS, and saves screenshots in {@code target/screenshots}.
+ */
 class ConsoleTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @TempDir private static Path directory;
   private static TestCluster cluster;
   private static ChromeDriver browser;
 
   @BeforeAll
   static void startClusterAndBrowser() throws Exception {
-    cluster = TestCluster.start(3, 1);
+    cluster =
+        TestCluster.start(
+            3, 2, List.of(), SharedCluster.createTlsOptions(directory.resolve("certificate.pem")));
     SharedCluster.createNumbersTable(cluster);
     ChromeOptions options = new ChromeOptions();
     options.setBinary(findProgram("chromium"));
+    options.setAcceptInsecureCerts(true);
+    options.setExperimentalOption(
+        "prefs", Map.of("download.default_directory", directory.toString()));
     options.addArguments(
         "--headless",
         "--disable-gpu",
@@ -43,7 +63,7 @@ class ConsoleTest {
         "--disable-component-update",
         "--disable-sync",
         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-        "--window-size=1280,900");
+        "--window-size=1400,1000");
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
     }
@@ -63,68 +83,234 @@ class ConsoleTest {
 
   @BeforeEach
   void logIn() throws IOException {
-    browser.get("http://127.0.0.1:" + cluster.getLocalCluster().getNode("broker-1").httpPort());
-    typeText("#password", cluster.getLocalCluster().readPassword() + Keys.ENTER);
-    awaitText("#run", "Run");
+    browser.get(getUrl("broker-1"));
+    browser.executeScript("sessionStorage.clear(); localStorage.clear()");
+    browser.navigate().refresh();
+    awaitText("#login", "Log in");
+    findElement("#password").sendKeys(cluster.getLocalCluster().readPassword() + Keys.ENTER);
+    awaitText("#sql", "FROM numbers");
+  }
+
+  /** The browser logs each script error and each violation of the content security policy. */
+  @AfterEach
+  void checkBrowserLog() {
+    assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
+        .extracting(LogEntry::getMessage)
+        .allMatch(message -> message.contains("Failed to load resource"));
   }
 
   @Test
-  void refusesAWrongPasswordAfterLogout() {
+  void stopsTheQueryAtLogoutAndRefusesAWrongPassword() throws Exception {
+    runQuery(SharedCluster.SLOW_QUERY);
+    awaitSlowQueryCount(1);
     findElement("#log-out").click();
     awaitText("#login", "Log in");
-    typeText("#password", "wrong" + Keys.ENTER);
+    awaitSlowQueryCount(0);
+    findElement("#password").sendKeys("wrong" + Keys.ENTER);
     awaitText("#login-error", "password authentication failed");
     assertThat(findElement("#run").isDisplayed()).isFalse();
   }
 
   @Test
-  void showsRowsChartAndPruning() throws IOException {
+  void keepsLoginAndTextAcrossReloadsAndBrokers() {
+    runQuery("SELECT 41 + 1 AS answer");
+    awaitText("#rows", "42");
+    setText("SELECT 'draft'");
+    browser.navigate().refresh();
+    awaitText("#sql", "SELECT 'draft'");
+    findElement("#history button").click();
+    awaitText("#sql", "41 + 1");
+
+    Object session = browser.executeScript("return sessionStorage.getItem('skipline.session')");
+    browser.get(getUrl("broker-2"));
+    browser.executeScript("sessionStorage.setItem('skipline.session', arguments[0])", session);
+    browser.navigate().refresh();
+    awaitText("#schema", "bucket");
+  }
+
+  @Test
+  void listsAndCompletesNames() {
+    assertThat(listTexts("#schema .column")).anyMatch(text -> text.matches("bucket\\s+integer"));
+    findElement("#schema-filter").sendKeys("under_rep");
+    awaitText("#schema", "under_replicated_file_count");
+    assertThat(listTexts("#schema summary")).containsExactly("system.replication");
+
+    setText("SELECT count(*) FROM numbers WHERE 3 = ");
+    findElement("#sql textarea").sendKeys("buck");
+    awaitText(".ace_autocomplete .ace_selected", "integer");
+    findElement("#sql textarea").sendKeys(Keys.TAB, Keys.chord(Keys.CONTROL, Keys.ENTER));
+    awaitText("#rows", "20000");
+  }
+
+  @Test
+  void stopsItsOwnQueryAndCancelsOneOnAnotherBroker() throws Exception {
+    runQuery(SharedCluster.SLOW_QUERY);
+    awaitSlowQueryCount(1);
+    findElement("#stop").click();
+    awaitText("#summary", "Stopped");
+    awaitSlowQueryCount(0);
+
+    try (Connection connection = cluster.connect("broker-2");
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      var query =
+          executor.submit(() -> TestCluster.queryRows(connection, SharedCluster.SLOW_QUERY));
+      findElement("#activity-link").click();
+      awaitText("#running", "Cancel");
+      browser.executeScript("document.querySelector('#running button').click()");
+      assertThatThrownBy(query::get).hasMessageContaining("canceling statement");
+    }
+    awaitText("#costly", "57014");
+    findElement("#learning-link").click();
+    awaitText("#learning-page", "budget_percent");
+  }
+
+  @Test
+  void pagesAndDownloadsRows() throws Exception {
+    runQuery("SELECT id, '=' || bucket AS formula, -id AS negative FROM numbers ORDER BY id");
+    awaitText("#page-range", "1–100 of the first 10,000");
+    assertThat(findElement("#chart-note").getText()).contains("Only the first 10,000 rows");
+    findElement("#next-page").click();
+    assertThat(findElement("#rows tbody tr").getText()).isEqualTo("100 =0 -100");
+
+    findElement("#download").click();
+    Path file = directory.resolve("result.csv");
+    await().atMost(TIMEOUT).until(() -> Files.exists(file) && Files.size(file) > 0);
+    assertThat(Files.readAllLines(file))
+        .hasSize(SharedCluster.ROW_COUNT + 1)
+        .startsWith("\ufeffid,formula,negative", "0,'=0,0", "1,'=1,-1");
+  }
+
+  @Test
+  void chartsOnlyWhatHasOnePointPerRow() throws IOException {
     runQuery(
         "SELECT bucket, sum(id * bucket) AS total FROM numbers WHERE id < 100 GROUP BY 1 ORDER BY 1");
     awaitText("#summary", "10 rows");
     assertThat(listTexts("#rows tr")).hasSize(11).startsWith("bucket total", "0 0", "1 460");
     assertThat(listTexts("#chart .bar")).hasSize(10);
-    assertThat(findElement("#pruning-card").getText()).contains("skipped", "of 200,000 rows");
-    saveScreenshot("bars");
+    assertThat(findElement("#pruning-card").getText()).contains("chunk synopses", "has 200,000");
 
     runQuery(
-        "SELECT DATE '2027-01-01' + id AS day, id * id % 17 AS calls FROM numbers WHERE id < 30");
-    awaitText("#summary", "30 rows");
-    assertThat(findElement("#chart polyline").getDomAttribute("points").split(" ")).hasSize(30);
+        """
+        SELECT TIMESTAMPTZ '2027-01-01Z' + id / 5000 * INTERVAL '1 hour' AS hour,
+               (bucket % 3 + 3) || 'G' AS network, sum(id::bigint * 12345) AS bytes
+        FROM numbers GROUP BY 1, 2\
+        """);
+    awaitText("#summary", "120 rows");
+    assertThat(listTexts(".u-label")).containsExactlyInAnyOrder("hour (UTC)", "3G", "4G", "5G");
+    new Actions(browser).moveToElement(findElement(".u-over")).perform();
+    awaitText(".u-legend", "2027-01-01");
+    assertThat(listTexts(".u-value").getLast()).matches("[\\d,]{15,}");
     saveScreenshot("line");
+    findElement("#chart-series option").click();
+    awaitText("#chart-note", "Several rows fall on one point");
+
+    runQuery("SELECT bucket, id FROM numbers LIMIT 50");
+    awaitText("#summary", "50 rows");
+    assertThat(findElement("#chart").isDisplayed()).isFalse();
   }
 
   @Test
-  void showsValuesAsExactTextAndRemovesThemOnError() {
+  void showsValuesAsExactTextAndMarksErrors() {
     runQuery("SELECT '<img src=x>' AS \"<b>name</b>\", 9007199254740993 AS id, NULL AS missing");
     awaitText("#summary", "1 row");
     assertThat(listTexts("#rows tr"))
         .containsExactly("<b>name</b> id missing", "<img src=x> 9007199254740993 NULL");
-    runQuery("SELECT \"<i>\"");
-    awaitText("#query-error", "<i>");
+
+    Map.of(
+            "SELECT '😀', \"<i>\" FROM numbers", "\"<i>\"",
+            "SELECT 1\nFROM nowhere", "nowhere",
+            "SELECT absent(id) FROM numbers", "absent",
+            "SELECT id FROM numbers WHERE id = 'x1'", "'x1'",
+            "SELECT id FROM numbers WHERE id ~ id", "~",
+            "SELECT 1 2", "2")
+        .forEach((sql, expected) -> {
+          runQuery(sql);
+          awaitText("#query-error", "SQLSTATE");
+          assertThat(
+                  browser.executeScript(
+                      """
+                      const { session } = ace.edit('sql');
+                      const marker = Object.values(session.getMarkers()).find(each => each.clazz === 'error-marker');
+                      return marker && session.getTextRange(marker.range)\
+                      """))
+              .as(sql)
+              .isEqualTo(expected);
+        });
     assertThat(findElement("#rows").isDisplayed()).isFalse();
+
+    runQuery("SELECT repeat('x', 500), 1 / (9000 - n) FROM generate_series(1, 9999) AS n");
+    awaitText("#query-error", "division by zero");
   }
 
   @Test
-  void showsNodeLoadAndReplicationHealth() throws Exception {
+  void showsClusterHealthWithoutFillingTheHistory() throws Exception {
     findElement("#cluster-link").click();
-    awaitText("#replication", "Healthy");
+    awaitText("#health", "Healthy");
     awaitText("#heat-map", "3 of 3 storage nodes up");
     awaitText("#loads", "200000");
+    cluster.pauseNode("broker-1");
+    try {
+      awaitText("#health", "Unknown");
+      awaitText("#page-error", "does not answer");
+    } finally {
+      cluster.resumeNode("broker-1");
+    }
     cluster.killNodes("storage-3");
-    awaitText("#heat-map", "2 of 3 storage nodes up");
-    awaitText("#replication", "Degraded");
-    saveScreenshot("cluster");
+    try {
+      awaitText("#health", "is down");
+      assertThat(findElement("#health").getText()).contains("Degraded: storage node");
+      saveScreenshot("cluster");
+    } finally {
+      cluster.startNodes("storage-3");
+    }
+    assertThat(
+            cluster.queryRows(
+                "SELECT query FROM system.queries WHERE query LIKE 'SELECT * FROM system.nodes%' AND state = 'finished'"))
+        .isEmpty();
+  }
+
+  @Test
+  void marksOnlyABusyNodeAmongHundredsAsHot() throws IOException {
+    String script =
+        """
+        const [scale, done] = arguments;
+        import('./cluster.js').then(({ showHeatMap }) => {
+          document.getElementById('query-page').hidden = true;
+          document.getElementById('cluster-page').hidden = false;
+          showHeatMap(Array.from({ length: 300 }, (_, id) => ({
+            role: 'storage', storage_node_id: id, address: 'host-' + id, zone: 'a', state: 'up',
+            stored_bytes: 1e12, cpu_utilization: scale * (id === 77 ? 0.9 : 0.25) })));
+          done();
+        })\
+        """;
+    browser.executeAsyncScript(script, 0.05);
+    assertThat(listTexts(".node.hot")).isEmpty();
+    browser.executeAsyncScript(script, 1);
+    assertThat(listTexts(".node.hot")).singleElement().asString().contains("#77", "90%");
+    assertThat(findElement("#heat-map").getSize().height)
+        .isLessThan(browser.manage().window().getSize().height);
+    saveScreenshot("tiles");
+  }
+
+  private static String getUrl(String brokerId) {
+    return "https://127.0.0.1:" + cluster.getLocalCluster().getNode(brokerId).httpPort();
+  }
+
+  private static void awaitSlowQueryCount(int expected) throws Exception {
+    cluster.waitUntilResult(
+        "SELECT count(*) FROM system.queries WHERE state = 'running' AND query = $$"
+            + SharedCluster.SLOW_QUERY
+            + "$$",
+        Integer.toString(expected));
   }
 
   private static void runQuery(String sql) {
-    typeText("#sql", sql);
+    setText(sql);
     findElement("#run").click();
   }
 
-  private static void typeText(String selector, String text) {
-    findElement(selector).clear();
-    findElement(selector).sendKeys(text);
+  private static void setText(String sql) {
+    browser.executeScript("ace.edit('sql').setValue(arguments[0], 1)", sql);
   }
 
   private static WebElement findElement(String selector) {
@@ -139,14 +325,14 @@ class ConsoleTest {
 
   private static void awaitText(String selector, String expected) {
     await()
-        .atMost(Duration.ofMinutes(1))
+        .atMost(TIMEOUT)
         .ignoreExceptions()
         .untilAsserted(() -> assertThat(findElement(selector).getText()).contains(expected));
   }
 
   private static void saveScreenshot(String name) throws IOException {
-    Path directory = Files.createDirectories(Path.of("target", "screenshots"));
-    Files.write(directory.resolve(name + ".png"), browser.getScreenshotAs(OutputType.BYTES));
+    Path outputDirectory = Files.createDirectories(Path.of("target", "screenshots"));
+    Files.write(outputDirectory.resolve(name + ".png"), browser.getScreenshotAs(OutputType.BYTES));
   }
 
   private static File findProgram(String name) throws IOException, InterruptedException {

@@ -3,9 +3,12 @@ package dev.skipline.integration.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.skipline.integration.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -15,6 +18,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -114,6 +118,61 @@ class HttpApiTest {
   }
 
   @Test
+  void refusesStatementsThatNeedASession() throws Exception {
+    for (String sql :
+        List.of(
+            "BEGIN",
+            "COMMIT",
+            "ROLLBACK",
+            "SAVEPOINT a",
+            "SET TimeZone = 'Asia/Tokyo'",
+            "RESET ALL")) {
+      assertError(postSql(sql), 400, "0A000");
+    }
+    assertThat(parseJson(postSql("SHOW TimeZone")).at("/rows/0/0").asString()).isEqualTo("UTC");
+  }
+
+  @Test
+  void stopsAStatementWhenItsClientDisconnects() throws Exception {
+    String body = "{\"sql\": \"" + SharedCluster.SLOW_QUERY + " WHERE 'http' <> ''\"}";
+    String countQuery =
+        "SELECT count(*) FROM system.queries WHERE state = 'running' AND query LIKE 'SELECT max%''http''%'";
+    try (Socket socket = openSocket()) {
+      socket.getOutputStream().write((formatRequestHead("1.1", body) + body).getBytes(UTF_8));
+      cluster.waitUntilResult(countQuery, "1");
+    }
+    await()
+        .atMost(Duration.ofSeconds(5))
+        .until(() -> cluster.queryRows(countQuery), List.of("0")::equals);
+  }
+
+  @Test
+  void servesOldAndMalformedRequests() throws Exception {
+    String body = "{\"sql\": \"SELECT * FROM numbers\"}";
+    Map<String, String> expectedEndings =
+        Map.of(
+            formatRequestHead("1.0", body) + body,
+            "}}\n",
+            "GET /health/live HTTP/1.1\r\n\r\n".repeat(5) + "GET / HTTP/1.0\r\n\r\n",
+            "\n",
+            "no request\r\n\r\n",
+            "\"08P01\"}}\n");
+    for (Map.Entry<String, String> entry : expectedEndings.entrySet()) {
+      try (Socket socket = openSocket()) {
+        socket.getOutputStream().write(entry.getKey().getBytes(UTF_8));
+        assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+            .as(entry.getKey())
+            .startsWith("HTTP/1.1 ")
+            .endsWith(entry.getValue());
+      }
+    }
+    assertThat(
+            sendRequest(buildQueryRequest("{\"sql\": \"SELECT 1\"}").expectContinue(true))
+                .statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
   void checksCredentialsAndPrivilegesOnEveryRequest() throws Exception {
     HttpRequest.Builder request = buildQueryRequest("{\"sql\": \"DROP TABLE numbers\"}");
     assertError(sendRequest(request.setHeader("Authorization", "Basic ?")), 401, "28000");
@@ -153,6 +212,42 @@ class HttpApiTest {
             "\nskipline_unavailable_files 0",
             "\nskipline_node_up{")
         .containsPattern("skipline_statement_duration_seconds_count [1-9]");
+  }
+
+  @Test
+  void acceptsATokenUntilThePasswordChanges() throws Exception {
+    cluster.executeSql("CREATE USER token_holder PASSWORD 'first'");
+    HttpRequest.Builder login =
+        buildRequest("broker-1", "/v1/token").POST(HttpRequest.BodyPublishers.noBody());
+    String token =
+        parseJson(sendRequest(login.setHeader("Authorization", encodeBasic("token_holder:first"))))
+            .get("token")
+            .asString();
+    Function<String, HttpRequest.Builder> query =
+        bearer ->
+            buildQueryRequest("{\"sql\": \"SELECT current_user\"}")
+                .setHeader("Authorization", "Bearer " + bearer);
+
+    assertThat(sendRequest(query.apply(token)).body()).contains("[[\"token_holder\"]]");
+    assertError(sendRequest(login.setHeader("Authorization", "Bearer " + token)), 401, "28000");
+    assertError(sendRequest(query.apply(token.replaceFirst("\\.", ".9"))), 401, "28P01");
+    assertError(sendRequest(query.apply(token.replaceFirst("\\.\\d+", ".1"))), 401, "28000");
+    cluster.executeSql("ALTER USER token_holder PASSWORD 'second'");
+    assertError(sendRequest(query.apply(token)), 401, "28P01");
+  }
+
+  private static Socket openSocket() throws IOException {
+    Socket socket =
+        new Socket(
+            InetAddress.getLoopbackAddress(),
+            cluster.getLocalCluster().getNode("broker-1").httpPort());
+    socket.setSoTimeout(20_000);
+    return socket;
+  }
+
+  private static String formatRequestHead(String version, String body) {
+    return "POST /v1/query HTTP/%s\r\nAuthorization: %s\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
+        .formatted(version, adminAuthorization, body.length());
   }
 
   private static String encodeBasic(String credentials) {

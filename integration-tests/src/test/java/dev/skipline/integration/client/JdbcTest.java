@@ -3,8 +3,10 @@ package dev.skipline.integration.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skipline.cli.client.ConnectionUrl;
 import dev.skipline.integration.TestCluster;
-import dev.skipline.server.client.ConnectionUrl;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -30,6 +33,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 class JdbcTest {
   private static TestCluster cluster;
@@ -37,6 +42,63 @@ class JdbcTest {
   @BeforeAll
   static void findCluster() throws Exception {
     cluster = SharedCluster.getCluster();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1", "0"})
+  void storesWideNumbersAndAddressesAndTakesInfiniteBounds(String threshold) throws Exception {
+    String table = "identifiers" + threshold.replace('-', '_');
+    UUID call = UUID.fromString("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11");
+    BigDecimal octets = new BigDecimal("-18446744073709551615.50");
+    try (Connection connection =
+        cluster.connect("broker-1", Map.of("prepareThreshold", threshold))) {
+      TestCluster.executeSql(
+          connection,
+          "CREATE TABLE %s (call uuid, octets numeric(22, 2), address inet, subnet cidr, at timestamptz, day date)"
+              .formatted(table));
+      try (PreparedStatement insert =
+          connection.prepareStatement(
+              "INSERT INTO %s VALUES (?, ?, ?::inet, '::/0', '2027-01-08Z', '2027-01-08')"
+                  .formatted(table))) {
+        insert.setObject(1, call);
+        insert.setObject(2, octets);
+        insert.setString(3, "10.1.2.3/8");
+        insert.executeUpdate();
+      }
+      CopyManager copier = connection.unwrap(PGConnection.class).getCopyAPI();
+      for (String format : List.of("binary", "parquet", "csv")) {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        copier.copyOut(
+            "COPY (TABLE %s LIMIT 1) TO STDOUT (FORMAT %s)".formatted(table, format), file);
+        copier.copyIn(
+            "COPY %s FROM STDIN (FORMAT %s)".formatted(table, format),
+            new ByteArrayInputStream(file.toByteArray()));
+      }
+      try (PreparedStatement query =
+          connection.prepareStatement(
+              "SELECT call, octets, address, subnet, count(*) FROM %s WHERE call = ? AND octets = ? AND at BETWEEN ? AND ? AND day < ? GROUP BY 1, 2, 3, 4"
+                  .formatted(table))) {
+        List<Object> parameters =
+            List.of(call, octets, OffsetDateTime.MIN, OffsetDateTime.MAX, LocalDate.MAX);
+        for (int execution = 0; execution < 2; execution++) {
+          for (int index = 0; index < parameters.size(); index++) {
+            query.setObject(index + 1, parameters.get(index));
+          }
+          try (ResultSet result = query.executeQuery()) {
+            assertThat(result.next()).isTrue();
+            assertThat(
+                    List.of(
+                        result.getObject(1),
+                        result.getObject(2),
+                        result.getString(3),
+                        result.getString(4),
+                        result.getInt(5)))
+                .containsExactly(call, octets, "10.1.2.3/8", "::/0", 4);
+            assertThat(result.getMetaData().getPrecision(2)).isEqualTo(22);
+          }
+        }
+      }
+    }
   }
 
   /** A threshold of -1 forces binary transfer, 0 text, and 5 switches on the fifth execution. */

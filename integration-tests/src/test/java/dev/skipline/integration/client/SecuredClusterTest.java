@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.skipline.cli.client.ConnectionUrl;
+import dev.skipline.cli.local.LocalNode;
 import dev.skipline.integration.CommandResult;
 import dev.skipline.integration.TestCluster;
-import dev.skipline.server.client.ConnectionUrl;
-import dev.skipline.server.local.LocalNode;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -21,6 +21,7 @@ import java.sql.Connection;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,29 +42,13 @@ class SecuredClusterTest {
   @BeforeAll
   static void startCluster() throws Exception {
     certificateFile = directory.resolve("certificate.pem");
-    Path keyFile = directory.resolve("key.pem");
-    CommandResult.run(
-            "openssl",
-            "req",
-            "-x509",
-            "-newkey=rsa:2048",
-            "-nodes",
-            "-subj=/CN=skipline",
-            "-addext=subjectAltName=IP:127.0.0.1",
-            "-keyout=" + keyFile,
-            "-out=" + certificateFile)
-        .assertSuccess();
-    cluster =
-        TestCluster.start(
-            3,
-            3,
-            List.of(),
-            List.of(
-                "--tls-certificate-file=" + certificateFile,
-                "--tls-key-file=" + keyFile,
-                "broker:--max-connections=" + MAX_CONNECTIONS,
-                "broker-2:--login-timeout=1",
-                "broker-3:--stall-timeout=3"));
+    List<String> options = new ArrayList<>(SharedCluster.createTlsOptions(certificateFile));
+    Collections.addAll(
+        options,
+        "broker:--max-connections=" + MAX_CONNECTIONS,
+        "broker-2:--login-timeout=1",
+        "broker-3:--stall-timeout=3");
+    cluster = TestCluster.start(3, 3, List.of(), options);
     SharedCluster.createNumbersTable(cluster);
   }
 

@@ -1,8 +1,11 @@
 package dev.skipline.integration.client;
 
+import dev.skipline.integration.CommandResult;
 import dev.skipline.integration.TestCluster;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -43,5 +46,22 @@ final class SharedCluster {
         IntStream.range(0, ROW_COUNT)
             .mapToObj(id -> id + "," + id % 10 + ",row " + id + "\n")
             .collect(Collectors.joining()));
+  }
+
+  /** Writes a certificate and its key, and returns the server options that name them. */
+  static List<String> createTlsOptions(Path certificateFile) throws Exception {
+    Path keyFile = certificateFile.resolveSibling("key.pem");
+    CommandResult.run(
+            "openssl",
+            "req",
+            "-x509",
+            "-newkey=rsa:2048",
+            "-nodes",
+            "-subj=/CN=skipline",
+            "-addext=subjectAltName=IP:127.0.0.1",
+            "-keyout=" + keyFile,
+            "-out=" + certificateFile)
+        .assertSuccess();
+    return List.of("--tls-certificate-file=" + certificateFile, "--tls-key-file=" + keyFile);
   }
 }

@@ -167,6 +167,42 @@ class AccessPathDifferentialTest extends DifferentialTestBase {
   }
 
   @Test
+  void strayRowsAreReadBesideEveryAccessPath() throws Exception {
+    session.executeOnSkipline(HOURLY_ROLLUP);
+    session.executeOnSkipline(
+        "CREATE INDEX by_subscriber ON events (subscriber) INCLUDE (duration)");
+    // One row every nine hours for 200 days, which include the days of the other loads.
+    session.executeOnSkipline("SET skipline.load_id = 'strays'");
+    session.loadQueryResult(
+        "events",
+        """
+        SELECT 900000 + n, timestamptz '2024-08-01 00:00Z' + n * interval '9 hours', n, hashint4(n % 5 + 2000000),
+          md5(n::text), 'm' || n % 9, n % 3 = 0, 2900 + n, n / 4.0
+        FROM generate_series(1, 530) AS n
+        """);
+    for (String window :
+        List.of("true", "at >= '2024-11-02' AND at < '2024-11-04'", "at > '2024-11-03 10:17'")) {
+      String source = " FROM events WHERE " + window;
+      session.assertUsesProjections(
+          "SELECT at::date, model, count(*), max(duration)" + source + " GROUP BY 1, 2", "hourly");
+      session.compareRows(
+          "SELECT model, count(*)" + source + " GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 8");
+      session.compareRows("SELECT count(*), min(at), max(at)" + source);
+      session.compareRows("SELECT *" + source + " ORDER BY at DESC, id LIMIT 400");
+      session.compareRows("SELECT *" + source + " ORDER BY at, id LIMIT 400");
+      for (String columns : List.of("*", "at, duration")) {
+        session.compareRows(
+            "SELECT "
+                + columns
+                + source
+                + " AND subscriber IN ("
+                + listLiterals("subscriber", 3)
+                + ")");
+      }
+    }
+  }
+
+  @Test
   void synopsesAnswerCountsAndExtremes() throws Exception {
     for (String predicate :
         List.of("true", "at::date = '2024-11-02'", "tower >= 0 AND at >= '2024-11-03'")) {

@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -65,6 +66,12 @@ final class DifferentialSession implements AutoCloseable {
     TestCluster.executeSql(skipline.get(Mode.CACHED), sql);
   }
 
+  void executeInEveryMode(String sql) throws SQLException {
+    for (Connection connection : skipline.values()) {
+      TestCluster.executeSql(connection, sql);
+    }
+  }
+
   void executeOnPostgres(String sql) throws SQLException {
     TestCluster.executeSql(postgres, sql);
   }
@@ -72,6 +79,14 @@ final class DifferentialSession implements AutoCloseable {
   void executeOnBoth(String sql) throws SQLException {
     executeOnPostgres(sql);
     executeOnSkipline(sql);
+  }
+
+  /** Runs an INSERT, UPDATE or DELETE in both systems, which must report the same row count. */
+  void changeOnBoth(String sql) throws SQLException {
+    try (Statement expected = postgres.createStatement();
+        Statement actual = skipline.get(Mode.CACHED).createStatement()) {
+      assertThat(actual.executeUpdate(sql)).as(sql).isEqualTo(expected.executeUpdate(sql));
+    }
   }
 
   /** Creates the table in both systems; {@code options} are Skipline's and may be empty. */
@@ -120,16 +135,26 @@ final class DifferentialSession implements AutoCloseable {
   QueryOutcome compareOutcomes(String sql, Mode... modes) {
     QueryOutcome expected = queryPostgres(sql);
     for (Mode mode : modes) {
-      Optional<String> difference =
-          QueryOutcome.executeQuery(skipline.get(mode), sql)
-              .findDifference(expected, hasOuterOrderBy(sql));
-      if (difference.isPresent()) {
-        differences.add(
-            "%s%n  %s, time zone %s: %s".formatted(sql, mode, timeZone, difference.get()));
+      if (recordDifference(
+          sql, mode, expected, QueryOutcome.executeQuery(skipline.get(mode), sql))) {
         break;
       }
     }
     return expected;
+  }
+
+  /**
+   * Like {@link #compareOutcomes}, but Skipline may refuse the query, with any error that is not
+   * internal. Returns whether it refused one that PostgreSQL answers.
+   */
+  boolean compareUnlessRefused(String sql) {
+    QueryOutcome expected = queryPostgres(sql);
+    QueryOutcome actual = QueryOutcome.executeQuery(skipline.get(Mode.UNCACHED), sql);
+    if (actual.error() != null && !actual.error().getSQLState().startsWith("XX")) {
+      return expected.error() == null;
+    }
+    recordDifference(sql, Mode.UNCACHED, expected, actual);
+    return false;
   }
 
   JsonNode explainAnalyze(Mode mode, String sql) throws SQLException {
@@ -188,6 +213,15 @@ final class DifferentialSession implements AutoCloseable {
     assertThat(differences)
         .withFailMessage("%d queries differ; the shortest:%n%s", differences.size(), shortest)
         .isEmpty();
+  }
+
+  /** Returns whether the outcomes differ. */
+  private boolean recordDifference(
+      String sql, Mode mode, QueryOutcome expected, QueryOutcome actual) {
+    Optional<String> difference = actual.findDifference(expected, hasOuterOrderBy(sql));
+    difference.ifPresent(
+        text -> differences.add("%s%n  %s, time zone %s: %s".formatted(sql, mode, timeZone, text)));
+    return difference.isPresent();
   }
 
   private List<Connection> listConnections() {

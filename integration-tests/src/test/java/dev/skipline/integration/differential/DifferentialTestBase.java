@@ -1,5 +1,6 @@
 package dev.skipline.integration.differential;
 
+import dev.skipline.engine.spill.SpillPolicy;
 import dev.skipline.integration.TestCluster;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -9,7 +10,8 @@ import org.junit.jupiter.api.BeforeAll;
 
 /**
  * Runs PostgreSQL and a Skipline cluster for one test class. The system properties {@code
- * differential.seed} and {@code differential.scale} select other random cases, and more of them.
+ * differential.seed} and {@code differential.scale} select other random cases, and more of them. A
+ * small {@code skipline.maxOperatorBytes} makes the operators of all nodes spill.
  */
 abstract class DifferentialTestBase {
   static final long SEED = Long.getLong("differential.seed", 1);
@@ -17,6 +19,7 @@ abstract class DifferentialTestBase {
 
   /**
    * Between them: half-hour offsets, a half-hour transition, and transitions at and after midnight.
+   * Their rules must be the same in any recent tzdata, because PostgreSQL uses the machine's.
    */
   static final List<String> TIME_ZONES =
       List.of(
@@ -24,7 +27,7 @@ abstract class DifferentialTestBase {
           "America/New_York",
           "Asia/Kolkata",
           "Australia/Lord_Howe",
-          "America/Havana",
+          "Atlantic/Azores",
           "America/St_Johns");
 
   private static PostgresServer postgres;
@@ -33,7 +36,8 @@ abstract class DifferentialTestBase {
   @BeforeAll
   static void startServers() throws Exception {
     postgres = new PostgresServer();
-    cluster = TestCluster.start(4, 1);
+    cluster =
+        TestCluster.start(4, 1, "-Dskipline.maxOperatorBytes=" + SpillPolicy.MAX_OPERATOR_BYTES);
   }
 
   @AfterAll

@@ -2,6 +2,7 @@ package dev.skipline.integration.differential;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,15 +15,33 @@ import java.util.regex.Pattern;
 /** Expands {@code expressions.grammar} into random, well-typed SQL expressions. */
 final class ExpressionGenerator {
   private static final Pattern INNERMOST_BRACES = Pattern.compile("\\{([^{}]*)}");
-  private static final List<Production> PRODUCTIONS = parseGrammar();
+
+  /** A number within these bounds. Leading zeros of the first give the width. */
+  private static final Pattern RANGE = Pattern.compile("(-?\\d+)\\.\\.(-?\\d+)");
+
+  private static final List<Production> PRODUCTIONS = parseGrammar("expressions.grammar");
 
   record Production(String symbol, String template, boolean mayFail, boolean isApproximate) {}
 
+  private final List<Production> productions;
   private final RandomSource random;
   private final Function<ValueType, String> leafGenerator;
 
   /** Uses {@code leafGenerator} for a column or literal of a given type. */
   ExpressionGenerator(RandomSource random, Function<ValueType, String> leafGenerator) {
+    this(random, leafGenerator, PRODUCTIONS);
+  }
+
+  /** Uses another grammar, which has no columns. */
+  ExpressionGenerator(RandomSource random, String resourceName) {
+    this(random, ValueType::getSymbol, parseGrammar(resourceName));
+  }
+
+  private ExpressionGenerator(
+      RandomSource random,
+      Function<ValueType, String> leafGenerator,
+      List<Production> productions) {
+    this.productions = productions;
     this.random = random;
     this.leafGenerator = leafGenerator;
   }
@@ -45,6 +64,10 @@ final class ExpressionGenerator {
         .toList();
   }
 
+  List<Production> listProductions(String symbol) {
+    return productions.stream().filter(production -> production.symbol.equals(symbol)).toList();
+  }
+
   /** Returns an expression that cannot fail, with at most {@code depth} nested productions. */
   String generateExpression(ValueType type, int depth) {
     if (depth == 0 || random.drawBoolean(0.25)) {
@@ -60,9 +83,7 @@ final class ExpressionGenerator {
     String sql =
         expandTemplate(
             production.template.replace("{T}", "{" + variable.getSymbol() + "}"), operandDepth);
-    // Skipline gives the branches of a conditional one scale, where PostgreSQL keeps each one's
-    // own.
-    return isGeneric && type == ValueType.NUMERIC ? "round(" + sql + ", 4)" : "(" + sql + ")";
+    return "(" + sql + ")";
   }
 
   String expandTemplate(String template, int depth) {
@@ -77,6 +98,12 @@ final class ExpressionGenerator {
   }
 
   private String expandPlaceholder(String placeholder, int depth) {
+    Matcher range = RANGE.matcher(placeholder);
+    if (range.matches()) {
+      long number = random.drawLong(Long.parseLong(range.group(1)), Long.parseLong(range.group(2)));
+      return Strings.padStart(
+          Long.toString(number), range.group(1).startsWith("0") ? range.group(1).length() : 0, '0');
+    }
     if (placeholder.contains(";")) {
       return random.chooseOne(placeholder.split(";", -1));
     }
@@ -90,15 +117,15 @@ final class ExpressionGenerator {
 
   private Production chooseProduction(String symbol) {
     return random.chooseOne(
-        PRODUCTIONS.stream()
+        productions.stream()
             .filter(production -> production.symbol.equals(symbol) && !production.mayFail)
             .toList());
   }
 
-  private static List<Production> parseGrammar() {
+  private static List<Production> parseGrammar(String resourceName) {
     List<Production> productions = new ArrayList<>();
     String symbol = "";
-    for (String line : readResourceLines("expressions.grammar", "#")) {
+    for (String line : readResourceLines(resourceName, "#")) {
       boolean mayFail = line.startsWith("! ") || line.startsWith("~ ");
       if (line.startsWith("[")) {
         symbol = line.substring(1, line.length() - 1);

@@ -18,7 +18,7 @@ import java.util.UUID;
  * A PostgreSQL server with the C collation in a temporary directory. Its programs must be on the
  * PATH.
  */
-final class PostgresServer implements AutoCloseable {
+public final class PostgresServer implements AutoCloseable {
   /** PostgreSQL refuses to run as root. */
   private static final String UNPRIVILEGED_USER = "nobody";
 
@@ -28,7 +28,7 @@ final class PostgresServer implements AutoCloseable {
   private final boolean isRoot = System.getProperty("user.name").equals("root");
   private final Thread shutdownHook = new Thread(this::destroyServer);
 
-  PostgresServer() throws IOException, InterruptedException {
+  public PostgresServer() throws IOException, InterruptedException {
     Path passwordFile = Files.writeString(directory.resolve("password"), password);
     if (isRoot) {
       var owner =
@@ -56,7 +56,7 @@ final class PostgresServer implements AutoCloseable {
             + ports.getFirstPort());
   }
 
-  Connection connect() throws SQLException {
+  public Connection connect() throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://127.0.0.1:" + ports.getFirstPort() + "/postgres", "oracle", password);
   }

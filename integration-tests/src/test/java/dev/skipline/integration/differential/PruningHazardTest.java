@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.skipline.integration.differential.DifferentialSession.Mode;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -215,6 +217,82 @@ class PruningHazardTest extends DifferentialTestBase {
     compareAllOperators("v::timestamptz", "'2024-03-10 03:30'");
     compareAllOperators("extract(month from v)", "2");
     assertAllPrune("v::timestamptz >= '2024-03-10 03:30'", "v + interval '1 day' >= '2024-03-11'");
+  }
+
+  @Test
+  void printedAndShiftedTimesPrune() throws Exception {
+    for (String options : List.of("time_column = 'v'", "time_column = 'load_day'")) {
+      createTableWithOptions(
+          options,
+          "timestamptz",
+          "timestamptz '2024-01-27 00:00Z' + n * interval '3 minutes'",
+          "timestamptz '2024-02-09 12:00Z' + n * interval '1 minute'",
+          "timestamptz '2024-03-09 00:00Z' + nullif(n, 9) * interval '1 minute'",
+          "timestamptz '2024-11-02 12:00Z' + n * interval '1 minute'");
+      for (String zone : List.of("UTC", "America/New_York", "Asia/Kolkata")) {
+        session.setTimeZone(zone);
+        compareAllOperators("v + interval '1 month'", "'2024-02-29 12:00'", "'2024-03-10 03:30'");
+        compareAllOperators("v - interval '1 month'", "'2024-10-03 01:30'");
+        compareAllOperators("v + interval '1 day'", "'2024-03-10 03:10'", "'2024-11-04 01:30'");
+        compareAllOperators("timestamptz '2024-03-11' - v", "interval '1 month'", "'25 hours'");
+        compareAllOperators("to_char(v, 'YYYY-MM-DD HH24')", "'2024-11-03 01'");
+        assertAllPrune(
+            "to_char(v, 'YYYY-MM-DD') = '2024-03-10'",
+            "to_char(v, 'Mon DD HH24:MI') IN ('Nov 03 01:30', 'Mar 10 02:30')",
+            "v::text LIKE '2024-11-03 01%'",
+            "left(v::text, 7) = '2024-11'",
+            "substring(v::text, 6, 5) = '02-10'",
+            "v::text = '2024-11-03 01:30:00-05'",
+            "coalesce(to_char(v, 'MM'), '03') = '03'",
+            "extract(month from v) = 2 AND extract(dow from v) = 6",
+            "timestamptz '2024-11-04' - v < interval '1 day'",
+            "extract(epoch from timestamptz '2024-11-04' - v) / 3600 < 24 AND v > '2024-03-01'",
+            "extract(day from v - timestamptz '2024-03-09') = 1",
+            "v + interval '1 month' > '2024-12-01'");
+      }
+    }
+  }
+
+  @Test
+  void anyPredicatePrunesByValueSetsAndShortRanges() throws Exception {
+    createTable(
+        "text",
+        "(ARRAY['Berlin', 'Zurich', 'Aachen'])[n % 3 + 1]",
+        "(ARRAY['Paris', 'Aarhus', 'zagreb', NULL])[n % 4 + 1]",
+        "(ARRAY['BERLIN', 'É', '10'])[n % 3 + 1]",
+        "'Cairo' || n",
+        "'cAIRO' || n",
+        "n");
+    compareAllOperators("lower(v)", "'berlin'", "'cairo7'", "'Berlin'", "'É'", "''");
+    compareAllOperators("CASE WHEN v < 'B' THEN 'x' WHEN payload > 0 THEN v END", "'x'", "'Paris'");
+    // A part that drops the first 20 residuals evaluates a later one, on another column.
+    session.compareRows(
+        formatQuery(
+            "(load_day > '2024-01-01' AND payload > 2147483646"
+                + IntStream.range(2, 22)
+                    .mapToObj(divisor -> " AND payload % " + divisor + " = 0")
+                    .collect(Collectors.joining())
+                + ") OR length(v) = 6"));
+    for (String pattern : List.of("^Cairox?1", "^Cairo|^c", "(?i)^cairo", "^C*AIRO", "ro(1|2)3")) {
+      session.compareRows(formatQuery("v ~ '" + pattern + "'"));
+    }
+    session.compareRows(formatQuery("CASE WHEN v ~ '^[0-9]+$' THEN v::int END = 10"));
+    assertAllPrune(
+        "lower(v) = 'berlin'",
+        "upper(v) IN ('CAIRO77', '10')",
+        "v ILIKE 'cairo77'",
+        "v ILIKE 'pa_is%'",
+        "v ~ 'ris$'",
+        "v ~ '^(Cai)ro1+7?$'",
+        "length(v) = 1",
+        "coalesce(reverse(v), 'x') = 'x'",
+        "CASE WHEN v = 'Paris' THEN 'A' WHEN v IS NULL THEN 'A' WHEN payload > 0 THEN 'B' END = 'A'");
+    for (String type : List.of("integer", "numeric(9,2)")) {
+      createTable(type, "n % 3", "nullif(n % 9, 4) + 500", "n * 1000", "n % 200 - 900", "-n * 77");
+      compareAllOperators("v::text", "'501'", "'501.00'", "'0501'", "' 501'", "'-0'", "'x'");
+      session.compareRows(formatQuery("v <> 0 AND 1000 / v = 500"));
+      assertAllPrune("v::text IN ('7000', '7000.00')", "abs(v) = 501", "v::text LIKE '50%'");
+    }
   }
 
   @Test

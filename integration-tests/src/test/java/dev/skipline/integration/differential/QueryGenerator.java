@@ -99,12 +99,18 @@ final class QueryGenerator {
                 "count(*)",
                 "sum(" + measure + ")",
                 "avg(" + measure + ")",
+                "sum(CASE WHEN id % 50 = 0 THEN 0.5 ELSE id END)",
                 "count(" + other + ")",
                 "min(" + other + ")",
                 "max(" + other + ")"));
     rollups.add(rollup);
     List<String> keys = new ArrayList<>(List.of(rollup.bucket));
     rollup.dimensions.forEach(column -> keys.add(column.name));
+    if (random.drawBoolean(0.3)) {
+      // A constant key that the queries' predicates are likely to contain.
+      RandomColumn column = rollup.dimensions.getFirst();
+      keys.add(column.type.formatLiteral(column.drawSearchValue()));
+    }
     return "CREATE MATERIALIZED VIEW %s_rollup_%d AS SELECT %s FROM %1$s GROUP BY %s"
         .formatted(
             table.name,
@@ -124,7 +130,11 @@ final class QueryGenerator {
             2,
             () ->
                 random.chooseOne(
-                    rollup.bucket, generateTimeBucket(), random.chooseOne(rollup.dimensions).name));
+                    rollup.bucket,
+                    generateTimeBucket(),
+                    random.chooseOne(rollup.dimensions).name,
+                    // The first character tells -0 from 0.
+                    "left(" + random.chooseOne(rollup.dimensions).name + "::text, 1)"));
     List<String> aggregates =
         random.drawList(
             1,
@@ -171,7 +181,7 @@ final class QueryGenerator {
               random.chooseOne("sum", "count", "max")
                   + "(CASE WHEN "
                   + predicates.generatePredicate(1)
-                  + expressions.expandTemplate(" THEN {1;{whole}}{; ELSE 0} END)", 0);
+                  + expressions.expandTemplate(" THEN {1;{exact}}{; ELSE 0} END)", 0);
           case 9 ->
               expressions.expandTemplate(
                   "{{stddev;stddev_pop;variance;var_pop}({exact})"

@@ -127,6 +127,12 @@ final class RandomTable {
     session.loadCsv(name, csv.toString());
   }
 
+  /** Makes the next load replace load {@code loadIndex}. */
+  void replaceWithNextLoad(int loadIndex) throws SQLException {
+    session.executeOnPostgres("DELETE FROM " + name + " WHERE load_index = " + loadIndex);
+    session.executeOnSkipline("SET skipline.replace_load_id = '" + name + "-" + loadIndex + "'");
+  }
+
   void removeLoad(int loadIndex) throws SQLException {
     session.executeOnPostgres("DELETE FROM " + name + " WHERE load_index = " + loadIndex);
     session.executeOnSkipline(

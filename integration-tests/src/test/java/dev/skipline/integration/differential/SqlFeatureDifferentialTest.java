@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,18 +40,52 @@ class SqlFeatureDifferentialTest extends DifferentialTestBase {
       session.createTable("repairs", "tower bigint, cost int", "");
       session.loadQueryResult(
           "repairs", "SELECT nullif(i % 11, 9), i * 3 FROM generate_series(1, 30) i");
+      session.createTable("shifts", "code char(4), starts time", "");
+      session.loadCsv(
+          "shifts",
+          "a,06:00\n\"ab  \",14:30:15.25\nabcd,24:00:00\n\" b\",10:15 PM\n,\n\"a     \",00:00\n");
       session.createTable("regions", "region text, country text", "");
       session.loadCsv("regions", "r0,c0\nr1,c1\nr2,c1\nr9,c2\n");
     }
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"syntax", "subqueries", "joins", "windows"})
+  @ValueSource(
+      strings = {
+        "syntax",
+        "subqueries",
+        "joins",
+        "windows",
+        "grouping-sets",
+        "lateral-and-recursive",
+        "time-and-char"
+      })
   void fixedQueriesMatch(String topic) throws Exception {
     try (DifferentialSession session = openSession()) {
       for (String sql : Files.readAllLines(Path.of("src/test/resources/sql", topic + ".sql"))) {
         session.compareOutcomes(sql, DifferentialSession.Mode.values());
       }
+    }
+  }
+
+  @Test
+  void changeToCharDropsTrailingSpaces() throws Exception {
+    try (DifferentialSession session = openSession()) {
+      session.createTable("codes", "code varchar(4)", "");
+      session.loadCsv("codes", "a\n\"a \"\nb\n");
+      session.executeOnBoth("ALTER TABLE codes ALTER COLUMN code TYPE char(6)");
+      session.compareRows("SELECT code, code = 'a', count(*) FROM codes GROUP BY 1");
+    }
+  }
+
+  @Test
+  void assignedCharValuesAreNotPadded() throws Exception {
+    try (DifferentialSession session = openSession()) {
+      session.createTable("labels", "code char(6), label text, day date", "");
+      session.changeOnBoth("INSERT INTO labels SELECT code, code, '2027-01-08' FROM shifts");
+      session.changeOnBoth("UPDATE labels SET label = code, day = '2027-01-09' WHERE code = 'a'");
+      session.executeOnBoth("CREATE TABLE label_copies AS SELECT * FROM labels");
+      session.compareRows("SELECT *, code = 'a', length(label) FROM label_copies");
     }
   }
 
@@ -83,6 +118,85 @@ class SqlFeatureDifferentialTest extends DifferentialTestBase {
               "WHERE n IS NULL",
               "WHERE coalesce(id, 0) < 99",
               "WHERE seconds > n"));
+    }
+  }
+
+  /**
+   * Both a small and a large outer query, so that each input of the join is once the build input.
+   */
+  @Test
+  void subqueriesThatBecomeJoinsMatch() throws Exception {
+    for (String outer :
+        List.of(
+            "(SELECT id, tower, seconds AS n FROM calls) o",
+            "(SELECT height AS id, tower, height * 3 AS n FROM towers) o")) {
+      for (String inner :
+          List.of("repairs i(tower, n)", "(SELECT tower, seconds AS n FROM calls) i")) {
+        for (String test :
+            List.of(
+                "EXISTS (SELECT FROM %s)",
+                "NOT EXISTS (SELECT DISTINCT i.n FROM %s LIMIT 1)",
+                "EXISTS (SELECT FROM %s GROUP BY i.n / 9 HAVING count(*) > 1)",
+                "(EXISTS (SELECT FROM %s) OR o.id < 5)",
+                "o.n IN (SELECT i.n FROM %s)",
+                "o.n NOT IN (SELECT i.n FROM %s)",
+                "(o.n, o.tower) IN (SELECT i.n, i.tower FROM %s)",
+                "(o.n, o.tower) NOT IN (SELECT i.n, i.tower FROM %s)",
+                "o.n > ANY (SELECT i.n FROM %s)",
+                "NOT o.n > ANY (SELECT i.n FROM %s)",
+                "o.n >= ALL (SELECT i.n - 20 FROM %s)",
+                "NOT o.n >= ALL (SELECT i.n FROM %s)",
+                "o.n < (SELECT avg(i.n) + o.tower FROM %s)",
+                "(SELECT count(*) FROM %s) = 0")) {
+          compareCombinations(
+              "SELECT id FROM " + outer + " WHERE " + test.formatted(inner + " WHERE %s"),
+              List.of(
+                  "i.tower = o.tower",
+                  "i.tower = o.tower + 1 AND i.n > 30 AND o.id > 3",
+                  "i.tower = o.tower AND i.n <> o.n",
+                  "i.tower = o.tower AND i.n BETWEEN o.n - 9 AND o.n",
+                  "i.n < 20",
+                  "i.n < 0"));
+        }
+        compareCombinations(
+            "SELECT %s FROM " + outer,
+            Stream.of(
+                    "id, (SELECT count(i.n) + 1 FROM %s WHERE i.tower = o.tower)",
+                    "id, (SELECT i.tower FROM %s WHERE i.n = o.n AND i.tower = o.tower AND i.n = 57)",
+                    "sum((SELECT max(i.n) FROM %s WHERE i.tower = o.tower))",
+                    "id, NOT EXISTS (SELECT FROM %s WHERE i.tower = o.tower)")
+                .map(template -> template.formatted(inner))
+                .toList());
+      }
+    }
+  }
+
+  @Test
+  void rangeJoinFormsMatch() throws Exception {
+    String series =
+        """
+        (SELECT t AS low, t + interval '%s' AS high
+        FROM generate_series(timestamptz '2026-12-31 17:14', '2027-01-02', '7 hours') t) r
+        """;
+    String times = "(SELECT *, start_time AS x FROM calls) c %s JOIN ";
+    for (String join :
+        List.of(
+            times + series.formatted("7 hours"),
+            times + series.formatted("14 hours"),
+            times + series.formatted("70 min"),
+            "(SELECT *, seconds AS x FROM calls) c %s JOIN (VALUES (0, 9), (10, 50), (10, 50), (70, 60), (NULL, 80), (90, 90)) r(low, high)")) {
+      for (String template :
+          List.of(
+              "SELECT id, low, high FROM " + join + " ON %s",
+              "SELECT low, dropped, count(*), sum(id) FROM " + join + " ON %s GROUP BY 1, 2")) {
+        compareCombinations(
+            template,
+            List.of("INNER", "LEFT", "RIGHT"),
+            List.of(
+                "x >= low AND x < high",
+                "x BETWEEN low AND high",
+                "high >= x AND low < x AND dropped"));
+      }
     }
   }
 

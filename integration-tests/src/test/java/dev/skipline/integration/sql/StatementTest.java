@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skipline.cli.local.LocalCluster;
 import dev.skipline.integration.TestCluster;
-import dev.skipline.server.local.LocalCluster;
 import java.io.StringWriter;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -64,7 +64,7 @@ class StatementTest extends SqlTestBase {
         "22023",
         "CREATE TABLE u (n int) WITH (time_column = 'n')",
         "CREATE TABLE u (n int) WITH (retention_days = 1)",
-        "ALTER TABLE t SET (cluster_by = 'at')");
+        "ALTER TABLE t SET (time_column = 'at')");
     assertFails(admin, "42809", "DROP INDEX t", "DROP TABLE pg_class");
     assertFails(admin, "42P01", "DROP TABLE t, missing");
     executeSql("DROP INDEX t_n_idx; DROP TABLE IF EXISTS t, missing");
@@ -77,38 +77,37 @@ class StatementTest extends SqlTestBase {
     assertFails(
         admin,
         "0A000",
-        "INSERT INTO r VALUES (1)",
-        "DELETE FROM r",
-        "CREATE VIEW v AS TABLE r",
-        "CREATE TEMP TABLE u (n int)",
-        "CREATE TABLE u AS TABLE r",
-        "CREATE TABLE u (n int NOT NULL)",
+        "INSERT INTO r VALUES (1) ON CONFLICT DO NOTHING",
+        "DELETE FROM r RETURNING n",
+        "CREATE TEMPORARY VIEW v AS TABLE r",
+        "CREATE TEMP TABLE u (n int) ON COMMIT DROP",
+        "CREATE TABLE u AS SELECT ARRAY[n] FROM r",
+        "CREATE TABLE u (n int PRIMARY KEY)",
         "CREATE TABLE u (n int DEFAULT 1)",
         "CREATE TABLE u (n int, PRIMARY KEY (n))",
         "CREATE TABLE u (n numeric)",
         "CREATE UNIQUE INDEX ON r (n)",
         "CREATE INDEX ON r (n) WHERE n > 0",
         "CREATE INDEX ON r (abs(n))",
-        "ALTER TABLE r DROP COLUMN n",
+        "ALTER TABLE r DROP COLUMN n CASCADE",
         "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM r WHERE n > 0",
         "CREATE MATERIALIZED VIEW v AS SELECT n > extract(year FROM now()), count(*) FROM r GROUP BY 1",
         "CREATE MATERIALIZED VIEW v AS SELECT max(date 'today' - n) FROM r",
-        "CREATE MATERIALIZED VIEW v AS SELECT count(DISTINCT n) FROM r",
+        "CREATE MATERIALIZED VIEW v AS SELECT array_agg(n) FROM r",
         "CREATE MATERIALIZED VIEW v AS SELECT sum(n + (SELECT 1)) FROM r",
         "CREATE MATERIALIZED VIEW v AS SELECT n FROM r GROUP BY n LIMIT 1",
         "TABLE r FOR UPDATE",
         "SELECT n INTO u FROM r",
         "SELECT n FROM r TABLESAMPLE system (1)",
-        "SELECT n FROM r GROUP BY ROLLUP (n)",
-        "TABLE r EXCEPT ALL TABLE r",
+        "SELECT 1, n FROM r GROUP BY ROLLUP (1, n)",
+        "CREATE MATERIALIZED VIEW v AS SELECT n, count(*) FROM r GROUP BY ROLLUP (n)",
         "TABLE r ORDER BY n FETCH FIRST ROW WITH TIES",
-        "WITH RECURSIVE w AS (TABLE r) TABLE w",
-        "SELECT * FROM r, LATERAL (SELECT n) s",
-        "SELECT * FROM r, generate_series(1, n)",
+        "WITH RECURSIVE v AS (TABLE w), w AS (TABLE r) TABLE v",
+        "SELECT * FROM r JOIN LATERAL (SELECT n) s USING (n)",
         "SELECT (SELECT max(r.n)) FROM r",
         "COPY r TO 'rows.csv'",
         "COPY r FROM STDIN WHERE n > 0",
-        "COPY r TO STDOUT (FORMAT binary)",
+        "COPY r TO STDOUT (FORMAT binary, HEADER)",
         "EXPLAIN (BUFFERS) TABLE r",
         "SET ROLE other");
   }
@@ -309,9 +308,7 @@ class StatementTest extends SqlTestBase {
     String rows = " FROM generate_series(1, 2000000000) n";
     for (String sql :
         List.of(
-            "SELECT n" + rows + " ORDER BY n DESC",
-            "SELECT DISTINCT n" + rows,
-            "SELECT sum(n) OVER ()" + rows,
+            "SELECT array_agg(n)" + rows,
             "SELECT array_agg(n) OVER (ORDER BY n) FROM generate_series(1, 200000) n",
             "SELECT count(*) FROM generate_series(1, 1000000) n WHERE EXISTS (SELECT 1 WHERE false) OR n = ANY (ARRAY(SELECT generate_series(n, n + 99999)))")) {
       assertThatThrownBy(() -> executeSql(sql), "%s", sql)
@@ -322,12 +319,13 @@ class StatementTest extends SqlTestBase {
   }
 
   @Test
-  void joinsLargeTableOnlyToSmallInput() throws Exception {
+  void joinsLargeTablesAndPrunesBySmallInput() throws Exception {
     executeSql("CREATE TABLE large (id int, a int, b int, c int, d int) WITH (cluster_by = 'id')");
     cluster.copyCsv(
         "large (id)",
         IntStream.range(0, 1_100_000).mapToObj(id -> id + "\n").collect(Collectors.joining()));
-    assertFails(admin, "0A000", "SELECT * FROM large x JOIN large y USING (id)");
+    assertThat(queryRows("SELECT count(*), max(y.id) FROM large x JOIN large y USING (id)"))
+        .containsExactly("1100000|1099999");
     assertThat(
             queryRows(
                 "SELECT count(*) FROM large WHERE id IN (SELECT 2 * id FROM large WHERE id < 1000000)"))

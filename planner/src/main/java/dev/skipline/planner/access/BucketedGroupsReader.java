@@ -1,18 +1,18 @@
 package dev.skipline.planner.access;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.aggregate.PartialMerger;
-import dev.skipline.engine.memory.MemoryReservation;
 import dev.skipline.engine.partition.BucketBounds;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.QueryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the first groups among millions without building them all. One scan bounds the aggregate
@@ -37,12 +37,12 @@ record BucketedGroupsReader(PartPruner pruner, List<PartRead> reads, TopGroupsQu
   private static final Cache<List<Object>, Long> FAILED_ROW_COUNTS =
       TopGroupsReader.createPlanCache();
 
-  /** Returns final batches that include the query's groups, or null if no buckets stand out. */
-  @Nullable List<Batch> readGroups() {
+  /** Returns final batches that include the query's groups, unless no buckets stand out. */
+  Optional<List<Batch>> readGroups() {
     List<ScanTask> tasks = pruner.pruneParts(reads, _ -> 0, new QueryStatistics());
     long rowCount = ScanTask.sumRows(tasks);
     if (rowCount < MIN_ROWS) {
-      return null;
+      return Optional.empty();
     }
     // The node count sets no limit: a node sends at most a byte per row, far less than its groups.
     int maxBucketCount =
@@ -61,14 +61,14 @@ record BucketedGroupsReader(PartPruner pruner, List<PartRead> reads, TopGroupsQu
       try (MemoryReservation memory = new MemoryReservation(pruner.context().getMemory())) {
         memory.addBytes((long) Float.BYTES * bucketCount);
         BucketBounds bounds = readBounds(tasks, bucketCount);
-        List<Batch> groups = readBoundedGroups(bounds, isLast ? 0.25 : 0.03);
-        if (groups != null) {
+        Optional<List<Batch>> groups = readBoundedGroups(bounds, isLast ? 0.25 : 0.03);
+        if (groups.isPresent()) {
           // Only now is it known that more buckets were the remedy.
           FAILED_ROW_COUNTS.putAll(failures);
           return groups;
         }
         if (isLast || bounds.isSparse()) {
-          return null;
+          return Optional.empty();
         }
       }
       failures.put(key, rowCount);
@@ -88,8 +88,8 @@ record BucketedGroupsReader(PartPruner pruner, List<PartRead> reads, TopGroupsQu
     return bounds;
   }
 
-  /** Returns null if more than {@code maxShare} of the buckets may hold the query's groups. */
-  private @Nullable List<Batch> readBoundedGroups(BucketBounds bounds, double maxShare) {
+  /** Returns none if more than {@code maxShare} of the buckets may hold the query's groups. */
+  private Optional<List<Batch>> readBoundedGroups(BucketBounds bounds, double maxShare) {
     // If the estimate is too high, the groups that it finds give a threshold that is not.
     double threshold = bounds.estimateThreshold(top.createRanking().limit());
     for (int attempt = 0; attempt < 2; attempt++) {
@@ -100,11 +100,11 @@ record BucketedGroupsReader(PartPruner pruner, List<PartRead> reads, TopGroupsQu
       List<Batch> candidates = readCandidates(bucketGaps, bounds.getBucketCount());
       double lastWeight = top.findLastWeight(candidates);
       if (lastWeight >= threshold) {
-        return candidates;
+        return Optional.of(candidates);
       }
       threshold = lastWeight;
     }
-    return null;
+    return Optional.empty();
   }
 
   private List<Batch> readCandidates(LongVector bucketGaps, int bucketCount) {

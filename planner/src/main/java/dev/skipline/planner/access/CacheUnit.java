@@ -35,17 +35,17 @@ record CacheUnit(ResultCache.Key key, List<PartRead> reads) {
 
   private record Block(Filter filter, LocalDate month) {}
 
-  /** Divides {@code reads}, which are of one projection and in ascending order of day. */
+  /**
+   * Divides {@code allReads}. Those of parts that are not stray are of one projection and in
+   * ascending order of day.
+   */
   static List<CacheUnit> divideReads(
       ResultCache cache,
       Table table,
-      List<PartRead> reads,
+      List<PartRead> allReads,
       ScanOutput output,
       ResultCache.PartialSize size) {
     List<CacheUnit> units = new ArrayList<>();
-    if (reads.isEmpty()) {
-      return units;
-    }
     Map<Filter, ResultCache.Plan> plans = new HashMap<>();
     Function<List<PartRead>, CacheUnit> createUnit =
         members ->
@@ -56,6 +56,17 @@ record CacheUnit(ResultCache.Key key, List<PartRead> reads) {
                         filter -> cache.createPartialPlan(filter, output)),
                     PartRead.listIds(members)),
                 members);
+    List<PartRead> reads = new ArrayList<>();
+    for (PartRead read : allReads) {
+      if (read.part().isStray()) {
+        units.add(createUnit.apply(List.of(read)));
+      } else {
+        reads.add(read);
+      }
+    }
+    if (reads.isEmpty()) {
+      return units;
+    }
     boolean isLong =
         (long) reads.getLast().part().day() - reads.getFirst().part().day() >= LONG_WINDOW_DAYS;
     List<PartRead> singleReads = new ArrayList<>();

@@ -24,9 +24,11 @@ final class EdgeSplitter {
   private EdgeSplitter() {}
 
   /**
-   * Returns the reads that other windows can reuse, and adds the partial hours to {@code fringes}.
+   * Returns the reads that other windows can reuse, and adds the partial hours to {@code
+   * partialHourReads}.
    */
-  static List<PartRead> splitReads(Table table, List<PartRead> reads, List<PartRead> fringes) {
+  static List<PartRead> splitReads(
+      Table table, List<PartRead> reads, List<PartRead> partialHourReads) {
     List<PartRead> reusable = new ArrayList<>(reads.size());
     for (PartRead read : reads) {
       Filter.InDomain leaf = findTimeConjunct(table, read);
@@ -44,7 +46,10 @@ final class EdgeSplitter {
               .intersect(partTimes);
       addRead(read, leaf, hours, reusable);
       addRead(
-          read, leaf, partTimes.intersect(leaf.domain()).intersect(hours.complement()), fringes);
+          read,
+          leaf,
+          partTimes.intersect(leaf.domain()).intersect(hours.complement()),
+          partialHourReads);
     }
     return reusable;
   }
@@ -53,6 +58,7 @@ final class EdgeSplitter {
     Part part = read.part();
     if (part.projectionId() == Projection.BASE_ID
         && part.day() != Part.NO_DAY
+        && !part.isStray()
         && part.rowCount()
             >= MIN_ROWS_PER_HOUR * ((part.maxTime() - part.minTime()) / MICROS_PER_HOUR)) {
       for (Filter conjunct : Filters.splitConjuncts(read.filter())) {

@@ -105,7 +105,7 @@ final class Filters {
     return replaced;
   }
 
-  private static void visitLeaves(Filter filter, Consumer<Filter> visitor) {
+  static void visitLeaves(Filter filter, Consumer<Filter> visitor) {
     switch (filter) {
       case Filter.And and -> and.operands().forEach(operand -> visitLeaves(operand, visitor));
       case Filter.Or or -> or.operands().forEach(operand -> visitLeaves(operand, visitor));

@@ -1,29 +1,33 @@
 package dev.skipline.planner.access;
 
+import com.google.common.collect.Iterables;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.schema.Column;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
-import dev.skipline.storage.manifest.Manifest;
 import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
-import dev.skipline.storage.synopsis.Pruner;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rules out parts by the catalog's time bounds, then parts, segments and chunks by their manifests.
+ *
+ * @param scanListener receives the tasks of each scan
  */
-record PartPruner(Table table, PartStorage storage, QueryContext context) {
+record PartPruner(
+    Table table, PartStorage storage, QueryContext context, Consumer<List<ScanTask>> scanListener) {
   /** Pruning a part is mostly cache misses, so long ranges are pruned on several cores. */
   private static final int PARTS_PER_SLICE = 1024;
 
@@ -37,13 +41,18 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
     boolean isConjunction =
         Filters.splitConjuncts(filter).stream()
             .allMatch(conjunct ->
-                conjunct instanceof Filter.InDomain || conjunct instanceof Filter.Residual);
+                conjunct instanceof Filter.Residual
+                    || (conjunct instanceof Filter.InDomain leaf && !isLoadLeaf(leaf)));
     Filter interiorResidual = null;
+    ResidualResolver resolver = new ResidualResolver(context.isPruningEnabled());
     for (Part part : listParts(projectionId, times)) {
       boolean isInterior = isConjunction && (times == null || isWithin(part, times));
       Filter residual =
           isInterior && interiorResidual != null ? interiorResidual : applyTimeBounds(filter, part);
       interiorResidual = isInterior ? residual : interiorResidual;
+      if (timeColumnId != null) {
+        residual = resolver.resolveTimes(residual, timeColumnId, part);
+      }
       if (!residual.equals(Filter.NONE)) {
         reads.add(new PartRead(part, residual));
       }
@@ -54,7 +63,7 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
   /** Returns the parts of a projection that overlap {@code times}; all of them if it is null. */
   List<Part> listParts(int projectionId, @Nullable LongDomain times) {
     List<Part> parts = new ArrayList<>();
-    for (List<Part> day : listDays(table.getParts(projectionId).getPartsByDay(), times)) {
+    for (List<Part> day : listDays(table.getParts(projectionId), times)) {
       for (Part part : day) {
         if (times == null || mayMatch(part, times)) {
           parts.add(part);
@@ -64,31 +73,34 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
     return parts;
   }
 
-  /** Omits the days before the last one that has a row at or before the start of {@code times}. */
-  private static Collection<List<Part>> listDays(
-      NavigableMap<Integer, List<Part>> days, @Nullable LongDomain times) {
+  /**
+   * Omits the calendar days before the last one that has a row at or before the start of {@code
+   * times}.
+   */
+  static Iterable<List<Part>> listDays(PartSet parts, @Nullable LongDomain times) {
     if (times != null && !times.includesNull() && times.bounds().length > 0) {
-      for (List<Part> day : days.descendingMap().values()) {
+      for (List<Part> day : parts.getCalendarDays().descendingMap().values()) {
         if (day.getFirst().minTime() <= times.bounds()[0]) {
-          return days.tailMap(day.getFirst().day()).values();
+          return Iterables.concat(
+              parts.getStrayDays().values(),
+              parts.getPartsByDay().tailMap(day.getFirst().day()).values());
         }
       }
     }
-    return days.values();
+    return parts.getPartsByDay().values();
   }
 
-  /** Returns {@code filter} without the time predicates that the bounds of {@code part} decide. */
+  /**
+   * Returns {@code filter} without the predicates that the times and loads of {@code part} decide.
+   */
   Filter applyTimeBounds(Filter filter, Part part) {
-    Integer timeColumnId = table.schema().timeColumnId();
-    return timeColumnId == null
-        ? filter
-        : Filters.replaceLeaves(
-            filter,
-            leaf ->
-                leaf instanceof Filter.InDomain inDomain
-                        && inDomain.column().column() == timeColumnId
-                    ? decideLeaf(inDomain, part)
-                    : leaf);
+    return Filters.replaceLeaves(
+        filter,
+        leaf -> leaf instanceof Filter.InDomain inDomain ? decideLeaf(inDomain, part) : leaf);
+  }
+
+  private static boolean isLoadLeaf(Filter.InDomain leaf) {
+    return leaf.column().column() == Column.LOAD_NUMBER.id();
   }
 
   private static boolean mayMatch(Part part, LongDomain times) {
@@ -97,7 +109,18 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
         : times.overlapsRange(part.minTime(), part.maxTime());
   }
 
-  private static Filter decideLeaf(Filter.InDomain leaf, Part part) {
+  private Filter decideLeaf(Filter.InDomain leaf, Part part) {
+    if (isLoadLeaf(leaf)) {
+      long loadCount =
+          part.loadNumbers().stream().filter(((LongDomain) leaf.domain())::contains).count();
+      if (loadCount == 0) {
+        return Filter.NONE;
+      }
+      return loadCount == part.loadNumbers().size() ? Filter.ALL : leaf;
+    }
+    if (!Objects.equals(leaf.column().column(), table.schema().timeColumnId())) {
+      return leaf;
+    }
     LongDomain times = (LongDomain) leaf.domain();
     if (!mayMatch(part, times)) {
       return Filter.NONE;
@@ -117,7 +140,9 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
    * @param resultGroups gives the ascending result group for the index of each read
    */
   List<ScanTask> planTasks(List<PartRead> reads, IntUnaryOperator resultGroups) {
-    return pruneParts(reads, resultGroups, context.getStatistics());
+    List<ScanTask> tasks = pruneParts(reads, resultGroups, context.getStatistics());
+    scanListener.accept(tasks);
+    return tasks;
   }
 
   /** Returns the rows in the chunks of {@code reads} that may match. */
@@ -130,8 +155,10 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
     long startNanos = System.nanoTime();
     Set<Integer> columnIds = new HashSet<>();
     List<Part> parts = new ArrayList<>(reads.size());
+    ResidualResolver resolver = new ResidualResolver(context.isPruningEnabled());
     for (PartRead read : reads) {
       Filters.collectDomainColumns(read.filter(), columnIds);
+      resolver.collectColumns(read.filter(), columnIds);
       parts.add(read.part());
     }
     List<PartSynopses> synopses = storage.loadSynopses(parts, columnIds, context);
@@ -156,63 +183,20 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
       int from,
       IntUnaryOperator resultGroups,
       QueryStatistics statistics) {
-    List<ScanTask> tasks = new ArrayList<>();
-    QueryStatistics sliceStatistics = new QueryStatistics();
+    SegmentPruner pruner = new SegmentPruner(table, context.isPruningEnabled());
     for (int i = from; i < Math.min(reads.size(), from + PARTS_PER_SLICE); i++) {
       context.checkCancellation();
-      prunePart(reads.get(i), synopses.get(i), resultGroups.applyAsInt(i), tasks, sliceStatistics);
+      pruner.prunePart(reads.get(i), synopses.get(i), resultGroups.applyAsInt(i));
     }
-    for (Counter counter :
-        List.of(
-            Counter.CHUNKS_AFTER_PART_PRUNING,
-            Counter.CHUNKS_AFTER_SEGMENT_PRUNING,
-            Counter.CHUNKS_AFTER_CHUNK_PRUNING)) {
-      statistics.addCount(counter, sliceStatistics.getCount(counter));
-    }
-    return tasks;
-  }
-
-  private static void prunePart(
-      PartRead read,
-      PartSynopses synopses,
-      int resultGroup,
-      List<ScanTask> tasks,
-      QueryStatistics statistics) {
-    Filter filter = Pruner.simplifyFilter(read.filter(), id -> synopses.getColumn(id).part(), 0);
-    if (filter.equals(Filter.NONE)) {
-      return;
-    }
-    Manifest manifest = synopses.manifest();
-    int segmentChunkCount = 0;
-    int chunkCount = 0;
-    for (Pruner.Group segments :
-        Pruner.pruneUnits(
-            filter, id -> synopses.getColumn(id).segments(), 0, manifest.getSegmentCount())) {
-      for (int segment : segments.units()) {
-        int first = manifest.getFirstChunk(segment);
-        int end = manifest.getFirstChunk(segment + 1);
-        segmentChunkCount += end - first;
-        for (Pruner.Group chunks :
-            Pruner.pruneUnits(
-                segments.residual(), id -> synopses.getColumn(id).chunks(), first, end)) {
-          long rowCount = 0;
-          for (int chunk : chunks.units()) {
-            rowCount += manifest.getRowCount(first + chunk);
-          }
-          chunkCount += chunks.units().length;
-          tasks.add(
-              new ScanTask(
-                  read.part(), segment, chunks.units(), chunks.residual(), rowCount, resultGroup));
-        }
-      }
-    }
-    statistics.addCount(Counter.CHUNKS_AFTER_PART_PRUNING, manifest.getChunkCount());
-    statistics.addCount(Counter.CHUNKS_AFTER_SEGMENT_PRUNING, segmentChunkCount);
-    statistics.addCount(Counter.CHUNKS_AFTER_CHUNK_PRUNING, chunkCount);
+    return pruner.finishTasks(statistics);
   }
 
   /** Prunes and scans {@code reads} as one result group. */
   ScanStream startScan(List<PartRead> reads, ScanOutput output) {
     return storage.startScan(planTasks(reads, _ -> 0), output, context);
+  }
+
+  boolean expectsRemoteMerge(ScanOutput.Groups groups, long rowCount) {
+    return storage.expectsRemoteMerge(table.schema().id(), groups, rowCount);
   }
 }

@@ -10,10 +10,12 @@ import java.util.List;
  * A part that may hold matching rows, and what remains of the query's filter in it.
  *
  * @param expectedRowCount an estimate of the rows that a scan reads; all, unless an index tells
+ * @param isLookup whether an index has planned it, so that it costs less than caching its partial
+ *     aggregate. The other reads of a list are all of one projection.
  */
-record PartRead(Part part, Filter filter, long expectedRowCount) {
+record PartRead(Part part, Filter filter, long expectedRowCount, boolean isLookup) {
   PartRead(Part part, Filter filter) {
-    this(part, filter, part.rowCount());
+    this(part, filter, part.rowCount(), false);
   }
 
   static List<FileId> listIds(List<PartRead> reads) {

@@ -18,7 +18,7 @@ public interface PartStorage {
    * Whether earlier queries suggest that the partials of {@code groups} will not come to the
    * broker.
    */
-  default boolean expectsRemoteMerge(ScanOutput.Groups groups, long rowCount) {
+  default boolean expectsRemoteMerge(long tableId, ScanOutput.Groups groups, long rowCount) {
     return false;
   }
 

@@ -8,6 +8,11 @@ import com.google.common.hash.Hashing;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
+import dev.skipline.core.join.SharedArrays;
+import dev.skipline.core.memory.ErasableCaches;
+import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.task.SemanticsVersion;
+import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.GroupSelection;
@@ -16,11 +21,13 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Table;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,16 +50,22 @@ public final class ResultCache {
   }
 
   private record PlanDefinition(
-      Filter filter, ScanOutput output, boolean partial, GroupSelection groupSelection) {}
+      long semanticsVersion,
+      Filter filter,
+      ScanOutput output,
+      boolean partial,
+      GroupSelection groupSelection) {}
 
   /** The SHA-256 digest of a serialized plan. */
   record Plan(HashCode digest) {}
 
   /** What decides the size of a plan's partials. */
-  record Grouping(List<Expression> values, boolean truncated) {
-    static Grouping of(ScanOutput.Groups groups, ScanOutput output) {
+  record Grouping(long tableId, List<Expression> values, boolean truncated) {
+    static Grouping of(Table table, ScanOutput.Groups groups, ScanOutput output) {
       return new Grouping(
-          GroupQuery.listGroupingValues(groups), output instanceof ScanOutput.LeadingGroups);
+          table.schema().id(),
+          GroupQuery.listGroupingValues(groups),
+          output instanceof ScanOutput.LeadingGroups);
     }
   }
 
@@ -64,14 +77,23 @@ public final class ResultCache {
   private final Cache<Grouping, Long> largestPartialBytes =
       Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
 
+  private final Cache<Integer, AtomicLong> lookupCounts =
+      Caffeine.newBuilder()
+          .maximumSize(10_000)
+          .expireAfterAccess(LookupPolicy.MAX_HOT_LOOKUP_GAP)
+          .executor(Runnable::run)
+          .build();
+
   public ResultCache(long capacityBytes) {
     maxEntryBytes = Math.min(capacityBytes / 32, 16 << 20);
     entries =
-        Caffeine.newBuilder()
-            .maximumWeight(capacityBytes)
-            .executor(Runnable::run)
-            .weigher(ResultCache::weighEntry)
-            .buildAsync();
+        ErasableCaches.registerCache(
+            Caffeine.newBuilder()
+                .maximumWeight(capacityBytes)
+                .executor(Runnable::run)
+                .weigher(ResultCache::weighEntry)
+                .buildAsync(),
+            results -> results.synchronous().invalidateAll());
   }
 
   private static int weighEntry(Key key, Optional<List<Batch>> result) {
@@ -99,6 +121,11 @@ public final class ResultCache {
     }
   }
 
+  /** Counts a lookup of a key, and returns how many have come in close succession. */
+  long countLookup(int keyHash) {
+    return lookupCounts.get(keyHash, _ -> new AtomicLong()).incrementAndGet();
+  }
+
   boolean hasEntry(Key key) {
     return entries.asMap().containsKey(key);
   }
@@ -108,16 +135,26 @@ public final class ResultCache {
   }
 
   Plan createPartialPlan(Filter filter, ScanOutput output) {
-    return digestPlan(new PlanDefinition(filter, output, true, GroupSelection.ALL));
+    return digestPlan(filter, output, true, GroupSelection.ALL);
   }
 
-  Plan createFinalPlan(Filter filter, TableQuery query) {
-    return digestPlan(new PlanDefinition(filter, query.output(), false, query.groupSelection()));
+  static Plan createFinalPlan(Filter filter, TableQuery query) {
+    return digestPlan(filter, query.output(), false, query.groupSelection());
   }
 
-  private static Plan digestPlan(PlanDefinition definition) {
+  private static Plan digestPlan(
+      Filter filter, ScanOutput output, boolean isPartial, GroupSelection selection) {
+    SharedArrays arrays = SharedArrays.createNamer();
+    var definition =
+        new PlanDefinition(
+            SemanticsVersion.CURRENT,
+            arrays.rewriteFilter(filter),
+            output.mapExpressions(arrays::rewriteExpression),
+            isPartial,
+            selection);
     return new Plan(
-        Hashing.sha256().hashBytes(RecordCodec.encode(PlanDefinition.class, definition)));
+        TaskMemory.callScoped(() ->
+            Hashing.sha256().hashBytes(RecordCodec.encode(PlanDefinition.class, definition))));
   }
 
   /** Returns the entry of {@code key}. The caller becomes its owner if there was none. */
@@ -175,14 +212,16 @@ public final class ResultCache {
       return batches == null ? source.get() : BatchCursor.of(batches);
     }
     try {
-      return bufferResult(source.get(), entry);
+      BatchCursor cursor = source.get();
+      return cursor instanceof RemotePartials ? cursor : bufferResult(cursor, entry, context);
     } finally {
       entry.abandon();
     }
   }
 
-  private BatchCursor bufferResult(BatchCursor cursor, Entry entry) {
+  private BatchCursor bufferResult(BatchCursor cursor, Entry entry, QueryContext context) {
     Deque<Batch> buffered = new ArrayDeque<>();
+    MemoryReservation memory = new MemoryReservation(context.getMemory());
     try {
       for (long byteCount = 0;
           byteCount <= maxEntryBytes;
@@ -196,6 +235,7 @@ public final class ResultCache {
         }
         buffered.add(batch);
       }
+      memory.setBytes(Batch.sumBytes(List.copyOf(buffered)));
     } catch (RuntimeException | Error failure) {
       cursor.close();
       throw failure;
@@ -203,11 +243,16 @@ public final class ResultCache {
     return new BatchCursor() {
       @Override
       public @Nullable Batch readBatch() {
-        return buffered.isEmpty() ? cursor.readBatch() : buffered.removeFirst();
+        if (!buffered.isEmpty()) {
+          return buffered.removeFirst();
+        }
+        memory.close();
+        return cursor.readBatch();
       }
 
       @Override
       public void close() {
+        memory.close();
         cursor.close();
       }
     };

@@ -2,7 +2,9 @@ package dev.skipline.planner.access;
 
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.TimeBucket;
+import dev.skipline.core.function.FunctionProperties;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.DataType;
 import dev.skipline.engine.aggregate.AggregateInput;
@@ -18,29 +20,37 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites the expressions of a query over table columns into expressions over one rollup's
  * columns.
  */
-final class RollupMatcher {
+public final class RollupMatcher {
 
-  private final Projection.Rollup rollup;
+  private final List<Expression> keys;
+  private final List<AggregateCall> aggregates;
   private final List<DataType> storedTypes;
 
   /** The keys that are buckets of the time column, by their stored column. */
   private final Map<Expression.ColumnReference, TimeBucket> buckets = new LinkedHashMap<>();
+
+  /** The keys that are bins or prefixes, by their stored column. Null until they are needed. */
+  private @Nullable Map<Expression.ColumnReference, Coarsening> coarsenings;
 
   /** Bounds of the table's times, which decide what offsets a time zone can have. */
   private final long minTime;
 
   private final long maxTime;
 
-  RollupMatcher(Projection.Rollup rollup, Table table) {
+  public RollupMatcher(Projection.Rollup rollup, Table table) {
+    this(rollup.keys(), rollup.aggregates(), table);
+  }
+
+  RollupMatcher(List<Expression> keys, List<AggregateCall> aggregates, Table table) {
     Integer timeColumnId = table.schema().timeColumnId();
-    NavigableMap<Integer, List<Part>> days =
-        table.getParts(rollup.id()).getPartsByDay().tailMap(Part.NO_DAY, false);
+    NavigableMap<Integer, List<Part>> days = table.getParts(Projection.BASE_ID).getCalendarDays();
     minTime =
         days.isEmpty()
             ? 0
@@ -51,11 +61,11 @@ final class RollupMatcher {
             ? 0
             : Collections.max(days.lastEntry().getValue(), Comparator.comparingLong(Part::maxTime))
                 .maxTime();
-    this.rollup = rollup;
-    storedTypes =
-        AggregateStates.getPartialTypes(new ScanOutput.Groups(rollup.keys(), rollup.aggregates()));
-    for (int i = 0; i < rollup.keys().size(); i++) {
-      TimeBucket bucket = TimeBucket.of(rollup.keys().get(i));
+    this.keys = keys;
+    this.aggregates = aggregates;
+    storedTypes = AggregateStates.getPartialTypes(new ScanOutput.Groups(keys, aggregates));
+    for (int i = 0; i < keys.size(); i++) {
+      TimeBucket bucket = TimeBucket.of(keys.get(i));
       if (bucket != null && Objects.equals(bucket.column().column(), timeColumnId)) {
         buckets.put(getStoredColumn(i), bucket);
       }
@@ -71,16 +81,21 @@ final class RollupMatcher {
   }
 
   /** Returns an equal-valued expression over the rollup's keys, or null if there is none. */
-  @Nullable Expression rewriteExpression(Expression expression) {
-    int keyIndex = rollup.keys().indexOf(expression);
-    if (keyIndex >= 0) {
+  public @Nullable Expression rewriteExpression(Expression expression) {
+    return rewriteExpression(expression, false);
+  }
+
+  /** A stored key stands for all equal values, so it cannot serve where {@code isExact} is set. */
+  private @Nullable Expression rewriteExpression(Expression expression, boolean isExact) {
+    if (expression instanceof Expression.Constant) {
+      return expression;
+    }
+    int keyIndex = keys.indexOf(expression);
+    if (keyIndex >= 0 && !(isExact && expression.type().hasDistinctEqualValues())) {
       return getStoredColumn(keyIndex);
     }
-    if (expression instanceof Expression.ColumnReference) {
-      return null;
-    }
     if (!(expression instanceof Expression.Call call)) {
-      return expression;
+      return null;
     }
     for (var bucket : buckets.entrySet()) {
       Expression coarsened = bucket.getValue().rewrite(call, bucket.getKey(), minTime, maxTime);
@@ -88,14 +103,42 @@ final class RollupMatcher {
         return coarsened;
       }
     }
-    List<Expression> arguments = rewriteExpressions(call.arguments());
-    return arguments == null ? null : new Expression.Call(call.function(), arguments, call.type());
+    List<Expression> arguments =
+        rewriteExpressions(
+            call.arguments(), FunctionProperties.requiresExactArguments(call, isExact));
+    return arguments == null
+        ? rewriteOverBins(call)
+        : new Expression.Call(call.function(), arguments, call.type());
   }
 
-  private @Nullable List<Expression> rewriteExpressions(List<Expression> expressions) {
+  /** Returns {@code call} over a bin or prefix of its column in which it is constant, or null. */
+  private @Nullable Expression rewriteOverBins(Expression.Call call) {
+    if (coarsenings == null) {
+      coarsenings = new LinkedHashMap<>();
+      for (int i = 0; i < keys.size(); i++) {
+        Coarsening parsed =
+            keys.get(i) instanceof Expression.Call ? Coarsening.parseKey(keys.get(i)) : null;
+        if (parsed != null) {
+          coarsenings.put(getStoredColumn(i), parsed);
+        }
+      }
+    }
+    Set<Expression.ColumnReference> columns = Expressions.collectColumns(call);
+    for (var stored : coarsenings.entrySet()) {
+      Expression.ColumnReference column = stored.getValue().column();
+      Coarsening required = columns.contains(column) ? Coarsening.matchCall(call) : null;
+      if (required != null && stored.getValue().refines(required)) {
+        return Expressions.rewrite(call, node -> node.equals(column) ? stored.getKey() : null);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable List<Expression> rewriteExpressions(
+      List<Expression> expressions, boolean isExact) {
     List<Expression> rewritten = new ArrayList<>(expressions.size());
     for (Expression expression : expressions) {
-      Expression result = rewriteExpression(expression);
+      Expression result = rewriteExpression(expression, isExact);
       if (result == null) {
         return null;
       }
@@ -107,9 +150,9 @@ final class RollupMatcher {
   /**
    * Returns the scan output that gives the partials of {@code groups}, or null if there is none.
    */
-  ScanOutput.@Nullable MergedGroups rewriteGroups(ScanOutput.Groups groups) {
-    List<Expression> keys = rewriteExpressions(groups.keys());
-    if (keys == null) {
+  public ScanOutput.@Nullable MergedGroups rewriteGroups(ScanOutput.Groups groups) {
+    List<Expression> groupKeys = rewriteExpressions(groups.keys(), false);
+    if (groupKeys == null) {
       return null;
     }
     List<ScanOutput.StoredState> states = new ArrayList<>();
@@ -120,7 +163,7 @@ final class RollupMatcher {
       }
       states.add(state);
     }
-    return new ScanOutput.MergedGroups(keys, states);
+    return new ScanOutput.MergedGroups(groupKeys, states);
   }
 
   private ScanOutput.@Nullable StoredState rewriteAggregate(AggregateCall aggregate) {
@@ -148,7 +191,7 @@ final class RollupMatcher {
     }
 
     // A value that depends on the keys alone occurs once per counted row.
-    List<Expression> values = rewriteExpressions(input.values());
+    List<Expression> values = rewriteExpressions(input.values(), false);
     List<Expression> rowCount = findStateColumns(AggregateCall.COUNT_ROWS);
     columns =
         values == null || rowCount == null
@@ -158,11 +201,9 @@ final class RollupMatcher {
   }
 
   private @Nullable List<Expression> findStateColumns(AggregateCall aggregate) {
-    List<Integer> indexes = AggregateStates.findStateColumns(aggregate, rollup.aggregates());
+    List<Integer> indexes = AggregateStates.findStateColumns(aggregate, aggregates);
     return indexes == null
         ? null
-        : indexes.stream()
-            .<Expression>map(index -> getStoredColumn(rollup.keys().size() + index))
-            .toList();
+        : indexes.stream().<Expression>map(index -> getStoredColumn(keys.size() + index)).toList();
   }
 }

@@ -1,42 +1,50 @@
 package dev.skipline.planner.access;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.filter.TimeBucket;
+import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A division of an aggregate query's time range. Each matching rollup, smallest first, takes the
- * whole buckets that are still uncovered; the base layout answers what remains.
+ * A division of an aggregate query's rows. Each matching rollup, smallest first, takes the whole
+ * buckets that are still unanswered, for the days and loads that its parts cover; the base layout
+ * answers what remains.
  *
- * @param remainingFilter the matching rows that no step covers
+ * @param remainingFilter the matching rows outside stray parts that no step covers
  */
 record RollupPlan(List<Step> steps, Filter remainingFilter) {
-  private static final LongDomain ALL_TIMES = LongDomain.NOT_NULL.withNull(true);
-
   record Step(Projection.Rollup rollup, List<PartRead> reads, ScanOutput.MergedGroups output) {}
 
   /** The stored rows that match {@code filter} hold exactly the base rows with {@code times}. */
   private record Coverage(LongDomain times, Filter filter) {}
 
-  /** Plans {@code groups} over {@code filter}, which is the translation of {@code predicate}. */
+  /**
+   * Plans {@code groups} over {@code filter}, which is the translation of {@code predicate}.
+   *
+   * @param learnedProjections those that the plan may use beside the declared ones
+   */
   static RollupPlan create(
-      PartPruner pruner, Expression predicate, Filter filter, ScanOutput.Groups groups) {
+      PartPruner pruner,
+      Expression predicate,
+      Filter filter,
+      ScanOutput.Groups groups,
+      List<LearnedProjection> learnedProjections) {
     Table table = pruner.table();
     List<Projection.Rollup> rollups = new ArrayList<>();
     for (Projection projection : table.schema().projections()) {
@@ -44,61 +52,92 @@ record RollupPlan(List<Step> steps, Filter remainingFilter) {
         rollups.add(rollup);
       }
     }
-    rollups.sort(Comparator.comparingLong(rollup -> table.getParts(rollup.id()).getRowCount()));
-
-    Integer timeColumnId = table.schema().timeColumnId();
-    Expression.ColumnReference time =
-        timeColumnId == null ? null : table.schema().getColumn(timeColumnId).toReference();
-    LongDomain queriedTimes = ALL_TIMES;
-    List<Expression> otherConjuncts = new ArrayList<>();
-    for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
-      if (time != null
-          && Expressions.collectColumns(conjunct).equals(Set.of(time))
-          && FilterTranslator.translate(conjunct) instanceof Filter.InDomain leaf) {
-        queriedTimes = queriedTimes.intersect(leaf.domain());
-      } else {
-        otherConjuncts.add(conjunct);
+    for (LearnedProjection learned : learnedProjections) {
+      if (learned.projection() instanceof Projection.Rollup rollup) {
+        rollups.add(rollup);
       }
     }
-    Expression otherPredicate = Expressions.combineConjuncts(otherConjuncts);
-
+    rollups.removeIf(rollup -> table.getParts(rollup.id()).getPartsByDay().isEmpty());
     List<Step> steps = new ArrayList<>();
-    LongDomain remainingTimes = queriedTimes;
-    for (int i = 0; i < rollups.size() && !remainingTimes.isEmpty(); i++) {
-      RollupMatcher matcher = new RollupMatcher(rollups.get(i), table);
-      ScanOutput.MergedGroups output = matcher.rewriteGroups(groups);
-      Expression storedPredicate =
-          output == null ? null : matcher.rewriteExpression(otherPredicate);
-      if (output == null || storedPredicate == null) {
+    if (rollups.isEmpty()) {
+      return new RollupPlan(steps, filter);
+    }
+    rollups.sort(Comparator.comparingLong(rollup -> countRowsPerDay(table.getParts(rollup.id()))));
+
+    WindowedPredicate window = WindowedPredicate.of(table.schema(), predicate);
+    UnansweredRows unanswered =
+        new UnansweredRows(
+            table, window.timeColumn(), UnansweredRows.extendOverGaps(table, window));
+    Set<Expression.ColumnReference> keyColumns = Expressions.collectColumns(window.remainder());
+    groups.keys().forEach(key -> keyColumns.addAll(Expressions.collectColumns(key)));
+    for (int i = 0; i < rollups.size() && !unanswered.getTimes().isEmpty(); i++) {
+      Projection.Rollup rollup = rollups.get(i);
+      if (!readsAll(rollup.keys(), keyColumns)) {
         continue;
       }
-      Coverage coverage = findCoverage(matcher, time, remainingTimes);
-      if (!coverage.times().isEmpty()) {
-        steps.add(
-            new Step(
-                rollups.get(i),
-                selectParts(
-                    pruner, rollups.get(i), coverage, FilterTranslator.translate(storedPredicate)),
-                output));
-        remainingTimes = remainingTimes.intersect(coverage.times().complement());
+      RollupMatcher matcher = new RollupMatcher(rollup, table);
+      ScanOutput.MergedGroups output = matcher.rewriteGroups(groups);
+      Expression storedPredicate =
+          output == null ? null : matcher.rewriteExpression(window.remainder());
+      if (output == null || storedPredicate == null || rollup.isOutdated()) {
+        continue;
       }
-    }
-    if (steps.isEmpty()) {
-      return new RollupPlan(steps, filter);
+      Coverage coverage = findCoverage(matcher, window.timeColumn(), unanswered.getTimes());
+      if (coverage.times().isEmpty()) {
+        continue;
+      }
+      List<PartRead> reads =
+          selectParts(pruner, rollup, coverage, FilterTranslator.translate(storedPredicate));
+      if (!reads.isEmpty()) {
+        steps.add(new Step(rollup, reads, output));
+        unanswered.removeRows(table.getParts(rollup.id()), coverage.times());
+      }
     }
     return new RollupPlan(
         steps,
-        remainingTimes.isEmpty()
-            ? Filter.NONE
+        steps.isEmpty()
+            ? filter
             : Filter.allOf(
                 List.of(
-                    new Filter.InDomain(requireNonNull(time), remainingTimes),
-                    FilterTranslator.translate(otherPredicate))));
+                    unanswered.createFilter(), FilterTranslator.translate(window.remainder()))));
+  }
+
+  /**
+   * Returns {@code remainingReads}, which were selected by {@link #remainingFilter}, with all
+   * matching rows of stray parts. No rollup covers those, at whatever times they are.
+   *
+   * @param baseReads the base parts under the query's whole filter
+   */
+  List<PartRead> addStrayReads(List<PartRead> remainingReads, List<PartRead> baseReads) {
+    return steps.isEmpty()
+        ? remainingReads
+        : Stream.concat(
+                baseReads.stream().filter(read -> read.part().isStray()),
+                remainingReads.stream().filter(read -> !read.part().isStray()))
+            .toList();
+  }
+
+  /** Rules out most rollups at a fraction of the cost of matching them. */
+  private static boolean readsAll(List<Expression> keys, Set<Expression.ColumnReference> columns) {
+    for (Expression.ColumnReference column : columns) {
+      if (keys.stream()
+          .noneMatch(key ->
+              key.equals(column)
+                  || (key instanceof Expression.Call
+                      && Expressions.collectColumns(key).contains(column)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static long countRowsPerDay(PartSet parts) {
+    return parts.getRowCount() / parts.getPartsByDay().size();
   }
 
   private static Coverage findCoverage(
       RollupMatcher matcher, Expression.@Nullable ColumnReference time, LongDomain times) {
-    if (time == null || times.equals(ALL_TIMES)) {
+    if (time == null || times.equals(UnansweredRows.ALL_TIMES)) {
       return new Coverage(times, Filter.ALL);
     }
     for (var bucket : matcher.getBuckets().entrySet()) {
@@ -107,7 +146,7 @@ record RollupPlan(List<Step> steps, Filter remainingFilter) {
         return new Coverage(buckets.times(), new Filter.InDomain(bucket.getKey(), buckets.keys()));
       }
     }
-    // Parts never span UTC days, so any rollup can answer for whole days.
+    // Parts of rollups never span UTC days, so any rollup can answer for whole days.
     return new Coverage(
         time.type().kind() == TypeKind.DATE
             ? times

@@ -2,8 +2,10 @@ package dev.skipline.planner.access;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.core.vector.ChargedCursor;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.sort.SortBounds;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowCursor implements BatchCursor {
   /** Rows of the first round when parts can be ordered by the sort key, or any rows will do. */
-  private static final long FIRST_ROUND_ROWS = 1 << 16;
+  static final long FIRST_ROUND_ROWS = 1 << 16;
 
   /** Rows of the first round otherwise; below it, the nodes' own thresholds prune well enough. */
   private static final long FIRST_UNORDERED_ROUND_ROWS = 1 << 25;
@@ -41,10 +43,7 @@ final class RowCursor implements BatchCursor {
   private RowCursor(PartPruner pruner, List<PartRead> reads, ScanOutput.Rows output) {
     this.pruner = pruner;
     this.output = output;
-    boolean orderedByTime =
-        !output.order().isEmpty()
-            && getLeadingKey() instanceof Expression.ColumnReference key
-            && Objects.equals(key.column(), pruner.table().schema().timeColumnId());
+    boolean orderedByTime = isOrderedByTime(output, pruner.table().schema());
     List<PartRead> ordered = new ArrayList<>(reads);
     ordered.sort(
         orderedByTime && !output.order().getFirst().descending()
@@ -61,7 +60,16 @@ final class RowCursor implements BatchCursor {
 
   static BatchCursor open(PartPruner pruner, List<PartRead> reads, ScanOutput.Rows output) {
     RowCursor cursor = new RowCursor(pruner, output.limit() == 0 ? List.of() : reads, output);
-    return output.order().isEmpty() ? cursor : BatchCursor.of(cursor.selectTopRows());
+    return output.order().isEmpty()
+        ? cursor
+        : new ChargedCursor(cursor.selectTopRows(), pruner.context().getMemory());
+  }
+
+  static boolean isOrderedByTime(ScanOutput.Rows output, TableSchema schema) {
+    return !output.order().isEmpty()
+        && output.columns().get(output.order().getFirst().column())
+            instanceof Expression.ColumnReference key
+        && Objects.equals(key.column(), schema.timeColumnId());
   }
 
   private Expression getLeadingKey() {

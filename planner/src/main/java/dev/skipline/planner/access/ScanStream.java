@@ -1,6 +1,7 @@
 package dev.skipline.planner.access;
 
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.ScanOutput;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,8 @@ public interface ScanStream extends AutoCloseable {
   record Partial(int resultGroup, Batch batch, boolean last) {}
 
   /**
-   * Blocks for the next partial. Returns null only once every chunk is accounted for exactly once.
+   * Blocks for the next partial. Returns null only once every chunk is accounted for exactly once,
+   * or if {@link #exceedsGroupLimit}.
    */
   @Nullable Partial readPartial();
 
@@ -25,6 +27,11 @@ public interface ScanStream extends AutoCloseable {
    */
   default void allowRemoteMerge(ScanOutput.Groups groups) {}
 
+  /** Whether a scan for {@link ScanOutput.LeadingGroups} ended without a complete result. */
+  default boolean exceedsGroupLimit() {
+    return false;
+  }
+
   default boolean hasRemotePartials() {
     return false;
   }
@@ -33,7 +40,7 @@ public interface ScanStream extends AutoCloseable {
    * After the last partial: returns the final groups of the remote partials and {@code
    * localPartials}.
    */
-  default List<Batch> mergeRemotely(GroupQuery query, List<Batch> localPartials) {
+  default BatchCursor mergeRemotely(GroupQuery query, List<Batch> localPartials) {
     throw new IllegalStateException("the stream has no remote partials");
   }
 

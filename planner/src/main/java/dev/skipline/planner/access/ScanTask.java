@@ -1,9 +1,11 @@
 package dev.skipline.planner.access;
 
 import dev.skipline.core.filter.Filter;
+import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.part.Part;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chunks of one segment that survived pruning with the same residual filter.
@@ -11,13 +13,50 @@ import java.util.List;
  * @param segmentIndex an index into the part's segments
  * @param rowCount the rows of {@code chunks}
  * @param resultGroup results of tasks with different groups are kept apart
+ * @param firstRow the first row to read of the first chunk
+ * @param deletedRows the hidden rows of the segment; null if and only if the part has no deletion
+ *     vector
  */
 public record ScanTask(
-    Part part, int segmentIndex, int[] chunks, Filter filter, long rowCount, int resultGroup) {
+    long tableId,
+    Part part,
+    int segmentIndex,
+    int[] chunks,
+    Filter filter,
+    long rowCount,
+    int resultGroup,
+    int firstRow,
+    @Nullable DeletedRows deletedRows) {
   /**
    * Sending and merging a byte of a partial aggregate costs about as much as scanning these rows.
    */
   public static final int ROWS_PER_PARTIAL_BYTE = 4;
+
+  /** Creates a task for a part without a deletion vector. */
+  public ScanTask(
+      long tableId,
+      Part part,
+      int segmentIndex,
+      int[] chunks,
+      Filter filter,
+      long rowCount,
+      int resultGroup) {
+    this(tableId, part, segmentIndex, chunks, filter, rowCount, resultGroup, 0, null);
+  }
+
+  /** Returns the task for some of these chunks, from {@code startRow} of the first of them. */
+  public ScanTask selectChunks(int[] selected, int startRow) {
+    return new ScanTask(
+        tableId,
+        part,
+        segmentIndex,
+        selected,
+        filter,
+        rowCount * selected.length / chunks.length,
+        resultGroup,
+        startRow,
+        deletedRows);
+  }
 
   /** Returns the result group of each partial in the reply to a request for {@code tasks}. */
   public static int[] listResultGroups(List<ScanTask> tasks) {

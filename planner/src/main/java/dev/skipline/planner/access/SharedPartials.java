@@ -3,7 +3,6 @@ package dev.skipline.planner.access;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import dev.skipline.core.codec.RecordCodec;
-import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
@@ -65,11 +64,7 @@ final class SharedPartials {
     long rowCount = units.stream().mapToLong(unit -> PartRead.sumRows(unit.reads())).sum();
     // An index serves lookups, which read few of its rows.
     boolean readsIndex =
-        pruner.table().schema().projections().stream()
-            .anyMatch(projection ->
-                projection instanceof Projection.Index
-                    && projection.id()
-                        == units.getFirst().reads().getFirst().part().projectionId());
+        units.stream().anyMatch(unit -> unit.reads().getFirst().part().buckets() != null);
     return cache == null || rowCount < MIN_ROWS || readsIndex
         ? null
         : new SharedPartials(cache, partition, units, rowCount, context);

@@ -10,6 +10,7 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.synopsis.Synopses;
 import java.util.ArrayList;
@@ -32,8 +33,7 @@ final class SynopsisAggregates {
       PartPruner pruner, List<PartRead> reads, ScanOutput output, Consumer<Batch> consumer) {
     if (!pruner.context().isPruningEnabled()
         || !(output instanceof ScanOutput.Groups groups)
-        || !groups.keys().isEmpty()
-        || !groups.aggregates().stream().allMatch(SynopsisAggregates::isSupported)) {
+        || !canAnswer(groups)) {
       return reads;
     }
     Map<Boolean, List<PartRead>> byMatchesAll =
@@ -63,6 +63,11 @@ final class SynopsisAggregates {
     return remaining;
   }
 
+  static boolean canAnswer(ScanOutput.Groups groups) {
+    return groups.keys().isEmpty()
+        && groups.aggregates().stream().allMatch(SynopsisAggregates::isSupported);
+  }
+
   private static boolean isSupported(AggregateCall call) {
     return FUNCTIONS.contains(call.function())
         && !call.distinct()
@@ -79,14 +84,18 @@ final class SynopsisAggregates {
     if (call.arguments().isEmpty()) {
       return LongVector.of(part.rowCount());
     }
+    if (part.deletions() != null) {
+      return null;
+    }
     Synopses column = synopses.getColumn(getColumnId(call)).part();
     if (call.function() == AggregateFunction.COUNT) {
       long nullCount = column.getNullCount(0, part.rowCount());
       return nullCount < 0 ? null : LongVector.of(part.rowCount() - nullCount);
     }
     Vector extremes = column.getExtremes(0);
-    return extremes == null
+    int row = call.function() == AggregateFunction.MIN ? 0 : 1;
+    return extremes == null || Vectors.isFloatingPointZero(extremes, row)
         ? null
-        : extremes.selectRows(new int[] {call.function() == AggregateFunction.MIN ? 0 : 1}, 1);
+        : extremes.selectRows(new int[] {row}, 1);
   }
 }

@@ -1,29 +1,53 @@
 package dev.skipline.planner.access;
 
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.core.vector.ChargedCursor;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one table query from the cache, rollups, indexes and the base layout. */
 public final class TableReader {
+  private static final int COLLECTED_MEMORY_DIVISOR = 8;
+
   private final TableQuery query;
   private final QueryContext context;
   private final ResultCache cache;
   private final PartPruner pruner;
-  private final IndexPlanner indexes;
+
   private final Filter filter;
+  private @Nullable ScanRecorder recorder;
+  private @Nullable LookupRecorder lookupRecorder;
+
+  /** False once a plan with a learned projection has failed. */
+  private boolean allowsLearnedProjections = true;
+
+  private boolean hasUsedLearnedProjection;
+
+  private boolean keepsPartials;
+
+  /** Larger groups from a merge on the storage nodes are streamed, as {@link #keptPartials}. */
+  private long maxCollectedBytes;
+
+  private @Nullable RemotePartials keptPartials;
 
   public TableReader(
       TableQuery query, PartStorage storage, ResultCache cache, QueryContext context) {
@@ -31,8 +55,9 @@ public final class TableReader {
     this.query = query;
     this.context = context;
     this.cache = cache;
-    pruner = new PartPruner(query.table(), storage, context);
-    indexes = new IndexPlanner(pruner);
+    maxCollectedBytes = context.getMemory().getLimitBytes() / COLLECTED_MEMORY_DIVISOR;
+    pruner = new PartPruner(query.table(), storage, context, this::recordTasks);
+
     // Without pruning the predicate is not translated either, so that mode checks the translation.
     filter =
         context.isPruningEnabled() || query.predicate().equals(Expression.TRUE)
@@ -41,33 +66,159 @@ public final class TableReader {
     context.getStatistics().addCount(Counter.PLANNING_NANOS, System.nanoTime() - startNanos);
   }
 
-  public BatchCursor executeQuery() {
+  /** Makes the execution add the cost of its scans to {@code log}, if learning could lower it. */
+  public TableReader logScansTo(WorkloadLog log, LearningSettings settings) {
+    if (settings.isEnabled()
+        && context.isPruningEnabled()
+        && query.output() instanceof ScanOutput.Groups) {
+      recorder = new ScanRecorder(query, log, settings);
+    }
+    if (settings.isEnabled() && context.isPruningEnabled()) {
+      lookupRecorder = LookupRecorder.create(query, filter, log, context.getStatistics());
+    }
+    return this;
+  }
+
+  private void recordTasks(List<ScanTask> tasks) {
+    if (recorder != null) {
+      recorder.addTasks(tasks);
+    }
+  }
+
+  /**
+   * Like {@link #executeQuery}, but returns {@link RemotePartials} if the groups are too many for a
+   * broker.
+   */
+  public BatchCursor executeKeepingPartials() {
+    keepsPartials = true;
+    return executeQuery();
+  }
+
+  /**
+   * Returns the chunks to scan for a query of all matching rows.
+   *
+   * @param groupingKeys the keys, if any, by whose index the scan should find the rows
+   */
+  public List<ScanTask> planRowScan(List<Expression> groupingKeys) {
+    // A failure of these tasks could not be answered by planning again.
+    allowsLearnedProjections = false;
+    pruner.storage().checkAdmission(context);
+    return pruner.planTasks(
+        GroupingIndexes.selectReads(
+            pruner,
+            GroupingIndexes.findIndex(query, groupingKeys),
+            filter,
+            selectReads(filter, selectBaseReads())),
+        _ -> 0);
+  }
+
+  private List<PartRead> selectBaseReads() {
     PartSet base = query.table().getParts(Projection.BASE_ID);
     context.getStatistics().addCount(Counter.CHUNKS_TOTAL, base.getChunkCount());
     context.getStatistics().addCount(Counter.ROWS_TOTAL, base.getRowCount());
-    List<PartRead> baseReads = timePlanning(() -> pruner.selectParts(Projection.BASE_ID, filter));
+    return timePlanning(() -> pruner.selectParts(Projection.BASE_ID, filter));
+  }
+
+  public BatchCursor executeQuery() {
+    List<PartRead> baseReads = selectBaseReads();
     if (!context.isCacheEnabled()) {
       return computeResult(baseReads);
     }
     // The result is a function of the base parts in its time range, whichever projection gives it.
     ResultCache.Key key =
         timePlanning(() ->
-            new ResultCache.Key(cache.createFinalPlan(filter, query), PartRead.listIds(baseReads)));
+            new ResultCache.Key(
+                ResultCache.createFinalPlan(filter, query), PartRead.listIds(baseReads)));
     return cache.readThrough(key, () -> computeResult(baseReads), context);
   }
 
   private BatchCursor computeResult(List<PartRead> baseReads) {
+    List<Batch> hotRows =
+        context.isCacheEnabled()
+            ? new HotKeyReader(pruner, cache, query, filter).readResult(baseReads)
+            : null;
+    if (hotRows != null) {
+      return new ChargedCursor(hotRows, context.getMemory());
+    }
     pruner.storage().checkAdmission(context);
     if (query.output() instanceof ScanOutput.Rows rows) {
-      return RowCursor.open(pruner, selectReads(filter, baseReads), rows);
+      return openRowsWithFallback(baseReads, rows);
     }
-    return BatchCursor.of(readGroups(baseReads, context.isPruningEnabled()));
+    List<Batch> batches = readLoggedGroups(baseReads);
+    return keptPartials != null ? keptPartials : new ChargedCursor(batches, context.getMemory());
+  }
+
+  private List<Batch> readLoggedGroups(List<PartRead> baseReads) {
+    long earlierRowCount = context.getStatistics().getCount(Counter.ROWS_READ);
+    long earlierCpuNanos = context.getStatistics().getCount(Counter.STORAGE_CPU_NANOS);
+    // A query that times out or is refused counts with all rows that it would have read.
+    long readRowCount = Long.MAX_VALUE;
+    List<Batch> batches;
+    try {
+      batches = readGroupsWithFallback(baseReads, context.isPruningEnabled());
+      readRowCount = context.getStatistics().getCount(Counter.ROWS_READ) - earlierRowCount;
+    } finally {
+      if (recorder != null) {
+        recorder.logScans(
+            readRowCount,
+            context.getStatistics().getCount(Counter.STORAGE_CPU_NANOS) - earlierCpuNanos);
+      }
+      if (lookupRecorder != null) {
+        lookupRecorder.logLookups(-1);
+      }
+    }
+    return batches;
+  }
+
+  private BatchCursor openRowsWithFallback(List<PartRead> baseReads, ScanOutput.Rows rows) {
+    try {
+      return callWithFallback(() -> openRows(baseReads, rows)).logTo(lookupRecorder);
+    } catch (SqlException failure) {
+      if (lookupRecorder != null) {
+        lookupRecorder.logLookups(-1);
+      }
+      throw failure;
+    }
+  }
+
+  private LookupCursor openRows(List<PartRead> baseReads, ScanOutput.Rows rows) {
+    LookupCursor cursor =
+        new LookupCursor(
+            RowCursor.open(pruner, selectReads(filter, baseReads), rows),
+            rows.limit(),
+            context.getMemory());
+    if (hasUsedLearnedProjection && rows.order().isEmpty()) {
+      cursor.bufferRows();
+    }
+    return cursor;
+  }
+
+  private List<Batch> readGroupsWithFallback(List<PartRead> baseReads, boolean prunesGroups) {
+    return callWithFallback(() -> readGroups(baseReads, prunesGroups));
+  }
+
+  /** A learned projection must not cause an error, so a failed plan with one is replaced. */
+  private <T> T callWithFallback(Supplier<T> reader) {
+    try {
+      return reader.get();
+    } catch (SqlException failure) {
+      context.checkCancellation();
+      if (!hasUsedLearnedProjection || failure.getState() == SqlState.INSUFFICIENT_RESOURCES) {
+        throw failure;
+      }
+      context.getStatistics().addCount(Counter.RETRIES, 1);
+      allowsLearnedProjections = false;
+      return reader.get();
+    }
   }
 
   private List<Batch> readGroups(List<PartRead> baseReads, boolean prunesGroups) {
     ScanOutput.Groups groups = (ScanOutput.Groups) query.output();
     RollupPlan plan = timePlanning(this::planRollups);
     plan.steps().forEach(step -> context.getStatistics().addProjection(step.rollup().name()));
+    hasUsedLearnedProjection =
+        plan.steps().stream()
+            .anyMatch(step -> query.table().findLearnedProjection(step.rollup().id()) != null);
     GroupQuery groupQuery = new GroupQuery(groups, query.groupSelection());
     List<PartRead> reads =
         selectReads(
@@ -76,22 +227,52 @@ public final class TableReader {
                 ? baseReads
                 : timePlanning(
                     () -> pruner.selectParts(Projection.BASE_ID, plan.remainingFilter())));
-    TopGroupsQuery top = prunesGroups ? TopGroupsQuery.matchQuery(groupQuery) : null;
-    List<Batch> topGroups =
-        top == null
-            ? null
-            : new TopGroupsReader(pruner, cache, plan, reads, top, this::readRestrictedGroups)
-                .readGroups();
-    if (topGroups != null) {
-      return topGroups;
+    reads = plan.addStrayReads(reads, baseReads);
+    Optional<List<Batch>> topGroups =
+        prunesGroups ? readTopGroups(groupQuery, plan, reads) : Optional.empty();
+    if (topGroups.isPresent()) {
+      return topGroups.get();
     }
     try (GroupCollector collector = new GroupCollector(pruner, cache, groups, false)) {
       for (RollupPlan.Step step : plan.steps()) {
         collector.addReads(step.reads(), step.output());
       }
       collector.addReads(reads, groups);
-      return collector.buildFinalBatches(groupQuery);
+      RemotePartials remote = collector.takeRemotePartials(groupQuery);
+      if (remote == null) {
+        return collector.buildFinalBatches(groupQuery);
+      }
+      Optional<List<Batch>> merged =
+          keepsPartials ? Optional.empty() : remote.collectGroups(maxCollectedBytes);
+      keptPartials = merged.isPresent() ? null : remote;
+      return merged.orElse(List.of());
     }
+  }
+
+  /** Returns final batches that include the first groups, if a plan finds them without the rest. */
+  private Optional<List<Batch>> readTopGroups(
+      GroupQuery groupQuery, RollupPlan rollups, List<PartRead> reads) {
+    TopGroupsQuery top = TopGroupsQuery.matchQuery(groupQuery);
+    if (top != null) {
+      return new TopGroupsReader(
+              pruner, cache, rollups, reads, top, this::readOtherGroups, this::readRestrictedGroups)
+          .readGroups();
+    }
+    return rollups.steps().isEmpty()
+        ? new ExtremeRowGroupsReader(
+                pruner, reads, query.predicate(), groupQuery, this::readRestrictedGroups)
+            .readGroups()
+        : Optional.empty();
+  }
+
+  /** Its scans are logged as a query of their own, since another rollup could serve them. */
+  private List<Batch> readOtherGroups(GroupQuery other) {
+    TableQuery changed =
+        new TableQuery(query.table(), query.predicate(), other.groups(), other.selection());
+    TableReader reader = new TableReader(changed, pruner.storage(), cache, context);
+    reader.allowsLearnedProjections = allowsLearnedProjections;
+    reader.recorder = recorder == null ? null : recorder.createForQuery(changed);
+    return reader.readLoggedGroups(pruner.selectParts(Projection.BASE_ID, filter));
   }
 
   private List<Batch> readRestrictedGroups(Expression restriction) {
@@ -99,33 +280,41 @@ public final class TableReader {
     TableQuery restricted =
         new TableQuery(query.table(), predicate, query.output(), query.groupSelection());
     TableReader reader = new TableReader(restricted, pruner.storage(), cache, context);
-    return reader.readGroups(pruner.selectParts(Projection.BASE_ID, reader.filter), false);
+    reader.allowsLearnedProjections = allowsLearnedProjections;
+    reader.maxCollectedBytes = Long.MAX_VALUE;
+    return reader.readGroupsWithFallback(
+        pruner.selectParts(Projection.BASE_ID, reader.filter), false);
   }
 
   private RollupPlan planRollups() {
     return context.isPruningEnabled() && query.output() instanceof ScanOutput.Groups groups
-        ? RollupPlan.create(pruner, query.predicate(), filter, groups)
+        ? RollupPlan.create(pruner, query.predicate(), filter, groups, listLearnedRollups(groups))
         : new RollupPlan(List.of(), filter);
+  }
+
+  private List<LearnedProjection> listLearnedRollups(ScanOutput.Groups groups) {
+    Table table = query.table();
+    boolean isAnsweredBySynopses =
+        !table.learnedProjections().isEmpty()
+            && SynopsisAggregates.canAnswer(groups)
+            && WindowedPredicate.of(table.schema(), query.predicate())
+                .remainder()
+                .equals(Expression.TRUE);
+    return allowsLearnedProjections && !isAnsweredBySynopses
+        ? table.learnedProjections()
+        : List.of();
   }
 
   /** Returns the parts, of the base layout or of a covering index, that hold the matching rows. */
   private List<PartRead> selectReads(Filter rowFilter, List<PartRead> baseReads) {
-    List<IndexPlanner.Probe> probes =
-        timePlanning(() -> indexes.chooseProbes(rowFilter, baseReads));
-    if (probes.isEmpty()) {
-      return baseReads;
+    IndexReader indexes =
+        new IndexReader(
+            pruner, rowFilter, query.output(), allowsLearnedProjections, lookupRecorder);
+    try {
+      return indexes.selectReads(baseReads);
+    } finally {
+      hasUsedLearnedProjection |= indexes.hasUsedLearnedIndex();
     }
-    if (!isCovering(probes, rowFilter)) {
-      return indexes.narrowReads(probes, baseReads);
-    }
-    Projection.Index index = probes.getFirst().index();
-    context.getStatistics().addProjection(index.name());
-    return timePlanning(() -> indexes.selectCoveringReads(index, rowFilter));
-  }
-
-  private boolean isCovering(List<IndexPlanner.Probe> probes, Filter rowFilter) {
-    return probes.size() == 1
-        && indexes.coversQuery(probes.getFirst().index(), rowFilter, query.output());
   }
 
   private <T> T timePlanning(Supplier<T> step) {
@@ -143,16 +332,23 @@ public final class TableReader {
         .forEach(step -> lines.add(describeScan("Rollup", step.rollup().name(), step.reads())));
     Filter rowFilter = plan.remainingFilter();
     List<PartRead> baseReads = pruner.selectParts(Projection.BASE_ID, rowFilter);
-    List<IndexPlanner.Probe> probes = indexes.chooseProbes(rowFilter, baseReads);
-    boolean covering = isCovering(probes, rowFilter);
-    for (IndexPlanner.Probe probe : probes) {
-      lines.add(
-          describeScan(
-              covering ? "Index-only" : "Index",
-              probe.index().name(),
-              pruner.selectParts(probe.index().id(), probe.filter())));
+    IndexPlan indexPlan =
+        new IndexReader(pruner, rowFilter, query.output(), true, null).choosePlan(baseReads);
+    if (indexPlan != null) {
+      for (IndexPlan.Probe probe : indexPlan.probes()) {
+        lines.add(
+            describeScan(
+                indexPlan.isCovering() ? "Index-only" : "Index",
+                probe.index().name(),
+                pruner.selectParts(probe.index().id(), probe.filter())));
+      }
+      baseReads =
+          indexPlan.isCovering()
+              ? indexPlan.getCoverage(query.table()).selectReads(baseReads, false)
+              : baseReads;
     }
-    if (!covering && (lines.isEmpty() || !baseReads.isEmpty())) {
+    baseReads = plan.addStrayReads(baseReads, pruner.selectParts(Projection.BASE_ID, filter));
+    if (lines.isEmpty() || !baseReads.isEmpty()) {
       lines.add(describeScan("Base", query.table().schema().name(), baseReads));
     }
     return lines;

@@ -22,13 +22,12 @@ import org.jspecify.annotations.Nullable;
  * @param call the aggregate that is the first sort key
  */
 record TopGroupsQuery(GroupQuery query, AggregateCall call) {
-  private static final int MAX_LIMIT = 1000;
+  static final int MAX_LIMIT = 1000;
 
-  /** Returns null unless {@code query} has this form, with no HAVING clause. */
+  /** Returns null unless {@code query} has this form. */
   static @Nullable TopGroupsQuery matchQuery(GroupQuery query) {
     List<Expression> keys = query.groups().keys();
     if (keys.isEmpty()
-        || !query.selection().conjuncts().isEmpty()
         || query.selection().order().isEmpty()
         || query.selection().limit() < 1
         || query.selection().limit() > MAX_LIMIT) {

@@ -2,28 +2,21 @@ package dev.skipline.planner.access;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.aggregate.TruncatedPartials;
 import dev.skipline.engine.plan.GroupRanking;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.engine.vector.Vectors;
 import dev.skipline.planner.database.QueryStatistics;
 import java.time.Duration;
-import java.time.ZoneOffset;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a {@link TopGroupsQuery} without sending or merging all groups. Nodes return {@link
@@ -31,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * takes over.
  *
  * @param reads the rows that {@code rollups} leave
+ * @param countReader returns the final batches of another aggregation of the query's rows
  * @param restrictedReader returns the query's final batches over the rows that pass one more
  *     predicate
  */
@@ -40,76 +34,144 @@ record TopGroupsReader(
     RollupPlan rollups,
     List<PartRead> reads,
     TopGroupsQuery top,
+    Function<GroupQuery, List<Batch>> countReader,
     Function<Expression, List<Batch>> restrictedReader) {
-  private static final int MAX_REREAD_VALUES = 4096;
-
   /** The fewest rows that had too many groups, by table ID and keys. It only selects the plan. */
   private static final Cache<List<Object>, Long> OVERFLOW_ROW_COUNTS = createPlanCache();
 
+  /** The most rows for which bounds did not help a shape with HAVING. It only selects the plan. */
+  private static final Cache<List<Object>, Long> UNBOUNDED_ROW_COUNTS = createPlanCache();
+
+  private static final long MIN_FILTERED_ROWS = 1 << 18;
+
   static <T> Cache<List<Object>, T> createPlanCache() {
-    return Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofHours(1)).build();
+    return ErasableCaches.registerCache(
+        Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofHours(1)).build(),
+        Cache::invalidateAll);
   }
 
-  /**
-   * Returns final batches that include the query's groups, or null if all groups must be merged.
-   */
-  @Nullable List<Batch> readGroups() {
+  /** The outcome of a scan for {@link TruncatedPartials}. */
+  private sealed interface Search {
+    /** {@code candidates} is empty if a group that every source omitted may be among the first. */
+    record Finished(Optional<TruncatedPartials.Candidates> candidates) implements Search {}
+
+    record TooManyGroups() implements Search {}
+  }
+
+  /** Returns final batches that include the query's groups, unless all groups must be merged. */
+  Optional<List<Batch>> readGroups() {
     ScanOutput.Groups groups = top.query().groups();
-    List<Object> overflowKey = top.createPlanKey(pruner.table());
     long rowCount =
         PartRead.sumRows(reads)
             + rollups.steps().stream().mapToLong(step -> PartRead.sumRows(step.reads())).sum();
-    Long overflowRowCount = OVERFLOW_ROW_COUNTS.getIfPresent(overflowKey);
-    if (overflowRowCount == null || 4 * rowCount < overflowRowCount) {
-      try {
-        if (groups.aggregates().stream().allMatch(AggregateStates::isStorable)) {
-          List<Batch> leading = resolveCandidates(findCandidates(groups, top.createRanking()));
-          // Many small sources can each stay below the group limit and have millions together.
-          if (leading != null || !pruner.storage().expectsRemoteMerge(groups, rowCount)) {
-            return leading;
-          }
-        } else {
-          // Collected values are too large for the broker, so this scan only counts the groups.
-          if (rollups.steps().isEmpty() && rowCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
-            var _ =
-                findCandidates(
-                    new ScanOutput.Groups(groups.keys(), List.of(AggregateCall.COUNT_ROWS)),
-                    new GroupRanking(groups.keys().size(), false, false, 1));
-          }
-          return null;
-        }
-      } catch (SqlException failure) {
-        if (failure.getState() != SqlState.TOO_MANY_GROUPS) {
-          throw failure;
-        }
-        OVERFLOW_ROW_COUNTS.put(overflowKey, rowCount);
-      }
+    if (!top.query().selection().conjuncts().isEmpty()) {
+      return readFilteredGroups(rowCount);
     }
-    return rollups.steps().isEmpty()
-        ? new BucketedGroupsReader(pruner, reads, top).readGroups()
-        : null;
+    List<Object> overflowKey = top.createPlanKey(pruner.table());
+    if (hasOverflowed(overflowKey, rowCount)) {
+      return readBucketedGroups();
+    }
+    if (!groups.aggregates().stream().allMatch(AggregateStates::isCompact)) {
+      return readCollectingGroups(overflowKey, rowCount);
+    }
+    return switch (findCandidates(groups, top.createRanking())) {
+      case Search.TooManyGroups _ -> {
+        OVERFLOW_ROW_COUNTS.put(overflowKey, rowCount);
+        yield readBucketedGroups();
+      }
+      case Search.Finished(var candidates) -> {
+        Optional<List<Batch>> leading = candidates.flatMap(this::resolveCandidates);
+        // Many small sources can each stay below the group limit and have millions together.
+        yield leading.isEmpty() && pruner.expectsRemoteMerge(groups, rowCount)
+            ? readBucketedGroups()
+            : leading;
+      }
+    };
   }
 
-  private TruncatedPartials.@Nullable Candidates findCandidates(
-      ScanOutput.Groups groups, GroupRanking ranking) {
+  private static boolean hasOverflowed(List<Object> overflowKey, long rowCount) {
+    Long overflowRowCount = OVERFLOW_ROW_COUNTS.getIfPresent(overflowKey);
+    return overflowRowCount != null && 4 * rowCount >= overflowRowCount;
+  }
+
+  /** Reads the groups of a query with a set or histogram. */
+  private Optional<List<Batch>> readCollectingGroups(List<Object> overflowKey, long rowCount) {
+    if (PartRead.sumRows(reads) <= ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
+      return Optional.empty();
+    }
+    if (CountedGroupsReader.canRead(top)) {
+      Optional<List<Batch>> groups =
+          new CountedGroupsReader(top, countReader, restrictedReader).readGroups();
+      if (groups.isPresent()) {
+        pruner.context().getStatistics().addCount(QueryStatistics.Counter.BOUNDED_TOP_GROUPS, 1);
+        return groups;
+      }
+    } else if (rollups.steps().isEmpty() && countGroups() instanceof Search.TooManyGroups) {
+      OVERFLOW_ROW_COUNTS.put(overflowKey, rowCount);
+    }
+    return hasOverflowed(overflowKey, rowCount) ? readBucketedGroups() : Optional.empty();
+  }
+
+  /** Collected values are too large for the broker, so this scan only counts the groups. */
+  private Search countGroups() {
+    List<Expression> keys = top.query().groups().keys();
+    return findCandidates(
+        new ScanOutput.Groups(keys, List.of(AggregateCall.COUNT_ROWS)),
+        new GroupRanking(keys.size(), false, false, 1));
+  }
+
+  private Optional<List<Batch>> readBucketedGroups() {
+    return rollups.steps().isEmpty()
+        ? new BucketedGroupsReader(pruner, reads, top).readGroups()
+        : Optional.empty();
+  }
+
+  /**
+   * HAVING can remove any of the leading groups of a node, so only bucket bounds apply. They prove
+   * nothing unless enough groups pass it, which tends to take more rows.
+   */
+  private Optional<List<Batch>> readFilteredGroups(long rowCount) {
+    List<Object> shape =
+        List.of(
+            top.createPlanKey(pruner.table()),
+            top.call().hashCode(),
+            top.query().selection().hashCode());
+    Long failedRowCount = UNBOUNDED_ROW_COUNTS.getIfPresent(shape);
+    if (rowCount < (failedRowCount == null ? MIN_FILTERED_ROWS : 2 * failedRowCount)
+        || !rollups.steps().isEmpty()
+        || reads.stream().anyMatch(PartRead::isLookup)) {
+      return Optional.empty();
+    }
+    Optional<List<Batch>> groups =
+        ExtremeRowGroupsReader.hasManyGroups(pruner, reads, top.query().groups().keys())
+            ? readBucketedGroups()
+            : Optional.empty();
+    if (groups.isEmpty()) {
+      UNBOUNDED_ROW_COUNTS.put(shape, rowCount);
+    }
+    return groups;
+  }
+
+  private Search findCandidates(ScanOutput.Groups groups, GroupRanking ranking) {
     try (GroupCollector collector =
         new GroupCollector(pruner, cache, TruncatedPartials.addBoundColumns(groups), true)) {
       for (RollupPlan.Step step : rollups.steps()) {
         collector.addReads(step.reads(), new ScanOutput.LeadingGroups(step.output(), ranking));
       }
       collector.addReads(reads, new ScanOutput.LeadingGroups(groups, ranking));
-      return TruncatedPartials.findCandidates(collector.buildMergedPartials(), ranking);
+      return collector.hasTooManyGroups()
+          ? new Search.TooManyGroups()
+          : new Search.Finished(
+              TruncatedPartials.findCandidates(collector.buildMergedPartials(), ranking));
     }
   }
 
-  private @Nullable List<Batch> resolveCandidates(
-      TruncatedPartials.@Nullable Candidates candidates) {
-    if (candidates == null) {
-      return null;
-    }
-    List<Batch> groups =
-        candidates.isComplete() ? mergeCandidates(candidates) : rereadCandidates(candidates);
-    if (groups != null && candidates.isTruncated()) {
+  private Optional<List<Batch>> resolveCandidates(TruncatedPartials.Candidates candidates) {
+    Optional<List<Batch>> groups =
+        candidates.isComplete()
+            ? Optional.of(mergeCandidates(candidates))
+            : rereadCandidates(candidates);
+    if (groups.isPresent() && candidates.isTruncated()) {
       pruner.context().getStatistics().addCount(QueryStatistics.Counter.BOUNDED_TOP_GROUPS, 1);
     }
     return groups;
@@ -126,39 +188,15 @@ record TopGroupsReader(
   /**
    * Typically the key is clustered, so that some sources lack it and a filter on it prunes well.
    */
-  private @Nullable List<Batch> rereadCandidates(TruncatedPartials.Candidates candidates) {
-    List<Expression> conjuncts = createKeyConjuncts(candidates.partials());
+  private Optional<List<Batch>> rereadCandidates(TruncatedPartials.Candidates candidates) {
+    List<Expression> conjuncts =
+        KeyRestrictions.createConjuncts(top.query().groups().keys(), candidates.partials());
     if (conjuncts.isEmpty()) {
-      return null;
+      return Optional.empty();
     }
     List<Batch> groups = restrictedReader.apply(Expressions.combineConjuncts(conjuncts));
-    return top.findLastWeight(groups) > (double) candidates.maxExcludedWeight() ? groups : null;
-  }
-
-  /**
-   * Returns predicates that every row of the {@code candidates} passes. They test only plain
-   * columns, since an expression may fail on rows that the query's own predicate excludes.
-   */
-  private List<Expression> createKeyConjuncts(List<Batch> candidates) {
-    ExpressionFactory factory = new ExpressionFactory(ZoneOffset.UTC, 0);
-    List<Expression> keys = top.query().groups().keys();
-    List<Expression> conjuncts = new ArrayList<>();
-    for (int index = 0; index < keys.size(); index++) {
-      Expression key = keys.get(index);
-      Set<@Nullable Object> values = new HashSet<>();
-      for (Batch batch : candidates) {
-        values.addAll(Vectors.boxValues(batch.getColumn(index)));
-      }
-      if (key instanceof Expression.ColumnReference && values.size() <= MAX_REREAD_VALUES) {
-        List<Expression> operands = new ArrayList<>(List.of(key));
-        values.forEach(value -> operands.add(new Expression.Constant(value, key.type())));
-        Expression isMember = factory.createCall("in", operands);
-        conjuncts.add(
-            values.contains(null)
-                ? factory.createCall("or", isMember, factory.createCall("is_null", key))
-                : isMember);
-      }
-    }
-    return conjuncts;
+    return top.findLastWeight(groups) > (double) candidates.maxExcludedWeight()
+        ? Optional.of(groups)
+        : Optional.empty();
   }
 }

@@ -1,21 +1,25 @@
 package dev.skipline.planner.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
-import dev.skipline.planner.plan.PlanExpressions;
-import dev.skipline.planner.sql.Node;
-import dev.skipline.planner.sql.OrderItem;
-import dev.skipline.planner.sql.SqlErrors;
+import dev.skipline.core.function.RowKeys;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.engine.plan.PlanExpressions;
+import dev.skipline.sql.Node;
+import dev.skipline.sql.OrderItem;
+import dev.skipline.sql.SqlErrors;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds aggregate calls. */
 final class AggregateBinder {
-  private static final Set<String> ORDERED_SET_FUNCTIONS =
-      Set.of("percentile_cont", "percentile_disc");
   private static final Set<String> ORDER_SENSITIVE_FUNCTIONS = Set.of("array_agg", "string_agg");
 
   private AggregateBinder() {}
@@ -29,19 +33,21 @@ final class AggregateBinder {
   static AggregateCall bindAggregate(
       Node.FunctionCall call, ExpressionBinder binder, @Nullable DeferredCalls calls) {
     BindContext context = binder.context;
-    if (call.withinGroup() != ORDERED_SET_FUNCTIONS.contains(call.name())) {
+    AggregateFunction function = requireNonNull(AggregateFunction.findByName(call.name()));
+    if (call.withinGroup() != function.isOrderedSet()) {
       throw SqlException.of(
           SqlState.WRONG_OBJECT_TYPE,
           "WITHIN GROUP is %s for %s",
           call.withinGroup() ? "not allowed" : "required",
           call.name());
     }
-    if (call.arguments().isEmpty()) {
+    if (call.distinct() && function.isRegression()) {
+      throw SqlErrors.createUnsupportedError("DISTINCT in " + call.name());
+    }
+    if (call.arguments().isEmpty() && !call.withinGroup()) {
       throw BrokerCalls.createUndefinedFunctionError(call.name(), List.of());
     }
-    List<Expression> arguments =
-        binder.bindAll(
-            call.arguments().equals(List.of(new Node.Star(null))) ? List.of() : call.arguments());
+    List<Expression> arguments = bindArguments(call, function, binder);
     if (!call.order().isEmpty()) {
       bindOrder(call, arguments, binder, calls);
     }
@@ -54,8 +60,36 @@ final class AggregateBinder {
     AggregateCall aggregate =
         context.factory.createAggregate(call.name(), arguments, call.distinct(), filter);
     aggregate.arguments().forEach(context.parameters::inferTypes);
-    context.markUnrepeatable();
+    if (calls == null || dependsOnRowOrder(aggregate)) {
+      context.markUnrepeatable();
+    }
     return aggregate;
+  }
+
+  /** Whether two runs on the same rows can give results that are not equal. */
+  private static boolean dependsOnRowOrder(AggregateCall call) {
+    return switch (call.function()) {
+      case COUNT, MIN, MAX, BOOL_AND, BOOL_OR, PERCENTILE_CONT, PERCENTILE_DISC -> false;
+      case SUM, AVG, VAR_SAMP, VAR_POP, STDDEV_SAMP, STDDEV_POP ->
+          call.type().kind().isFloatingPoint();
+      default -> true;
+    };
+  }
+
+  private static List<Expression> bindArguments(
+      Node.FunctionCall call, AggregateFunction function, ExpressionBinder binder) {
+    if (call.arguments().size() == 1
+        && call.arguments().getFirst() instanceof Node.RowConstructor(List<Node> fieldNodes)
+        && (function == AggregateFunction.COUNT
+            || function == AggregateFunction.APPROX_COUNT_DISTINCT)) {
+      List<Expression> fields = fieldNodes.stream().map(binder::bindValue).toList();
+      if (fields.stream().anyMatch(field -> field.type().kind() == TypeKind.ARRAY)) {
+        throw SqlErrors.createUnsupportedError("an array in a row value");
+      }
+      return new ArrayList<>(List.of(RowKeys.createCall(fields)));
+    }
+    return binder.bindAll(
+        call.arguments().equals(List.of(new Node.Star(null))) ? List.of() : call.arguments());
   }
 
   static SqlException createNotAggregateError(Node.FunctionCall call) {
@@ -79,7 +113,7 @@ final class AggregateBinder {
     OrderItem first = call.order().getFirst();
     Expression descending = first.descending() ? Expression.TRUE : Expression.FALSE;
     if (call.withinGroup()) {
-      if (keys.size() != 1 || arguments.size() != 1) {
+      if (keys.size() != 1 || arguments.size() != (call.name().equals("mode") ? 0 : 1)) {
         throw BrokerCalls.createUndefinedFunctionError(
             call.name(), PlanExpressions.concatenate(arguments, keys));
       }
@@ -87,7 +121,8 @@ final class AggregateBinder {
       arguments.add(descending);
     } else if (ORDER_SENSITIVE_FUNCTIONS.contains(call.name())) {
       if (keys.size() == 1
-          && arguments.indexOf(keys.getFirst()) == 0
+          && !arguments.isEmpty()
+          && binder.context.plans.areEquivalent(arguments.getFirst(), keys.getFirst())
           && first.nullsFirst() == first.descending()) {
         arguments.add(descending);
       } else if (call.distinct()) {

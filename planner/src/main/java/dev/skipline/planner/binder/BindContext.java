@@ -6,27 +6,40 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Parameter;
 import dev.skipline.core.expression.ExpressionFactory;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.ZoneOffsets;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.planner.plan.PlanContext;
-import dev.skipline.planner.sql.Query;
-import dev.skipline.planner.sql.SqlLimits;
+import dev.skipline.sql.Query;
+import dev.skipline.sql.SqlLimits;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one binding pass, which produces one plan.
  *
- * <p>An executing pass runs uncorrelated subqueries and broker functions at once and puts their
- * results in the plan as constants. A checking pass has no side effects and puts placeholders
- * there; its plan gives types and errors, but cannot run.
+ * <p>An executing pass knows the parameters' values, and its plan can run. A checking pass puts
+ * placeholders in their place; its plan gives types and errors. Neither reads a table.
  */
 public final class BindContext {
+  /** A node in the bound plan, in its optimized copies and in the evaluator. */
+  private static final int BYTES_PER_NODE = 160;
+
   final BindingEnvironment environment;
   final Parameters parameters;
   final ExpressionFactory factory;
   final PlanContext plans;
   final boolean executing;
 
+  /** Null in the text of the statement itself. */
+  final @Nullable ViewScope view;
+
   private final Counters counters;
+  private final SubqueryResults subqueryResults;
 
   /** Shared by the passes over a statement and its subqueries. */
   private static final class Counters {
@@ -35,34 +48,120 @@ public final class BindContext {
     int placeholderCount;
     int unrepeatableCount;
     int volatileCount;
+    int commonTableCount;
   }
 
   /** Starts an executing pass if {@code parameters} has values, and otherwise a checking pass. */
   public BindContext(BindingEnvironment environment, Parameters parameters) {
-    this(environment, parameters, parameters.hasValues(), new Counters());
+    this(
+        environment,
+        null,
+        parameters,
+        parameters.hasValues(),
+        new Counters(),
+        new SubqueryResults());
   }
 
   private BindContext(
-      BindingEnvironment environment, Parameters parameters, boolean executing, Counters counters) {
+      BindingEnvironment environment,
+      @Nullable ViewScope view,
+      Parameters parameters,
+      boolean executing,
+      Counters counters,
+      SubqueryResults subqueryResults) {
+    this.subqueryResults = subqueryResults;
     this.environment = environment;
     this.parameters = parameters;
-    this.factory = environment.getFactory();
-    this.plans = new PlanContext(factory);
+    this.factory = selectFactory(environment, view);
+    this.plans = new PlanContext(environment.getFactory(), environment.getStatistics());
     this.executing = executing;
+    this.view = view;
     this.counters = counters;
   }
 
+  private BindContext(BindContext source, @Nullable ViewScope view, ExpressionFactory factory) {
+    environment = source.environment;
+    parameters = source.parameters;
+    this.factory = factory;
+    plans = source.plans;
+    executing = source.executing;
+    this.view = view;
+    counters = source.counters;
+    subqueryResults = source.subqueryResults;
+  }
+
+  /** Continues this pass in a view of {@code zone}, which does not read the current time. */
+  BindContext withZone(ZoneOffsets zone) {
+    return new BindContext(this, view, new ExpressionFactory(zone, 0));
+  }
+
+  /** Continues this pass in the text of a view, or with null in that of the statement. */
+  BindContext enterView(@Nullable ViewScope scope) {
+    return new BindContext(this, scope, selectFactory(environment, scope));
+  }
+
+  private static ExpressionFactory selectFactory(
+      BindingEnvironment environment, @Nullable ViewScope scope) {
+    return scope == null ? environment.getFactory() : scope.factory();
+  }
+
+  /** A statement that is only described reads definitions, which every user may see. */
+  boolean checksPrivileges() {
+    return parameters.hasValues();
+  }
+
+  /** Binds a statement's query, whose CHAR(n) results are padded to their length. */
   public BoundQuery bindQuery(Query query) {
-    return CatalogVectors.convertOutputs(
-        new QueryBinder(this).bindQuery(query, EnclosingScope.NONE), this);
+    BoundQuery bound = new QueryBinder(this).bindQuery(query, EnclosingScope.NONE);
+    List<Expression> values =
+        PlanExpressions.mapExpressions(bound.plan().outputs(), factory::padBlanks);
+    return values.equals(bound.plan().outputs())
+        ? bound
+        : new BoundQuery(plans.createProject(bound.plan(), values), bound.names(), Map.of());
   }
 
   public PlanContext getPlanContext() {
     return plans;
   }
 
-  BindContext startNestedPass(boolean executes) {
-    return new BindContext(environment, parameters, executes, counters);
+  public SubqueryResults getSubqueryResults() {
+    return subqueryResults;
+  }
+
+  /** Returns a pass that binds the same query again, with the subquery results known by then. */
+  public BindContext restartPass() {
+    return new BindContext(environment, view, parameters, true, new Counters(), subqueryResults);
+  }
+
+  /**
+   * Returns the first pass of a query that runs by itself.
+   *
+   * @param sharesLimits whether its size counts against the limits of this pass
+   */
+  public BindContext startQuery(boolean sharesLimits) {
+    return new BindContext(
+        environment,
+        view,
+        parameters,
+        true,
+        sharesLimits ? counters : new Counters(),
+        new SubqueryResults());
+  }
+
+  /** Whether {@code failure} may be that of a clause that accepts only a constant. */
+  public static boolean mayNeedConstant(SqlException failure) {
+    return failure.getState() == SqlState.INVALID_COLUMN_REFERENCE
+        || failure.getState() == SqlState.FEATURE_NOT_SUPPORTED;
+  }
+
+  BindContext startCheckingPass() {
+    return new BindContext(environment, view, parameters, false, counters, subqueryResults);
+  }
+
+  /** Charges {@code rows} until the statement ends. */
+  Batch retainRows(Batch rows) {
+    environment.getMemory().reserveBytes(rows.estimateBytes());
+    return rows;
   }
 
   /** Counts one node against the statement's limits, until the matching {@link #exitNode}. */
@@ -76,6 +175,8 @@ public final class BindContext {
   }
 
   void countNodes(int count) {
+    Cancellation.checkCurrent();
+    TaskMemory.retainBytes((long) BYTES_PER_NODE * count);
     counters.nodeCount += count;
     if (counters.nodeCount > SqlLimits.MAX_EXPANDED_NODES) {
       throw SqlException.of(
@@ -103,6 +204,14 @@ public final class BindContext {
     markUnrepeatable();
   }
 
+  void addCommonTable() {
+    counters.commonTableCount++;
+  }
+
+  int getCommonTableCount() {
+    return counters.commonTableCount;
+  }
+
   int getVolatileCount() {
     return counters.volatileCount;
   }
@@ -120,7 +229,7 @@ public final class BindContext {
     return parameters.inferTypes(call);
   }
 
-  private void countCalls(Expression expression) {
+  void countCalls(Expression expression) {
     if (expression instanceof Call call) {
       // A long IN list is cheap to traverse and may be the result of a subquery.
       countNodes(1 + call.arguments().size() / 16);

@@ -1,35 +1,44 @@
 package dev.skipline.planner.binder;
 
 import dev.skipline.core.expression.ExpressionFactory;
-import dev.skipline.core.schema.Projection;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.engine.memory.MemoryBudget;
-import dev.skipline.planner.pgcatalog.ComputedTable;
-import dev.skipline.planner.plan.BrokerFunction;
-import dev.skipline.planner.plan.Plan;
+import dev.skipline.engine.plan.BrokerFunction;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.planner.database.TableStatistics;
 import dev.skipline.planner.plan.PlanContext;
-import dev.skipline.planner.sql.RelationName;
-import dev.skipline.storage.part.Table;
+import dev.skipline.sql.RelationName;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the binder needs from the running statement. */
 public interface BindingEnvironment {
   ExpressionFactory getFactory();
 
-  @Nullable Table findTable(RelationName name);
+  /** Resolves a name as the session's user wrote it. */
+  @Nullable NamedRelation findRelation(RelationName name);
 
-  /** Throws unless the user may read stored rows. Definitions are visible to every user. */
-  void checkReadPrivilege();
+  @Nullable NamedRelation findStoredRelation(String storedName);
 
-  Projection.@Nullable Rollup findRollup(RelationName name);
-
-  @Nullable ComputedTable findComputedTable(RelationName name);
-
-  Batch readComputedTable(ComputedTable table);
+  /**
+   * Returns which columns of {@code relation} may be read, or throws if none may.
+   *
+   * @param viewName the view with whose owner's rights it is read; null for those of the user
+   */
+  Predicate<String> authorizeRead(NamedRelation relation, @Nullable RelationName viewName);
 
   @Nullable BrokerFunction findFunction(String name);
 
-  /** Optimizes and runs a subquery. The caller charges the rows that it retains. */
+  TableStatistics getStatistics();
+
+  /**
+   * Returns the rows of the plan that {@code binder} gives. Only operators call this, through the
+   * functions and sources of a plan, and never a pass. The caller charges the rows that it retains.
+   */
+  Batch runQuery(BindContext firstPass, Function<BindContext, Plan> binder);
+
+  /** Like {@link #runQuery}, for a part of a plan that is already bound. */
   Batch runPlan(Plan plan, PlanContext context);
 
   MemoryBudget getMemory();

@@ -3,7 +3,7 @@ package dev.skipline.planner.binder;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.schema.Column;
-import dev.skipline.planner.plan.Plan;
+import dev.skipline.engine.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -6,7 +6,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
-import dev.skipline.planner.plan.BrokerFunction;
+import dev.skipline.engine.plan.BrokerFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -31,19 +31,26 @@ final class BrokerCalls {
       try {
         return new Constant(function.computeValue(values), function.resultType());
       } catch (SqlException failure) {
-        return deferFailure(name, failure, function.resultType(), context);
+        if (!isDeferrable(failure)) {
+          throw failure;
+        }
+        return createFailingCall(name, failure, function.resultType(), context);
       }
     }
     return context.plans.createBrokerCall(name, function, coerced);
   }
 
-  /** Returns a call that raises a cardinality or data error only if a row reaches it. */
-  private static Expression deferFailure(
+  /**
+   * Whether {@code failure} is a cardinality or data error, which only a row that reaches it
+   * raises.
+   */
+  static boolean isDeferrable(SqlException failure) {
+    return failure.getState() == SqlState.CARDINALITY_VIOLATION
+        || failure.getState().getCode().startsWith(DATA_EXCEPTION_CLASS);
+  }
+
+  static Expression createFailingCall(
       String name, SqlException failure, DataType type, BindContext context) {
-    if (failure.getState() != SqlState.CARDINALITY_VIOLATION
-        && !failure.getState().getCode().startsWith(DATA_EXCEPTION_CLASS)) {
-      throw failure;
-    }
     BrokerFunction.Body body =
         _ -> {
           throw failure;
@@ -86,6 +93,8 @@ final class BrokerCalls {
         || parameter.kind() == TypeKind.UNKNOWN
         || (argument.kind() == TypeKind.UNKNOWN && parameter.kind() != TypeKind.ARRAY)
         || (parameter.kind().isInteger() && argument.kind().isInteger())
+        || (parameter.kind().isDateTime() && argument.kind() == TypeKind.DATE)
+        || (parameter.kind() == TypeKind.TIMESTAMPTZ && argument.kind() == TypeKind.TIMESTAMP)
         || (parameter.kind() == TypeKind.DOUBLE && argument.kind().isNumeric());
   }
 }

@@ -1,14 +1,11 @@
 package dev.skipline.planner.binder;
 
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.type.DataType;
-import dev.skipline.planner.plan.BrokerFunction;
-import dev.skipline.planner.plan.PlanExpressions;
-import dev.skipline.planner.sql.TypeName;
+import dev.skipline.engine.plan.BrokerFunction;
+import dev.skipline.sql.TypeName;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
@@ -35,17 +32,5 @@ final class CatalogVectors {
             arguments.getArray(0).stream().map(String::valueOf).collect(Collectors.joining(" "));
     return context.plans.createBrokerCall(
         "int2vectorout", BrokerFunction.of(DataType.TEXT, body, vector.type()), List.of(vector));
-  }
-
-  /** Converts the vectors among a statement's result columns to text. */
-  static BoundQuery convertOutputs(BoundQuery query, BindContext context) {
-    List<ColumnReference> outputs = query.plan().outputs();
-    List<Expression> values =
-        PlanExpressions.mapExpressions(
-            outputs, output -> isVector(output) ? bindText(output, context) : output);
-    return values.equals(outputs)
-        ? query
-        : new BoundQuery(
-            context.plans.createProject(query.plan(), values), query.names(), Map.of());
   }
 }

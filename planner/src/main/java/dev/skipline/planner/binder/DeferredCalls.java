@@ -3,13 +3,13 @@ package dev.skipline.planner.binder;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
-import dev.skipline.planner.plan.Plan;
+import dev.skipline.engine.plan.WindowCall;
 import dev.skipline.planner.plan.PlanContext;
-import dev.skipline.planner.plan.WindowCall;
-import dev.skipline.planner.sql.SqlErrors;
-import dev.skipline.planner.sql.WindowDefinition;
+import dev.skipline.sql.SqlErrors;
+import dev.skipline.sql.WindowDefinition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +23,9 @@ final class DeferredCalls {
 
   /** The element column of each array that a set-returning function expands. */
   final Map<Expression, ColumnReference> sets = new LinkedHashMap<>();
+
+  /** The result column for the arguments of each grouping() call. */
+  final Map<List<Expression>, ColumnReference> groupings = new LinkedHashMap<>();
 
   private List<Expression> aggregateOrderKeys = List.of();
   private List<SortKey> aggregateOrder = List.of();

@@ -1,7 +1,8 @@
 package dev.skipline.planner.binder;
 
 import dev.skipline.core.expression.Expression;
-import dev.skipline.planner.sql.Node;
+import dev.skipline.sql.Node;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,19 +10,38 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commonTables the innermost visible CTE, which links to the others
  */
-record EnclosingScope(ColumnResolver outerColumns, @Nullable CommonTableBinding commonTables) {
+record EnclosingScope(ColumnResolver outerColumns, @Nullable VisibleTable commonTables) {
   static final EnclosingScope NONE = new EnclosingScope(_ -> null, null);
 
   /** Resolves a column of an outer query to a constant or a placeholder. */
   interface ColumnResolver {
     @Nullable Expression findColumn(Node.ColumnName name);
+
+    default ColumnResolver orElse(ColumnResolver fallback) {
+      return name -> {
+        Expression column = findColumn(name);
+        return column != null ? column : fallback.findColumn(name);
+      };
+    }
   }
 
-  @Nullable CommonTableBinding findCommonTable(String name) {
-    CommonTableBinding binding = commonTables;
-    while (binding != null && !binding.definition.name().equals(name)) {
-      binding = binding.enclosing.commonTables;
+  /** A CTE, whose {@code binder} binds one reference to it in a pass. */
+  record VisibleTable(
+      String name, Function<BindContext, Relation> binder, @Nullable VisibleTable next) {}
+
+  EnclosingScope withOuterColumns(ColumnResolver resolver) {
+    return new EnclosingScope(resolver, commonTables);
+  }
+
+  EnclosingScope addCommonTable(String name, Function<BindContext, Relation> binder) {
+    return new EnclosingScope(outerColumns, new VisibleTable(name, binder, commonTables));
+  }
+
+  @Nullable VisibleTable findCommonTable(String name) {
+    VisibleTable table = commonTables;
+    while (table != null && !table.name.equals(name)) {
+      table = table.next;
     }
-    return binding;
+    return table;
   }
 }

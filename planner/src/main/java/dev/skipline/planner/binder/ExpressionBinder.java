@@ -9,17 +9,22 @@ import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
+import dev.skipline.engine.plan.BrokerExpressions;
+import dev.skipline.engine.plan.BrokerFunction;
+import dev.skipline.engine.plan.WindowCall;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.planner.pgcatalog.UtilityFunctions;
-import dev.skipline.planner.plan.BrokerFunction;
-import dev.skipline.planner.plan.PlanContext;
-import dev.skipline.planner.plan.WindowCall;
-import dev.skipline.planner.sql.Node;
-import dev.skipline.planner.sql.SqlErrors;
-import dev.skipline.planner.sql.TypeName;
+import dev.skipline.sql.Node;
+import dev.skipline.sql.SqlErrors;
+import dev.skipline.sql.SqlLimits;
+import dev.skipline.sql.TypeName;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names and types of the expressions in one clause. */
@@ -33,6 +38,13 @@ final class ExpressionBinder {
     PROJECTION
   }
 
+  private static final Set<String> COMPARISON_OPERATORS =
+      Set.of("=", "<>", "!=", "<", "<=", ">", ">=", "in", "is_distinct");
+
+  /** These see the trailing spaces of a CHAR(n). */
+  private static final Set<String> PATTERN_OPERATORS =
+      Set.of("like", "ilike", "~", "~*", "!~", "!~*");
+
   final BindContext context;
   final EnclosingScope enclosing;
 
@@ -40,6 +52,12 @@ final class ExpressionBinder {
   private final String clause;
   private final Stage stage;
   private final @Nullable DeferredCalls calls;
+
+  /** The values of the operands that the enclosing shorthand repeats. */
+  private final IdentityHashMap<Node, Expression> sharedOperands = new IdentityHashMap<>();
+
+  private @Nullable SubqueryJoins joins;
+  private int variableCount;
   private boolean readsInputColumn;
   private boolean readsOuterColumn;
 
@@ -68,11 +86,28 @@ final class ExpressionBinder {
    * target}.
    */
   ExpressionBinder allowCalls(DeferredCalls target, Stage newStage, String newClause) {
-    return new ExpressionBinder(context, input, enclosing, newClause, newStage, target);
+    return new ExpressionBinder(context, input, enclosing, newClause, newStage, target)
+        .allowJoins(joins);
+  }
+
+  /** Lets this binder replace subqueries by joins, which it adds to {@code target}. */
+  ExpressionBinder allowJoins(@Nullable SubqueryJoins target) {
+    joins = target;
+    return this;
+  }
+
+  /** Returns null if a subquery at this position cannot become a join. */
+  @Nullable SubqueryJoins findSubqueryJoins() {
+    return context.executing && joins != null && joins.acceptsJoin(stage) ? joins : null;
   }
 
   /** Binds {@code node}; a string literal, NULL or parameter may keep the type UNKNOWN. */
   Expression bindExpression(Node node) {
+    Expression shared = sharedOperands.get(node);
+    if (shared != null) {
+      context.countCalls(shared);
+      return shared;
+    }
     context.enterNode();
     Expression expression =
         switch (node) {
@@ -80,11 +115,25 @@ final class ExpressionBinder {
           case Node.Literal(Constant value) -> value;
           case Node.NumberLiteral(String text) -> context.factory.createNumericLiteral(text);
           case Node.Operation(String name, List<Node> operands) ->
-              bindOperation(name, bindAll(operands));
+              bindOperation(name, bindOperands(name, operands));
           case Node.FunctionCall call -> bindFunction(call);
           case Node.Cast cast -> bindCast(bindExpression(cast.operand()), cast.target());
           case Node.Placeholder(int number) -> context.parameters.bindParameter(number);
-          case Node.Quantified quantified -> bindQuantified(quantified);
+          case Node.Shorthand(List<Node> operands, Node expansion) ->
+              bindSharing(operands, () -> bindExpression(expansion));
+          case Node.Quantified(
+                  String operator,
+                  boolean all,
+                  Node.RowConstructor row,
+                  Node.Subquery subquery)
+              when subquery.kind() == Node.SubqueryKind.SET
+                  && operator.equals(all ? "<>" : "=") -> {
+            Expression membership =
+                new SubqueryBinder(this, subquery).bindRowMembership(bindAll(row.fields()));
+            yield all ? context.createCall("not", List.of(membership)) : membership;
+          }
+          case Node.Quantified quantified ->
+              bindSharing(List.of(quantified.left()), () -> bindQuantified(quantified));
           case Node.Subquery subquery -> new SubqueryBinder(this, subquery).bindSubquery();
           case Node.FieldAccess access ->
               SetFunctions.bindField(bindExpression(access.operand()), access.field(), context);
@@ -95,12 +144,67 @@ final class ExpressionBinder {
     return expression;
   }
 
+  /** Runs {@code binder} so that all its uses of one of {@code operands} have the same value. */
+  private Expression bindSharing(List<Node> operands, Supplier<Expression> binder) {
+    List<Node> added = new ArrayList<>();
+    SequencedMap<Expression, Expression> valuesByVariable = new LinkedHashMap<>();
+    for (Node operand : operands) {
+      Expression value = bindExpression(operand);
+      // An untyped literal or parameter takes its type from each use.
+      if (value.type().equals(DataType.UNKNOWN) || sharedOperands.containsKey(operand)) {
+        continue;
+      }
+      if (BrokerExpressions.isVolatile(value)) {
+        Expression variable = BrokerExpressions.createVariable(variableCount++, value.type());
+        valuesByVariable.put(variable, value);
+        value = variable;
+      }
+      sharedOperands.put(operand, value);
+      added.add(operand);
+    }
+    Expression result = binder.get();
+    added.forEach(sharedOperands::remove);
+    variableCount -= valuesByVariable.size();
+    for (var entry : valuesByVariable.reversed().entrySet()) {
+      result = BrokerExpressions.createLet(entry.getKey(), entry.getValue(), result);
+    }
+    return result;
+  }
+
   List<Expression> bindAll(List<Node> nodes) {
     List<Expression> expressions = new ArrayList<>(nodes.size());
     for (Node node : nodes) {
       expressions.add(bindExpression(node));
     }
     return expressions;
+  }
+
+  private List<Expression> bindOperands(String operator, List<Node> nodes) {
+    List<Expression> operands = bindAll(nodes);
+    if (COMPARISON_OPERATORS.contains(operator)
+        && operands.stream().anyMatch(operand -> operand.type().hasBlankPadding())) {
+      for (int index = 0; index < nodes.size(); index++) {
+        operands.set(index, restoreVarchar(nodes.get(index), operands.get(index)));
+      }
+    }
+    return operands;
+  }
+
+  /**
+   * String parameters and casts to VARCHAR are bound as TEXT. Beside a CHAR(n) they need the type
+   * VARCHAR, so that their trailing spaces are ignored.
+   */
+  private Expression restoreVarchar(Node node, Expression value) {
+    if (node instanceof Node.Placeholder
+        || (node instanceof Node.Cast cast && cast.target().name().equals("varchar"))) {
+      if (value.type().equals(DataType.TEXT)) {
+        return context.createCast(value, DataType.UNLIMITED_VARCHAR);
+      }
+      if (DataType.TEXT.equals(value.type().elementType())) {
+        return context.createCast(value, DataType.ofArray(DataType.UNLIMITED_VARCHAR));
+      }
+    }
+    return value;
   }
 
   /** Binds {@code node} where no context decides its type. */
@@ -115,7 +219,7 @@ final class ExpressionBinder {
   /** Evaluates a bigint that reads no column. A checking pass returns 0. */
   @Nullable Long bindInteger(Node node) {
     Expression value = context.coerceToType(bindExpression(node), DataType.BIGINT);
-    if ((context.executing && PlanContext.requiresBroker(value))
+    if ((context.executing && BrokerExpressions.requiresBroker(value))
         || !Expressions.collectColumns(value).isEmpty()) {
       throw SqlException.of(
           SqlState.INVALID_COLUMN_REFERENCE, "a row count in %s must be constant", clause);
@@ -146,11 +250,28 @@ final class ExpressionBinder {
   }
 
   private Expression bindOperation(String name, List<Expression> operands) {
+    if (PATTERN_OPERATORS.contains(name)) {
+      operands.set(0, context.factory.padBlanks(operands.getFirst()));
+    }
     if (name.equals("||")
         && operands.stream().allMatch(operand -> operand.type().kind() == TypeKind.ARRAY)) {
       DataType type = context.factory.findCommonType(Vectors.getTypes(operands));
       return BrokerCalls.bindCall(
-          "array_cat", UtilityFunctions.defineConcatenation(type), operands, context);
+          "array_cat", ArrayConcatenation.defineFunction(type), operands, context);
+    }
+    if (operands.getFirst().type().equals(DataType.REGPROC)
+        && operands.getLast() instanceof Constant(Long number, _)
+        && number == 0) {
+      // The OID 0 stands for no function.
+      operands.set(operands.size() - 1, new Constant("-", DataType.TEXT));
+    }
+    if (name.equals("subscript") && operands.getFirst().type().kind() == TypeKind.TEXT) {
+      // PostgreSQL's type name, which is text here, has subscripts from 0.
+      Expression one = new Constant(1L, DataType.INTEGER);
+      return context.createCall(
+          "substr",
+          List.of(
+              operands.getFirst(), context.createCall("+", List.of(operands.getLast(), one)), one));
     }
     return name.equals("subscript") && CatalogVectors.isVector(operands.getFirst())
         ? CatalogVectors.bindSubscript(operands.getFirst(), operands.getLast(), context)
@@ -182,6 +303,18 @@ final class ExpressionBinder {
     if (call.hasAggregateClauses()) {
       throw AggregateBinder.createNotAggregateError(call);
     }
+    if (call.name().equals("grouping") && !call.arguments().isEmpty()) {
+      DeferredCalls target = requireStage(Stage.GROUPED, SqlState.GROUPING_ERROR, "grouping");
+      SqlLimits.checkCount(call.arguments().size(), Integer.SIZE - 1, "arguments of grouping");
+      ExpressionBinder binder = allowCalls(target, Stage.INPUT, "the arguments of grouping");
+      List<Expression> keys = call.arguments().stream().map(binder::bindValue).toList();
+      if (binder.readsOnlyOuterColumns()) {
+        throw SqlErrors.createUnsupportedError(
+            "grouping of an outer query's columns in a subquery");
+      }
+      return target.groupings.computeIfAbsent(
+          keys, _ -> context.plans.allocateColumn(DataType.INTEGER));
+    }
     List<Expression> arguments = bindAll(call.arguments());
     if (SetFunctions.isSetFunction(call)) {
       DeferredCalls target =
@@ -191,6 +324,13 @@ final class ExpressionBinder {
         throw SqlErrors.createUnsupportedError("nesting of set-returning functions");
       }
       return target.sets.computeIfAbsent(array, _ -> SetFunctions.allocateElement(array, context));
+    }
+    if (call.name().equals("format")) {
+      for (int index = 1; index < arguments.size(); index++) {
+        arguments.set(
+            index,
+            context.parameters.inferTypes(context.factory.createOutputText(arguments.get(index))));
+      }
     }
     return bindScalarFunction(call.name(), arguments);
   }
@@ -219,6 +359,11 @@ final class ExpressionBinder {
     if (type.kind() == TypeKind.TEXT && CatalogVectors.isVector(operand)) {
       return context.createCast(CatalogVectors.bindText(operand, context), type);
     }
+    if (target.fractionDigits() != TypeName.ALL_FRACTION_DIGITS) {
+      Expression digitCount = new Constant((long) target.fractionDigits(), DataType.INTEGER);
+      return context.createCall(
+          "round_timestamp", List.of(context.createCast(operand, type), digitCount));
+    }
     if (type.kind() == TypeKind.NUMERIC) {
       // The modifiers apply to this conversion alone.
       return context.createCast(
@@ -231,7 +376,16 @@ final class ExpressionBinder {
   private Expression bindQuantified(Node.Quantified node) {
     Expression left = bindExpression(node.left());
     Expression array = bindExpression(node.array());
-    if (node.operator().equals(node.all() ? "<>" : "=")) {
+    if (left.type().hasBlankPadding()) {
+      array = restoreVarchar(node.array(), array);
+    }
+    DataType declaredElement = array.type().elementType();
+    // The kernel of "any" cannot trim the elements of an array that varies by row.
+    boolean needsTrimming =
+        !(array instanceof Constant)
+            && declaredElement != null
+            && declaredElement.isVarcharBesideChar(left.type());
+    if (node.operator().equals(node.all() ? "<>" : "=") && !needsTrimming) {
       Expression membership = context.createCall("any", List.of(left, array));
       return node.all() ? context.createCall("not", List.of(membership)) : membership;
     }
@@ -245,8 +399,7 @@ final class ExpressionBinder {
           SqlState.WRONG_OBJECT_TYPE, "ANY and ALL require an array or a subquery");
     }
     if (context.executing && !(array instanceof Constant)) {
-      throw SqlErrors.createUnsupportedError(
-          "operator " + node.operator() + " with ANY or ALL of a value that varies by row");
+      return QuantifiedComparison.bindComparison(node, left, array, context);
     }
     List<Expression> comparisons =
         new ArrayList<>(List.of(node.all() ? Expression.TRUE : Expression.FALSE));

@@ -1,29 +1,26 @@
 package dev.skipline.planner.binder;
 
-import com.google.common.collect.Lists;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expressions;
-import dev.skipline.core.schema.Column;
-import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.DataType;
-import dev.skipline.planner.pgcatalog.ComputedTable;
-import dev.skipline.planner.plan.Plan;
-import dev.skipline.planner.plan.PlanExpressions;
-import dev.skipline.planner.sql.FromItem;
-import dev.skipline.planner.sql.Identifiers;
-import dev.skipline.planner.sql.JoinKind;
-import dev.skipline.planner.sql.Node;
-import dev.skipline.planner.sql.Query;
-import dev.skipline.planner.sql.RelationName;
-import dev.skipline.planner.sql.SqlErrors;
-import dev.skipline.planner.sql.SqlLimits;
-import dev.skipline.storage.part.Table;
+import dev.skipline.engine.plan.BrokerExpressions;
+import dev.skipline.engine.plan.JoinKind;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.plan.PlanExpressions;
+import dev.skipline.sql.FromItem;
+import dev.skipline.sql.Identifiers;
+import dev.skipline.sql.Node;
+import dev.skipline.sql.Query;
+import dev.skipline.sql.RelationName;
+import dev.skipline.sql.SqlErrors;
+import dev.skipline.sql.SqlLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Binds FROM clauses. */
 final class FromBinder {
@@ -34,9 +31,19 @@ final class FromBinder {
   private final BindContext context;
   private final EnclosingScope enclosing;
 
+  /**
+   * The scope of functions and LATERAL subqueries, in which earlier FROM items hide outer queries.
+   */
+  private final EnclosingScope lateralScope;
+
   FromBinder(BindContext context, EnclosingScope enclosing) {
+    this(context, enclosing, enclosing);
+  }
+
+  private FromBinder(BindContext context, EnclosingScope enclosing, EnclosingScope lateralScope) {
     this.context = context;
     this.enclosing = enclosing;
+    this.lateralScope = lateralScope;
   }
 
   Relation bindItem(FromItem item) {
@@ -44,10 +51,8 @@ final class FromBinder {
     Relation relation =
         switch (item) {
           case FromItem.Named(RelationName name) -> bindName(name);
-          case FromItem.Derived(Query query) -> {
-            BoundQuery bound = new QueryBinder(context).bindQuery(query, enclosing);
-            yield Relation.of(bound.plan(), null, bound.names());
-          }
+          case FromItem.Derived(Query query) -> bindDerived(query, enclosing);
+          case FromItem.Lateral(Query query) -> bindDerived(query, lateralScope);
           case FromItem.TableFunction function -> bindFunction(function, function.call().name());
           case FromItem.Aliased(FromItem inner, String alias, var columnNames) ->
               (inner instanceof FromItem.TableFunction function
@@ -61,58 +66,29 @@ final class FromBinder {
     return relation;
   }
 
-  private Relation bindName(RelationName name) {
-    CommonTableBinding commonTable =
-        name.schema() == null ? enclosing.findCommonTable(name.name()) : null;
-    if (commonTable != null) {
-      return commonTable.bindReference(context);
-    }
-    ComputedTable computed = context.environment.findComputedTable(name);
-    if (computed != null) {
-      RelationName fullName = computed.getFullName();
-      List<ColumnReference> outputs =
-          context.plans.allocateColumns(Lists.transform(computed.columns(), Column::toReference));
-      Plan source =
-          new Plan.Source(
-              fullName.toString(), () -> context.environment.readComputedTable(computed), outputs);
-      return Relation.of(source, fullName, Lists.transform(computed.columns(), Column::name));
-    }
-    Table table = context.environment.findTable(name);
-    if (table == null) {
-      return bindMaterializedView(name);
-    }
-    if (context.executing) {
-      context.environment.checkReadPrivilege();
-    }
-    List<Column> columns = table.schema().columns();
-    int idOffset = context.plans.allocateColumnIds(columns.getLast().id() + 1);
-    List<ColumnReference> outputs = new ArrayList<>(columns.size());
-    for (Column column : columns) {
-      outputs.add(new ColumnReference(idOffset + column.id(), column.type()));
-    }
-    return Relation.of(
-        new Plan.Scan(table, idOffset, outputs),
-        new RelationName(RelationName.PUBLIC_SCHEMA, name.name()),
-        Lists.transform(columns, Column::name));
+  private Relation bindDerived(Query query, EnclosingScope scope) {
+    BoundQuery bound = new QueryBinder(context).bindQuery(query, scope);
+    return Relation.of(bound.plan(), null, bound.names());
   }
 
-  private Relation bindMaterializedView(RelationName name) {
-    Projection.Rollup rollup = context.environment.findRollup(name);
-    if (rollup == null) {
-      throw SqlErrors.createUndefinedRelationError(name);
-    }
-    BoundQuery view = RollupBinder.bindView(rollup, context);
-    return Relation.of(
-        view.plan(), new RelationName(RelationName.PUBLIC_SCHEMA, name.name()), view.names());
+  private Relation bindName(RelationName name) {
+    EnclosingScope.VisibleTable commonTable =
+        name.schema() == null ? enclosing.findCommonTable(name.name()) : null;
+    return commonTable != null
+        ? commonTable.binder().apply(context)
+        : RelationBinder.bindName(name, context);
   }
 
   private Relation bindFunction(FromItem.TableFunction function, String name) {
     ExpressionBinder binder =
-        new ExpressionBinder(context, Relation.SINGLE_ROW, enclosing, "functions in FROM");
+        new ExpressionBinder(context, Relation.SINGLE_ROW, lateralScope, "functions in FROM");
     Node.FunctionCall call = function.call();
     RelationName relation = new RelationName(null, name);
     if (function.equals(KEYWORD_FUNCTION)) {
       return bindName(new RelationName(RelationName.CATALOG_SCHEMA, call.name()));
+    }
+    if (call.name().equals("pg_options_to_table") && call.arguments().size() == 1) {
+      return bindOptions(binder.bindValue(call.arguments().getFirst()), relation);
     }
     if (!SetFunctions.isSetFunction(call)) {
       if (function.withOrdinality()) {
@@ -125,6 +101,11 @@ final class FromBinder {
     }
     Expression array =
         SetFunctions.bindArray(call.name(), binder.bindAll(call.arguments()), context);
+    Plan input = Plan.Values.SINGLE_ROW;
+    if (function.withOrdinality() && BrokerExpressions.isVolatile(array)) {
+      input = context.plans.createProject(input, List.of(array));
+      array = input.outputs().getFirst();
+    }
     List<Expression> arrays =
         function.withOrdinality()
             ? List.of(array, SetFunctions.bindSubscripts(array, DataType.BIGINT, context))
@@ -132,14 +113,49 @@ final class FromBinder {
     List<ColumnReference> elements =
         arrays.stream().map(each -> SetFunctions.allocateElement(each, context)).toList();
     return Relation.of(
-        new Plan.Unnest(Plan.Values.SINGLE_ROW, arrays, elements),
+        Plan.Project.selectColumns(new Plan.Unnest(input, arrays, elements), elements),
         relation,
         List.of(name, "ordinality"));
   }
 
+  /** Splits each element of {@code options} at its first equals sign. */
+  private Relation bindOptions(Expression options, RelationName relation) {
+    ColumnReference option = SetFunctions.allocateElement(options, context);
+    List<Expression> parts =
+        Stream.of("^[^=]*", "=(.*)")
+            .map(pattern ->
+                context.createCall(
+                    "substring", List.of(option, new Expression.Constant(pattern, DataType.TEXT))))
+            .toList();
+    Plan elements = new Plan.Unnest(Plan.Values.SINGLE_ROW, List.of(options), List.of(option));
+    return Relation.of(
+        context.plans.createProject(elements, parts),
+        relation,
+        List.of("option_name", "option_value"));
+  }
+
   private Relation bindJoin(FromItem.Join join) {
     Relation left = bindItem(join.left());
-    Relation right = createRightBinder(left, join.right()).bindItem(join.right());
+    if (LateralJoin.mayBeLateral(join.right())) {
+      Relation lateral =
+          new LateralJoin(
+                  context,
+                  enclosing,
+                  join,
+                  left,
+                  (pass, leftColumns) ->
+                      new FromBinder(
+                              pass,
+                              enclosing,
+                              enclosing.withOuterColumns(
+                                  leftColumns.orElse(lateralScope.outerColumns())))
+                          .bindItem(join.right()))
+              .bindJoin();
+      if (lateral != null) {
+        return lateral;
+      }
+    }
+    Relation right = bindItem(join.right());
     SqlLimits.checkCount(
         countTables(left.plan()) + countTables(right.plan()),
         SqlLimits.MAX_JOINED_TABLES,
@@ -155,16 +171,20 @@ final class FromBinder {
       conditions.add(context.createCall("=", values));
       Expression merged = context.createCall("coalesce", values);
       if (join.kind() != JoinKind.FULL) {
-        merged =
-            context.createCast(
-                join.kind() == JoinKind.RIGHT ? values.getLast() : values.getFirst(),
-                merged.type());
+        // As in PostgreSQL, an inner join prefers the side that needs no conversion.
+        boolean usesRight =
+            join.kind() == JoinKind.RIGHT
+                || (join.kind() == JoinKind.INNER
+                    && values.getFirst().type().kind().isInteger()
+                    && values.getLast().type().equals(merged.type()));
+        Expression value = usesRight ? values.getLast() : values.getFirst();
+        merged = context.createCast(value, merged.type());
       }
       columns.replaceAll(column ->
           column.name().equals(name)
-              ? new Relation.NamedColumn(column.relation(), name, column.value(), true)
+              ? new Relation.NamedColumn(column.relation(), name, column.value(), true, null)
               : column);
-      columns.addFirst(new Relation.NamedColumn(null, name, merged, false));
+      columns.addFirst(new Relation.NamedColumn(null, name, merged, false, null));
     }
     Relation joined =
         new Relation(new Plan.Join(join.kind(), left.plan(), right.plan(), conditions), columns);
@@ -175,22 +195,6 @@ final class FromBinder {
                   .bindPredicate(join.condition())));
     }
     return joined;
-  }
-
-  /** A function in FROM is implicitly LATERAL, so a column of {@code left} hides an outer one. */
-  private FromBinder createRightBinder(Relation left, FromItem right) {
-    if (!((right instanceof FromItem.Aliased aliased ? aliased.item() : right)
-        instanceof FromItem.TableFunction)) {
-      return this;
-    }
-    EnclosingScope.ColumnResolver resolver =
-        name -> {
-          if (left.findColumn(name) != null) {
-            throw SqlErrors.createUnsupportedError("a LATERAL reference in a function in FROM");
-          }
-          return enclosing.outerColumns().findColumn(name);
-        };
-    return new FromBinder(context, new EnclosingScope(resolver, enclosing.commonTables()));
   }
 
   private static long countTables(Plan plan) {
@@ -211,7 +215,7 @@ final class FromBinder {
     return column;
   }
 
-  private static void checkDistinctRelations(Relation left, Relation right) {
+  static void checkDistinctRelations(Relation left, Relation right) {
     Set<RelationName> rightNames = right.listNames();
     for (RelationName first : left.listNames()) {
       for (RelationName second : rightNames) {

@@ -1,9 +1,9 @@
 package dev.skipline.planner.binder;
 
 import com.google.common.base.Ascii;
-import dev.skipline.planner.sql.Node;
-import dev.skipline.planner.sql.Query;
-import dev.skipline.planner.sql.QueryBody;
+import dev.skipline.sql.Node;
+import dev.skipline.sql.Query;
+import dev.skipline.sql.QueryBody;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's names for result columns that have no alias. */
@@ -17,6 +17,7 @@ final class OutputNames {
     }
     return switch (node) {
       case Node.Cast cast -> cast.target().name();
+      case Node.Shorthand shorthand -> deriveName(shorthand.expansion());
       case Node.Operation operation when operation.name().equals("case") -> "case";
       default -> "?column?";
     };
@@ -29,6 +30,7 @@ final class OutputNames {
       case Node.FunctionCall call -> call.name();
       case Node.FieldAccess access -> access.field();
       case Node.Cast cast -> findDefiniteName(cast.operand());
+      case Node.Shorthand shorthand -> findDefiniteName(shorthand.expansion());
       case Node.Operation operation ->
           switch (operation.name()) {
             case "array" -> "array";

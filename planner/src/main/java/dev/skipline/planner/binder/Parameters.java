@@ -6,9 +6,10 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expression.Parameter;
+import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
-import dev.skipline.planner.plan.PlanExpressions;
+import dev.skipline.engine.plan.PlanExpressions;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,9 @@ public final class Parameters {
     if (number > (values == null ? types : values).size()) {
       throw SqlException.of(SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", number);
     }
-    return values == null ? new Parameter(number, types.get(number - 1)) : values.get(number - 1);
+    return values == null
+        ? new Parameter(number, types.get(number - 1))
+        : Expressions.chargeReference(values.get(number - 1));
   }
 
   /** Records the types that coercion gave to parameters in {@code expression}, and returns it. */
@@ -75,8 +78,12 @@ public final class Parameters {
   static DataType removeModifiers(DataType type) {
     DataType elementType = type.elementType();
     if (elementType != null) {
-      return DataType.ofArray(removeModifiers(elementType));
+      return elementType.equals(DataType.OID)
+          ? type
+          : DataType.ofArray(removeModifiers(elementType));
     }
-    return type.kind() == TypeKind.DECIMAL ? DataType.NUMERIC : DataType.of(type.kind());
+    return type.kind() == TypeKind.DECIMAL || type.kind() == TypeKind.WIDE_DECIMAL
+        ? DataType.NUMERIC
+        : DataType.of(type.kind());
   }
 }

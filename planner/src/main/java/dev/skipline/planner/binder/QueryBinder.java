@@ -7,14 +7,14 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.type.DataType;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.planner.plan.Plan;
-import dev.skipline.planner.plan.PlanExpressions;
-import dev.skipline.planner.sql.Node;
-import dev.skipline.planner.sql.OrderItem;
-import dev.skipline.planner.sql.Query;
-import dev.skipline.planner.sql.QueryBody;
-import dev.skipline.planner.sql.SqlLimits;
+import dev.skipline.sql.Node;
+import dev.skipline.sql.OrderItem;
+import dev.skipline.sql.Query;
+import dev.skipline.sql.QueryBody;
+import dev.skipline.sql.SqlLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,8 +34,9 @@ final class QueryBinder {
     EnclosingScope enclosing = outer;
     for (Query.CommonTable commonTable : query.commonTables()) {
       enclosing =
-          new EnclosingScope(
-              outer.outerColumns(), new CommonTableBinding(commonTable, enclosing, context));
+          enclosing.addCommonTable(
+              commonTable.name(),
+              new CommonTableBinding(commonTable, enclosing, context)::bindReference);
     }
     BoundQuery bound =
         switch (query.body()) {
@@ -44,7 +45,13 @@ final class QueryBinder {
                 select.from() == null
                     ? Relation.SINGLE_ROW
                     : new FromBinder(context, enclosing).bindItem(select.from());
-            yield new SelectBinder(context, select, input, enclosing).bindSelect(query.order());
+            yield new SelectBinder(
+                    context,
+                    select,
+                    input,
+                    enclosing,
+                    query.limit() != null && query.order().isEmpty())
+                .bindSelect(query.order());
           }
           case QueryBody.Values values ->
               sortOutputs(bindValues(values, enclosing), query.order(), enclosing);
@@ -94,7 +101,8 @@ final class QueryBinder {
                 context,
                 QueryBody.Select.ofColumns(null, List.of()),
                 Relation.of(query.plan(), null, query.names()),
-                enclosing)
+                enclosing,
+                false)
             .bindSelect(order);
   }
 
@@ -123,7 +131,7 @@ final class QueryBinder {
             operands.stream().map(QueryBinder::listOutputValues).toList(),
             "each query of a set operation must have the same number of columns");
     boolean comparesOperands =
-        operator == QueryBody.SetOperator.INTERSECT || operator == QueryBody.SetOperator.EXCEPT;
+        operator != QueryBody.SetOperator.UNION && operator != QueryBody.SetOperator.UNION_ALL;
     List<Plan> branches = new ArrayList<>();
     for (BoundQuery operand : operands) {
       List<Expression> values = castAll(listOutputValues(operand), types);
@@ -131,12 +139,15 @@ final class QueryBinder {
         values.add(new Constant((long) branches.size(), DataType.BIGINT));
       }
       Plan branch = context.plans.createProject(operand.plan(), values);
-      branches.add(comparesOperands ? Plan.Aggregate.removeDuplicates(branch) : branch);
+      branches.add(
+          operator == QueryBody.SetOperator.INTERSECT || operator == QueryBody.SetOperator.EXCEPT
+              ? Plan.Aggregate.removeDuplicates(branch)
+              : branch);
     }
     Plan plan =
         new Plan.Union(branches, context.plans.allocateColumns(branches.getFirst().outputs()));
     if (comparesOperands) {
-      plan = compareOperands(plan, operator == QueryBody.SetOperator.INTERSECT, operands.size());
+      plan = compareOperands(plan, operator, operands.size());
     } else if (operator == QueryBody.SetOperator.UNION) {
       plan = Plan.Aggregate.removeDuplicates(plan);
     }
@@ -144,32 +155,51 @@ final class QueryBinder {
   }
 
   /**
-   * Returns the rows that are in all operands, or only in the first.
+   * Computes INTERSECT or EXCEPT from the number of each row's copies in each operand.
    *
-   * @param union the distinct rows of each operand, with the operand's index as the last column
+   * @param union the rows of all operands, with the operand's index as the last column
    */
-  private Plan compareOperands(Plan union, boolean intersects, int operandCount) {
+  private Plan compareOperands(Plan union, QueryBody.SetOperator operator, int operandCount) {
     List<ColumnReference> columns = union.outputs().subList(0, union.outputs().size() - 1);
-    AggregateCall aggregate =
-        context.factory.createAggregate(
-            intersects ? "count" : "max",
-            List.of(union.outputs().getLast()),
-            false,
-            Expression.TRUE);
-    ColumnReference result = context.plans.allocateColumn(aggregate.type());
+    boolean intersects =
+        operator == QueryBody.SetOperator.INTERSECT
+            || operator == QueryBody.SetOperator.INTERSECT_ALL;
+    List<AggregateCall> aggregates = new ArrayList<>();
+    // EXCEPT counts the operands after the first together.
+    for (long index = 0; index < (intersects ? operandCount : 2); index++) {
+      Expression filter =
+          context.createCall(
+              intersects || index == 0 ? "=" : ">=",
+              List.of(union.outputs().getLast(), new Constant(index, DataType.BIGINT)));
+      aggregates.add(context.factory.createAggregate("count", List.of(), false, filter));
+    }
+    List<ColumnReference> counts =
+        aggregates.stream().map(call -> context.plans.allocateColumn(call.type())).toList();
     Plan groups =
         new Plan.Aggregate(
             union,
-            new ScanOutput.Groups(List.copyOf(columns), List.of(aggregate)),
-            PlanExpressions.concatenate(columns, List.of(result)));
+            new ScanOutput.Groups(List.copyOf(columns), aggregates),
+            PlanExpressions.concatenate(columns, counts));
+    Expression zero = new Constant(0L, DataType.BIGINT);
+    Expression copyCount = context.createCall(intersects ? "least" : "-", List.copyOf(counts));
     Expression condition =
-        context.createCall(
-            "=",
-            List.of(result, new Constant(intersects ? (long) operandCount : 0L, DataType.BIGINT)));
-    return Plan.Project.selectColumns(new Plan.Selection(groups, List.of(condition)), columns);
+        operator == QueryBody.SetOperator.EXCEPT
+            ? context.createCall("=", List.of(counts.getLast(), zero))
+            : context.createCall(">", List.of(copyCount, zero));
+    Plan rows = new Plan.Selection(groups, List.of(condition));
+    if (operator == QueryBody.SetOperator.INTERSECT_ALL
+        || operator == QueryBody.SetOperator.EXCEPT_ALL) {
+      Expression series =
+          SetFunctions.bindArray(
+              "generate_series", List.of(new Constant(1L, DataType.BIGINT), copyCount), context);
+      rows =
+          new Plan.Unnest(
+              rows, List.of(series), List.of(SetFunctions.allocateElement(series, context)));
+    }
+    return Plan.Project.selectColumns(rows, columns);
   }
 
-  private static List<Expression> listOutputValues(BoundQuery query) {
+  static List<Expression> listOutputValues(BoundQuery query) {
     List<Expression> values = new ArrayList<>(query.plan().outputs());
     query.untypedValues().forEach(values::set);
     return values;

@@ -1,6 +1,7 @@
 package dev.skipline.planner.binder;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -8,22 +9,33 @@ import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expression.Parameter;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.RollupSemantics;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
+import dev.skipline.core.type.TimeZones;
+import dev.skipline.core.type.ZoneOffsets;
 import dev.skipline.engine.aggregate.AggregateStates;
+import dev.skipline.engine.plan.BrokerExpressions;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.planner.plan.Plan;
-import dev.skipline.planner.plan.PlanContext;
-import dev.skipline.planner.plan.PlanExpressions;
-import dev.skipline.planner.sql.QueryBody;
-import dev.skipline.planner.sql.SqlErrors;
-import dev.skipline.planner.sql.SqlParser;
-import dev.skipline.planner.sql.SqlStatement;
+import dev.skipline.planner.plan.FixedPointGrouping;
+import dev.skipline.sql.FromItem;
+import dev.skipline.sql.QueryBody;
+import dev.skipline.sql.RelationName;
+import dev.skipline.sql.SqlErrors;
+import dev.skipline.sql.SqlParser;
+import dev.skipline.sql.SqlStatement;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,7 +46,7 @@ public final class RollupBinder {
 
   /** Returns the change that creates the rollup of {@code view}. */
   public static SchemaChange bindDefinition(
-      SqlStatement.CreateView view, BindingEnvironment environment) {
+      SqlStatement.CreateMaterializedView view, String storedName, BindingEnvironment environment) {
     BindContext context = new BindContext(environment, Parameters.ofTypes(List.of(), 0));
     BoundQuery query = context.bindQuery(view.query());
     if (!(query.plan() instanceof Plan.Project project
@@ -55,7 +67,9 @@ public final class RollupBinder {
     if (context.factory.hasReadCurrentTime()) {
       throw SqlErrors.createUnsupportedError("the current date or time in a materialized view");
     }
-    ScanOutput.Groups groups = shiftColumnIds(aggregate.groups(), -scan.idOffset());
+    ScanOutput.Groups groups =
+        new FixedPointGrouping(shiftColumnIds(aggregate.groups(), -scan.idOffset()), context.plans)
+            .getGroups();
     for (AggregateCall call : groups.aggregates()) {
       if (!AggregateStates.isStorable(call)) {
         throw SqlErrors.createUnsupportedError(
@@ -72,58 +86,151 @@ public final class RollupBinder {
       }
     }
     var rollup =
-        new Projection.Rollup(
-            0, view.name().name(), false, groups.keys(), groups.aggregates(), view.queryText());
+        Projection.Rollup.create(
+            storedName,
+            groups.keys(),
+            groups.aggregates(),
+            view.queryText(),
+            context.factory.getZone().getId());
+    Table table = context.plans.getTable(scan.table());
     try {
-      bindView(rollup, context);
+      bindView(table, rollup, context);
     } catch (SqlException failure) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "a materialized view must not name a column that has no effect on its result",
           failure);
     }
-    return new SchemaChange.CreateProjection(scan.table().schema().id(), rollup);
+    return new SchemaChange.CreateProjection(table.schema().id(), rollup);
   }
 
   /**
-   * Returns the view as a query on its table, which the rollup then answers. The stored keys and
-   * aggregates replace those of the text, because they carry the creating session's time zone.
+   * Returns the view as a query on its table, which the rollup then answers. All its expressions
+   * use the time zone of the session that created it.
    */
-  static BoundQuery bindView(Projection.Rollup rollup, BindContext context) {
+  static BoundQuery bindView(Table table, Projection.Rollup rollup, BindContext context) {
+    String zoneName = rollup.timeZone();
+    return zoneName == null
+        ? bindViewWithoutZone(table, rollup, context)
+        : bindText(table, rollup, context.withZone(TimeZones.parseName(zoneName)));
+  }
+
+  /** Finds the zone in which the text gives the stored keys and aggregates. */
+  private static BoundQuery bindViewWithoutZone(
+      Table table, Projection.Rollup rollup, BindContext context) {
+    var stored = new ScanOutput.Groups(rollup.keys(), rollup.aggregates());
+    List<ZoneOffsets> zones = new ArrayList<>(List.of(ZoneOffsets.UTC));
+    zones.addAll(new RollupSemantics(rollup.keys(), rollup.aggregates()).listZones());
+    BoundQuery query = null;
+    for (ZoneOffsets zone : zones) {
+      query = bindText(table, rollup, context.withZone(zone));
+      Plan.Aggregate aggregate = getAggregate(query);
+      if (aggregate.groups().equals(shiftColumnIds(stored, getIdOffset(aggregate)))) {
+        return query;
+      }
+    }
+    // The zone shows only in folded literals, so the stored ones replace those of the text.
+    Plan.Aggregate aggregate = getAggregate(requireNonNull(query));
+    List<Expression> boundInputs = PlanExpressions.listInputs(aggregate.groups());
+    List<Expression> storedInputs =
+        PlanExpressions.listInputs(shiftColumnIds(stored, getIdOffset(aggregate)));
+    if (boundInputs.size() != storedInputs.size()) {
+      return query;
+    }
+    var project = (Plan.Project) query.plan();
+    Plan plan =
+        new Plan.Project(
+            new Plan.Aggregate(
+                aggregate.input(),
+                PlanExpressions.mapInputs(
+                    aggregate.groups(),
+                    input -> restoreLiterals(input, storedInputs.get(boundInputs.indexOf(input)))),
+                aggregate.outputs()),
+            project.expressions(),
+            project.outputs());
+    return new BoundQuery(plan, query.names(), Map.of());
+  }
+
+  private static BoundQuery bindText(Table table, Projection.Rollup rollup, BindContext context) {
     var stored = new ScanOutput.Groups(rollup.keys(), rollup.aggregates());
     var select = (QueryBody.Select) SqlParser.parseQuery(rollup.definition()).body();
-    Relation table =
-        new FromBinder(context, EnclosingScope.NONE).bindItem(requireNonNull(select.from()));
-    var scan = (Plan.Scan) table.plan();
+    Relation source = bindSource(table, requireNonNull(select.from()), context);
+    var scan = (Plan.Scan) source.plan();
     ScanOutput.Groups groups = shiftColumnIds(stored, scan.idOffset());
     // A column added later must not change the meaning of * or of an output name in GROUP BY.
     BitSet columnIds = PlanExpressions.collectColumnIds(PlanExpressions.listInputs(groups));
     Relation input =
         new Relation(
             scan,
-            table.columns().stream()
+            source.columns().stream()
                 .filter(column -> PlanExpressions.readsOnly(column.value(), columnIds))
                 .toList());
-    BoundQuery query =
-        new SelectBinder(context, select, input, EnclosingScope.NONE).bindSelect(List.of());
-    var project = (Plan.Project) query.plan();
-    var aggregate = (Plan.Aggregate) project.input();
-    if (aggregate.groups().keys().size() != rollup.keys().size()
-        || aggregate.groups().aggregates().size() != rollup.aggregates().size()) {
-      throw SqlErrors.createUnsupportedError("reading \"" + rollup.name() + "\" in this time zone");
-    }
-
-    Plan plan =
-        new Plan.Project(
-            new Plan.Aggregate(scan, groups, aggregate.outputs()),
-            project.expressions(),
-            project.outputs());
-    return new BoundQuery(plan, query.names(), Map.of());
+    return new SelectBinder(context, select, input, EnclosingScope.NONE, false)
+        .bindSelect(List.of());
   }
 
-  private static boolean dependsOnRowAlone(Expression expression) {
+  /** The name in the text only qualifies columns, as the table may have moved to another schema. */
+  private static Relation bindSource(Table table, FromItem from, BindContext context) {
+    if (from instanceof FromItem.Aliased(FromItem inner, String alias, var columnNames)) {
+      return bindSource(table, inner, context).withAlias(alias, columnNames);
+    }
+    RelationName name = ((FromItem.Named) from).name();
+    RelationName qualifier =
+        new RelationName(
+            requireNonNullElse(name.schema(), RelationName.PUBLIC_SCHEMA), name.name());
+    return RelationBinder.bindRelation(
+        new NamedRelation.Stored(qualifier, table), qualifier, context);
+  }
+
+  /** Returns the columns of a materialized view. */
+  public static List<Column> listColumns(
+      Table table, Projection.Rollup rollup, BindingEnvironment environment) {
+    return bindView(table, rollup, new BindContext(environment, Parameters.ofTypes(List.of(), 0)))
+        .listColumns();
+  }
+
+  private static Plan.Aggregate getAggregate(BoundQuery view) {
+    return (Plan.Aggregate) ((Plan.Project) view.plan()).input();
+  }
+
+  private static int getIdOffset(Plan.Aggregate aggregate) {
+    return ((Plan.Scan) aggregate.input()).idOffset();
+  }
+
+  /**
+   * Returns {@code bound} with the literals of {@code stored}. If the earlier release gave it other
+   * types, as to a CASE of several scales, only the timestamps carry over.
+   */
+  private static Expression restoreLiterals(Expression bound, Expression stored) {
+    if (eraseLiterals(bound).equals(eraseLiterals(stored))) {
+      return stored;
+    }
+    List<Expression> boundTimes = listTimeLiterals(bound);
+    Iterator<Expression> storedTimes = listTimeLiterals(stored).iterator();
+    return Expressions.rewrite(
+        bound,
+        node -> boundTimes.contains(node) && storedTimes.hasNext() ? storedTimes.next() : null);
+  }
+
+  private static Expression eraseLiterals(Expression expression) {
+    return Expressions.rewrite(
+        expression, node -> node instanceof Constant ? new Constant(null, node.type()) : null);
+  }
+
+  private static List<Expression> listTimeLiterals(Expression expression) {
+    return switch (expression) {
+      case Call call ->
+          call.arguments().stream()
+              .flatMap(argument -> listTimeLiterals(argument).stream())
+              .toList();
+      case Constant constant when constant.type().equals(DataType.TIMESTAMPTZ) -> List.of(constant);
+      default -> List.of();
+    };
+  }
+
+  static boolean dependsOnRowAlone(Expression expression) {
     return expression instanceof Call call
-        ? !PlanContext.requiresBroker(call)
+        ? !BrokerExpressions.requiresBroker(call)
             && call.arguments().stream().allMatch(RollupBinder::dependsOnRowAlone)
         : !(expression instanceof Parameter);
   }

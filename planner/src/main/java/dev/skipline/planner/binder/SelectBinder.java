@@ -8,18 +8,21 @@ import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.type.DataType;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
-import dev.skipline.planner.plan.Plan;
-import dev.skipline.planner.plan.PlanExpressions;
-import dev.skipline.planner.plan.WindowCall;
-import dev.skipline.planner.sql.Node;
-import dev.skipline.planner.sql.OrderItem;
-import dev.skipline.planner.sql.QueryBody;
-import dev.skipline.planner.sql.SqlLimits;
+import dev.skipline.engine.plan.WindowCall;
+import dev.skipline.sql.Node;
+import dev.skipline.sql.OrderItem;
+import dev.skipline.sql.QueryBody;
+import dev.skipline.sql.SqlErrors;
+import dev.skipline.sql.SqlLimits;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,27 +41,44 @@ final class SelectBinder {
   private final Relation input;
   private final EnclosingScope enclosing;
   private final DeferredCalls calls;
+  private final SubqueryJoins outputJoins;
   private final ExpressionBinder targetBinder;
 
   /** The select list, then the further expressions that ORDER BY and DISTINCT ON need. */
   private final List<Expression> targets = new ArrayList<>();
 
   private final List<String> names = new ArrayList<>();
+
+  /**
+   * The index of each output that calls a volatile function, possibly in an aggregate or subquery.
+   */
+  private final Map<Node, Integer> volatileOutputs = new HashMap<>();
+
   private final Map<Integer, Expression> untypedValues = new HashMap<>();
   private final Map<Expression, ColumnReference> groupKeys = new LinkedHashMap<>();
 
   /** Columns with smaller IDs come from FROM. */
   private final int firstComputedId;
 
+  /**
+   * @param stopsEarly whether a LIMIT leaves the select list unevaluated for most rows
+   */
   SelectBinder(
-      BindContext context, QueryBody.Select select, Relation input, EnclosingScope enclosing) {
+      BindContext context,
+      QueryBody.Select select,
+      Relation input,
+      EnclosingScope enclosing,
+      boolean stopsEarly) {
     this.context = context;
     this.select = select;
     this.input = input;
     this.enclosing = enclosing;
     calls = new DeferredCalls(select.windows());
+    outputJoins =
+        new SubqueryJoins(!stopsEarly && select.groupBy() == null && select.having() == null);
     targetBinder =
         createBinder("the select list")
+            .allowJoins(outputJoins)
             .allowCalls(calls, ExpressionBinder.Stage.PROJECTION, "the select list");
     firstComputedId = context.plans.allocateColumnIds(0);
   }
@@ -67,10 +87,8 @@ final class SelectBinder {
     select.items().forEach(this::bindItem);
     Plan plan = input.plan();
     if (select.where() != null) {
-      plan =
-          new Plan.Selection(
-              plan,
-              Expressions.splitConjuncts(createBinder("WHERE").bindPredicate(select.where())));
+      SubqueryJoins joins = new SubqueryJoins(false);
+      plan = joins.bindWhere(plan, select.where(), createBinder("WHERE").allowJoins(joins));
     }
     List<SortKey> order = new ArrayList<>();
     for (OrderItem item : orderItems) {
@@ -100,9 +118,13 @@ final class SelectBinder {
 
   private void bindItem(QueryBody.SelectItem item) {
     if (!(item.expression() instanceof Node.Star star)) {
+      int volatileCount = context.getVolatileCount();
       addOutput(
           targetBinder.bindExpression(item.expression()),
           item.alias() != null ? item.alias() : OutputNames.deriveName(item.expression()));
+      if (context.getVolatileCount() > volatileCount) {
+        volatileOutputs.putIfAbsent(item.expression(), names.size() - 1);
+      }
       return;
     }
     List<Relation.NamedColumn> columns = input.expandStar(star.qualifier());
@@ -113,7 +135,7 @@ final class SelectBinder {
               SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
     }
     context.countNodes(columns.size());
-    columns.forEach(column -> addOutput(column.value(), column.name()));
+    columns.forEach(column -> addOutput(column.readValue(), column.name()));
   }
 
   private void addOutput(Expression value, String name) {
@@ -131,7 +153,12 @@ final class SelectBinder {
     if (index >= 0) {
       return index;
     }
-    Expression value = targetBinder.bindValue(node);
+    // Binding comes first, because it bounds the size of the node that is hashed.
+    Expression value = context.plans.findEquivalent(targetBinder.bindValue(node), targets);
+    Integer volatileIndex = volatileOutputs.isEmpty() ? null : volatileOutputs.get(node);
+    if (volatileIndex != null) {
+      return volatileIndex;
+    }
     if (!targets.contains(value)) {
       targets.add(value);
     }
@@ -195,15 +222,25 @@ final class SelectBinder {
             : targetBinder
                 .allowCalls(calls, ExpressionBinder.Stage.GROUPED, "HAVING")
                 .bindPredicate(select.having());
-    boolean grouped = select.groupBy() != null || having != null || !calls.aggregates.isEmpty();
-    Plan plan = grouped ? addAggregate(filtered) : filtered;
-    UnaryOperator<Expression> adapter =
+    boolean grouped =
+        select.groupBy() != null
+            || having != null
+            || !calls.aggregates.isEmpty()
+            || !calls.groupings.isEmpty();
+    Plan joined = outputJoins.joinInput(filtered);
+    Plan plan = grouped ? addAggregate(joined) : joined;
+    UnaryOperator<Expression> groupAdapter =
         grouped
             ? expression -> Expressions.rewrite(expression, this::findGroupKey)
             : UnaryOperator.identity();
     if (having != null) {
-      plan = new Plan.Selection(plan, Expressions.splitConjuncts(adapter.apply(having)));
+      plan = new Plan.Selection(plan, Expressions.splitConjuncts(groupAdapter.apply(having)));
     }
+    VolatileWindowKeys windowKeys =
+        new VolatileWindowKeys(calls.windows.keySet(), groupAdapter, context.plans);
+    plan = windowKeys.appendColumns(plan);
+    UnaryOperator<Expression> adapter =
+        expression -> windowKeys.replaceKeys(groupAdapter.apply(expression));
     for (Map.Entry<WindowCall, ColumnReference> window : calls.listWindowsByOrder()) {
       plan =
           new Plan.Window(
@@ -221,18 +258,58 @@ final class SelectBinder {
   }
 
   private Plan addAggregate(Plan filtered) {
-    if (select.groupBy() != null) {
-      for (Node node : select.groupBy()) {
-        groupKeys.computeIfAbsent(
-            bindGroupKey(node), key -> context.plans.allocateColumn(key.type()));
+    List<BitSet> sets =
+        select.groupBy() == null ? List.of(new BitSet()) : bindGroupingSets(select.groupBy());
+    List<Expression> keys = List.copyOf(groupKeys.keySet());
+    Map<ColumnReference, List<Integer>> groupings = new LinkedHashMap<>();
+    calls.groupings.forEach((arguments, result) -> {
+      List<Integer> keyIndexes =
+          arguments.stream()
+              .map(argument -> keys.indexOf(context.plans.findEquivalent(argument, keys)))
+              .toList();
+      if (keyIndexes.contains(-1)) {
+        throw new SqlException(
+            SqlState.GROUPING_ERROR,
+            "arguments to GROUPING must be grouping expressions of the associated query level");
       }
+      groupings.put(result, keyIndexes);
+    });
+    var aggregate =
+        new Plan.Aggregate(
+            calls.sortAggregateInput(filtered, context.plans),
+            new ScanOutput.Groups(keys, List.copyOf(calls.aggregates.keySet())),
+            PlanExpressions.concatenate(
+                List.copyOf(groupKeys.values()), List.copyOf(calls.aggregates.values())));
+    return new GroupingSets(context, sets).planAggregate(aggregate, groupings);
+  }
+
+  /** Fills {@link #groupKeys}, and returns the indexes of each set's keys. */
+  private List<BitSet> bindGroupingSets(QueryBody.GroupBy groupBy) {
+    IdentityHashMap<Node, Integer> indexesByNode = new IdentityHashMap<>(4);
+    Map<Expression, Integer> indexesByKey = new HashMap<>();
+    List<BitSet> sets = new ArrayList<>();
+    for (List<Node> nodes : groupBy.sets()) {
+      BitSet set = new BitSet();
+      for (Node node : nodes) {
+        set.set(
+            indexesByNode.computeIfAbsent(
+                node,
+                _ -> {
+                  Expression key =
+                      context.plans.findEquivalent(bindGroupKey(node), groupKeys.keySet());
+                  groupKeys.computeIfAbsent(key, _ -> context.plans.allocateColumn(key.type()));
+                  return indexesByKey.computeIfAbsent(key, _ -> groupKeys.size() - 1);
+                }));
+      }
+      sets.add(set);
     }
-    return new Plan.Aggregate(
-        calls.sortAggregateInput(filtered, context.plans),
-        new ScanOutput.Groups(
-            List.copyOf(groupKeys.keySet()), List.copyOf(calls.aggregates.keySet())),
-        PlanExpressions.concatenate(
-            List.copyOf(groupKeys.values()), List.copyOf(calls.aggregates.values())));
+    indexesByKey.forEach((key, index) -> {
+      // After folding, a use of such a key cannot be told from an equal literal.
+      if (key instanceof Constant && !sets.stream().allMatch(set -> set.get(index))) {
+        throw SqlErrors.createUnsupportedError("a constant key in only some of the grouping sets");
+      }
+    });
+    return groupBy.distinct() ? sets.stream().distinct().toList() : sets;
   }
 
   /** Unlike in ORDER BY, an input column takes precedence over an output of the same name. */
@@ -251,10 +328,13 @@ final class SelectBinder {
   }
 
   private @Nullable Expression findGroupKey(Expression node) {
-    Expression key = node instanceof Constant ? node : groupKeys.get(node);
+    Expression key =
+        node instanceof Constant
+            ? node
+            : groupKeys.get(context.plans.findEquivalent(node, groupKeys.keySet()));
     if (key == null
         && node instanceof ColumnReference column
-        && column.column() < firstComputedId) {
+        && (column.column() < firstComputedId || outputJoins.producesColumn(column))) {
       String name =
           input.columns().stream()
               .filter(each -> each.value().equals(node))

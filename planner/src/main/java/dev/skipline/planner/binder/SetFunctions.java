@@ -11,10 +11,10 @@ import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.engine.plan.BrokerFunction;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.planner.plan.BrokerFunction;
-import dev.skipline.planner.sql.Node;
-import dev.skipline.planner.sql.SqlLimits;
+import dev.skipline.sql.Node;
+import dev.skipline.sql.SqlLimits;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
 import java.util.AbstractList;
@@ -189,7 +189,7 @@ final class SetFunctions {
         Long.signum(time - arguments.getLong(1)) != direction;
         time = successor.applyAsLong(time)) {
       times.add(time);
-      SqlLimits.checkCount(times.size(), SqlLimits.MAX_SMALL_INPUT_ROWS, "timestamps in a series");
+      SqlLimits.checkCount(times.size(), SqlLimits.MAX_COMPUTED_ELEMENTS, "timestamps in a series");
     }
     return times;
   }

@@ -1,91 +1,68 @@
 package dev.skipline.planner.binder;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Constant;
-import dev.skipline.core.expression.ExpressionEvaluator;
-import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.engine.plan.BrokerExpressions;
+import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.planner.plan.BrokerFunction;
-import dev.skipline.planner.plan.Plan;
-import dev.skipline.planner.sql.Node;
-import dev.skipline.planner.sql.Query;
-import dev.skipline.planner.sql.SqlLimits;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import dev.skipline.sql.Node;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds a subquery in an expression as a function of the outer columns that it reads. Each call
- * binds the subquery again with those values as constants, so they prune like literals. Without
- * outer columns the function is called during binding, and its result prunes the outer query.
- *
- * <p>An EXISTS that is correlated by one equality switches to reading all its keys once the calls
- * so far have cost as much as that scan.
+ * Binds a subquery in an expression, as a {@link SubqueryJoin} if it can and otherwise as a {@link
+ * Correlation}. The result of an uncorrelated one becomes a constant; see {@link SubqueryResults}.
  */
 final class SubqueryBinder {
-  private static final int BYTES_PER_CACHED_VALUE = 64;
-
-  /** One call takes about as long as scanning this many rows. */
-  private static final long ROWS_PER_CALL = 1 << 20;
-
   private final ExpressionBinder outer;
+  private final BindContext context;
   private final Node.Subquery subquery;
-  private final Map<Node.ColumnName, Expression> outerColumns = new LinkedHashMap<>();
-  private final Map<List<@Nullable Object>, Result> results = new HashMap<>();
+  private final Correlation correlation;
+  private final List<DataType> types;
+  private final boolean definesCommonTables;
 
-  private long tableRowCount;
-  private boolean hasTriedKeys;
-
-  /** Answers an EXISTS from the keys of all its matching rows. */
-  private @Nullable Predicate<List<@Nullable Object>> keyTest;
-
-  private record Result(@Nullable Object value) {}
-
+  /** Checks {@code subquery} without running it. */
   SubqueryBinder(ExpressionBinder outer, Node.Subquery subquery) {
     this.outer = outer;
     this.subquery = subquery;
+    context = outer.context;
+    correlation = new Correlation(context, outer::findColumn);
+    int commonTableCount = context.getCommonTableCount();
+    Plan plan = correlation.checkQuery(this::bindQuery).plan();
+    definesCommonTables = context.getCommonTableCount() > commonTableCount;
+    types = Vectors.getTypes(plan.outputs());
   }
 
-  /**
-   * Binds the subquery without running it, collects its outer columns and returns its column types.
-   */
-  private List<DataType> checkSubquery() {
-    BindContext context = outer.context;
-    Map<Expression, Expression> placeholders = new HashMap<>();
-    EnclosingScope.ColumnResolver resolver =
-        name -> {
-          Expression column = outerColumns.computeIfAbsent(name, outer::findColumn);
-          return column == null
-              ? null
-              : placeholders.computeIfAbsent(column, _ -> context.createPlaceholder(column.type()));
-        };
-    Plan plan = bindQuery(context.startNestedPass(false), resolver).plan();
-    tableRowCount = countTableRows(plan);
-    return Vectors.getTypes(plan.outputs());
+  boolean isCorrelated() {
+    return correlation.isCorrelated();
   }
 
-  private static long countTableRows(Plan plan) {
-    return plan instanceof Plan.Scan scan
-        ? scan.table().getParts(Projection.BASE_ID).getRowCount()
-        : plan.getInputs().stream().mapToLong(SubqueryBinder::countTableRows).sum();
+  /** A CTE may read outer columns when it runs, which no plan shows. */
+  boolean mayBecomeJoin() {
+    return !(isCorrelated() && definesCommonTables);
   }
 
   Expression bindSubquery() {
-    BindContext context = outer.context;
-    int volatileCount = context.getVolatileCount();
-    List<DataType> types = checkSubquery();
     if (subquery.kind() != Node.SubqueryKind.EXISTS && types.size() != 1) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+    }
+    SubqueryJoins joins = outer.findSubqueryJoins();
+    if (joins != null
+        && isCorrelated()
+        && mayBecomeJoin()
+        && (subquery.kind() == Node.SubqueryKind.EXISTS
+            || subquery.kind() == Node.SubqueryKind.SCALAR)) {
+      Expression value = new SubqueryJoin(outer, subquery, joins).bindValue();
+      if (value != null) {
+        return value;
+      }
     }
     DataType resultType =
         switch (subquery.kind()) {
@@ -93,105 +70,105 @@ final class SubqueryBinder {
           case SCALAR -> types.getFirst();
           case ARRAY, SET -> DataType.ofArray(types.getFirst());
         };
-    List<Expression> arguments = List.copyOf(outerColumns.values());
-    boolean isVolatile = !arguments.isEmpty() && context.getVolatileCount() > volatileCount;
-    BrokerFunction.Body body =
-        values ->
-            results.compute(
-                    values.values(),
-                    (key, cached) ->
-                        cached == null || isVolatile
-                            ? new Result(
-                                !isVolatile && prepareKeyTest()
-                                    ? (Object) requireNonNull(keyTest).test(key)
-                                    : computeResult(key, types))
-                            : cached)
-                .value;
-    var function =
-        new BrokerFunction(
-            Vectors.getTypes(arguments), arguments.size(), resultType, false, isVolatile, body);
-    return BrokerCalls.bindCall("subquery", function, arguments, context);
+    Function<List<@Nullable Object>, Optional<Object>> results =
+        correlation.defineResults(
+            subquery,
+            (pass, resolver) -> bindPlan(pass, resolver, types),
+            rows -> Optional.ofNullable(convertResult(rows)));
+    return correlation.bindCall(
+        resultType, List.of(), arguments -> results.apply(arguments.values()).orElse(null));
   }
 
-  /** Returns whether {@link #keyTest} is available, reading the keys if that is due. */
-  private boolean prepareKeyTest() {
-    if (!hasTriedKeys
-        && subquery.kind() == Node.SubqueryKind.EXISTS
-        && outerColumns.size() == 1
-        && results.size() * ROWS_PER_CALL > tableRowCount) {
-      hasTriedKeys = true;
-      outerColumns.forEach((name, column) -> keyTest = createKeyTest(name, column.type()));
+  /** Binds {@code (fields) IN (subquery)}. */
+  Expression bindRowMembership(List<Expression> fields) {
+    if (fields.size() != types.size()) {
+      throw SqlException.of(
+          SqlState.SYNTAX_ERROR,
+          "subquery has %d columns, but the row has %d",
+          types.size(),
+          fields.size());
     }
-    return keyTest != null;
-  }
-
-  /** Returns null if the subquery has another form, or its keys are too many or raise an error. */
-  private @Nullable Predicate<List<@Nullable Object>> createKeyTest(
-      Node.ColumnName name, DataType type) {
-    Query query = ExistsRewriter.selectKeys(subquery.query(), name);
-    if (query == null) {
-      return null;
+    List<Expression> operands = new ArrayList<>();
+    for (Expression field : fields) {
+      DataType type = types.get(operands.size());
+      operands.add(
+          context.createCast(
+              field,
+              field.type().equals(DataType.UNKNOWN)
+                  ? Parameters.removeModifiers(type)
+                  : findComparisonType(field.type(), type)));
     }
-    SubqueryBinder keys =
-        new SubqueryBinder(outer, new Node.Subquery(Node.SubqueryKind.SET, query));
-    ExpressionEvaluator membership;
-    try {
-      List<DataType> keyTypes = keys.checkSubquery();
-      if (!keys.outerColumns.isEmpty() || keyTypes.getFirst().elementType() != null) {
-        return null;
+    Function<List<@Nullable Object>, RowSet> results =
+        correlation.defineResults(
+            subquery,
+            (pass, resolver) -> bindPlan(pass, resolver, Vectors.getTypes(operands)),
+            rows -> new RowSet(rows, context.environment.getMemory()));
+    int outerCount = correlation.getOuterColumns().size();
+    List<Expression> conjuncts = new ArrayList<>();
+    if (correlation.isResultKnown()) {
+      // The lists of each column's values follow from the test, and run on storage nodes.
+      Batch rows = results.apply(List.of()).getRows();
+      for (int index = 0; index < operands.size(); index++) {
+        Expression operand = operands.get(index);
+        if (operand.type().elementType() == null && !BrokerExpressions.requiresBroker(operand)) {
+          List<@Nullable Object> values =
+              Vectors.boxValues(rows.getColumn(index)).stream().distinct().toList();
+          conjuncts.add(
+              context.createCall(
+                  "any", List.of(operand, new Constant(values, DataType.ofArray(operand.type())))));
+        }
       }
-      Constant keyArray =
-          new Constant(
-              keys.computeResult(List.of(), keyTypes), DataType.ofArray(keyTypes.getFirst()));
-      membership =
-          ExpressionEvaluator.compile(
-              outer.context.createCall(
-                  "any", List.of(new Expression.ColumnReference(0, type), keyArray)));
-    } catch (SqlException failure) {
-      // The calls for single values read fewer rows, and repeat any error that concerns them.
-      return null;
     }
-    return values ->
-        Long.valueOf(1)
-            .equals(
-                membership.evaluate(_ -> VectorBuilder.buildVector(type, values), 1).getValue(0));
+    conjuncts.add(
+        correlation.bindCall(
+            DataType.BOOLEAN,
+            operands,
+            arguments -> {
+              List<@Nullable Object> values = arguments.values();
+              return results
+                  .apply(values.subList(0, outerCount))
+                  .testMembership(values.subList(outerCount, values.size()));
+            }));
+    return context.createCall("and", conjuncts);
   }
 
-  private @Nullable Object computeResult(List<@Nullable Object> values, List<DataType> types) {
-    Map<Node.ColumnName, Expression> constants = new HashMap<>();
-    outerColumns.forEach((name, column) ->
-        constants.put(name, new Constant(values.get(constants.size()), column.type())));
-    BindingEnvironment environment = outer.context.environment;
-    // The size limit covers a statement's text, not the number of rows that call a subquery.
-    BindContext pass =
-        results.isEmpty()
-            ? outer.context.startNestedPass(true)
-            : new BindContext(environment, outer.context.parameters);
-    Plan plan = new QueryBinder(pass).castOutputs(bindQuery(pass, constants::get), types);
-    Plan limited =
-        switch (subquery.kind()) {
-          case EXISTS -> new Plan.Limit(Plan.Project.selectColumns(plan, List.of()), 0, 1);
-          case SCALAR -> new Plan.Limit(plan, 0, 2);
-          case ARRAY -> new Plan.Limit(plan, 0, SqlLimits.MAX_SMALL_INPUT_ROWS + 1);
-          case SET ->
-              new Plan.Limit(
-                  Plan.Aggregate.removeDuplicates(plan), 0, SqlLimits.MAX_SMALL_INPUT_ROWS + 1);
-        };
-    Batch rows = environment.runPlan(limited, pass.plans);
-    SqlLimits.checkCount(rows.rowCount(), SqlLimits.MAX_SMALL_INPUT_ROWS, "values from a subquery");
-    environment
-        .getMemory()
-        .reserveBytes(
-            rows.estimateBytes()
-                + (long) BYTES_PER_CACHED_VALUE * (values.size() + rows.rowCount()));
+  /** Unlike a UNION, a comparison converts a REAL and another kind of number to DOUBLE. */
+  private DataType findComparisonType(DataType left, DataType right) {
+    var _ =
+        context.createCall(
+            "=", List.of(context.createPlaceholder(left), context.createPlaceholder(right)));
+    if (left.isVarcharBesideChar(right) || right.isVarcharBesideChar(left)) {
+      // The cast drops trailing spaces and truncates nothing.
+      return DataType.ofChar(Integer.MAX_VALUE);
+    }
+    DataType type = context.factory.findCommonType(List.of(left, right));
+    return type.equals(DataType.REAL) && !left.equals(right) ? DataType.DOUBLE : type;
+  }
+
+  private Plan bindPlan(
+      BindContext pass, EnclosingScope.ColumnResolver resolver, List<DataType> resultTypes) {
+    Plan plan = new QueryBinder(pass).castOutputs(bindQuery(pass, resolver), resultTypes);
+    return switch (subquery.kind()) {
+      case EXISTS -> new Plan.Limit(Plan.Project.selectColumns(plan, List.of()), 0, 1);
+      case SCALAR -> new Plan.Limit(plan, 0, 2);
+      case ARRAY -> plan;
+      case SET -> Plan.Aggregate.removeDuplicates(plan);
+    };
+  }
+
+  static SqlException createCardinalityError() {
+    return new SqlException(
+        SqlState.CARDINALITY_VIOLATION,
+        "more than one row returned by a subquery used as an expression");
+  }
+
+  private @Nullable Object convertResult(Batch rows) {
     return switch (subquery.kind()) {
       case EXISTS -> rows.rowCount() > 0;
-      case ARRAY, SET -> Vectors.boxValues(rows.getColumn(0));
+      case ARRAY, SET -> correlation.boxRows(rows);
       case SCALAR -> {
         if (rows.rowCount() > 1) {
-          throw new SqlException(
-              SqlState.CARDINALITY_VIOLATION,
-              "more than one row returned by a subquery used as an expression");
+          throw createCardinalityError();
         }
         yield rows.rowCount() == 0 ? null : rows.getColumn(0).getValue(0);
       }
@@ -200,6 +177,6 @@ final class SubqueryBinder {
 
   private BoundQuery bindQuery(BindContext pass, EnclosingScope.ColumnResolver resolver) {
     return new QueryBinder(pass)
-        .bindQuery(subquery.query(), new EnclosingScope(resolver, outer.enclosing.commonTables()));
+        .bindQuery(subquery.query(), outer.enclosing.withOuterColumns(resolver));
   }
 }

@@ -9,14 +9,14 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.SortKey;
-import dev.skipline.planner.plan.WindowCall;
-import dev.skipline.planner.sql.Node;
-import dev.skipline.planner.sql.OrderItem;
-import dev.skipline.planner.sql.SqlErrors;
-import dev.skipline.planner.sql.WindowDefinition;
-import dev.skipline.planner.sql.WindowDefinition.BoundKind;
-import dev.skipline.planner.sql.WindowDefinition.Frame;
+import dev.skipline.engine.plan.WindowCall;
+import dev.skipline.sql.Node;
+import dev.skipline.sql.OrderItem;
+import dev.skipline.sql.SqlErrors;
+import dev.skipline.sql.WindowDefinition;
+import dev.skipline.sql.WindowDefinition.Frame;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -120,15 +120,15 @@ final class WindowBinder {
 
   private WindowCall.Bound bindBound(
       WindowDefinition.FrameBound bound,
-      WindowDefinition.FrameUnit unit,
+      WindowCall.FrameUnit unit,
       List<Expression> orderKeys,
       List<SortKey> order) {
     Node offsetNode = bound.offset();
     if (offsetNode == null) {
       return new WindowCall.Bound(bound.kind(), 0, List.of());
     }
-    boolean preceding = bound.kind() == BoundKind.PRECEDING;
-    if (unit != WindowDefinition.FrameUnit.RANGE) {
+    boolean preceding = bound.kind() == WindowCall.BoundKind.PRECEDING;
+    if (unit != WindowCall.FrameUnit.RANGE) {
       Long offset = binder.bindInteger(offsetNode);
       if (offset == null || offset < 0) {
         throw createOffsetError();
@@ -154,7 +154,17 @@ final class WindowBinder {
       throw createOffsetError();
     }
     if (key.type().kind().isInteger()) {
-      key = context.createCast(key, DataType.BIGINT);
+      // The bound of a key at the end of its range must not overflow.
+      boolean hasBigint =
+          key.type().equals(DataType.BIGINT) || offset.type().equals(DataType.BIGINT);
+      key = context.createCast(key, hasBigint ? DataType.NUMERIC : DataType.BIGINT);
+    }
+    if (key.type().kind() == TypeKind.TIME) {
+      // A frame does not wrap at midnight, and PostgreSQL ignores the days of its offset.
+      key = context.createCast(key, DataType.INTERVAL);
+      Expression days =
+          context.createCall("date_trunc", List.of(new Constant("day", DataType.TEXT), offset));
+      offset = context.createCall("-", List.of(offset, days));
     }
     Expression limit =
         context.createCall(

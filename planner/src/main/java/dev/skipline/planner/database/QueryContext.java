@@ -1,9 +1,20 @@
 package dev.skipline.planner.database;
 
 import dev.skipline.core.error.SqlException;
-import dev.skipline.engine.memory.MemoryBudget;
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.task.ResourceAccount;
+import dev.skipline.core.task.SemanticsVersion;
+import dev.skipline.core.task.TaskContext;
+import dev.skipline.core.task.TaskMemory;
+import dev.skipline.core.task.WorkloadGroup;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The settings, memory, figures and cancellation of one running statement. */
 public final class QueryContext {
@@ -11,9 +22,26 @@ public final class QueryContext {
   private final boolean cacheEnabled;
   private final MemoryBudget memory;
   private final QueryStatistics statistics = new QueryStatistics();
-  private final CompletableFuture<SqlException> cancellation = new CompletableFuture<>();
+  private final Queue<String> notices = new ConcurrentLinkedQueue<>();
+  private final Cancellation cancellation = new Cancellation();
+  private final long startNanos = System.nanoTime();
+  private final long timeoutMillis;
+  private final ResourceAccount account;
+  private volatile @Nullable String userName;
 
   public QueryContext(boolean pruningEnabled, boolean cacheEnabled, MemoryBudget memory) {
+    this(pruningEnabled, cacheEnabled, memory, 0, WorkloadGroup.DEFAULT);
+  }
+
+  /** The creator enforces {@code timeoutMillis}, which is 0 for none, through {@link #cancel}. */
+  public QueryContext(
+      boolean pruningEnabled,
+      boolean cacheEnabled,
+      MemoryBudget memory,
+      long timeoutMillis,
+      WorkloadGroup group) {
+    account = new ResourceAccount(group);
+    this.timeoutMillis = timeoutMillis;
     this.pruningEnabled = pruningEnabled;
     this.cacheEnabled = pruningEnabled && cacheEnabled;
     this.memory = memory;
@@ -31,33 +59,72 @@ public final class QueryContext {
     return memory;
   }
 
+  /** Returns the statement's workload group and its use of this node. */
+  public ResourceAccount getAccount() {
+    return account;
+  }
+
+  /** Returns the user whose statement this is; null for background work. */
+  public @Nullable String getUserName() {
+    return userName;
+  }
+
+  public void setUserName(String userName) {
+    this.userName = userName;
+  }
+
+  /** Adds a message for the client that is not an error. */
+  public void addNotice(String message) {
+    notices.add(message);
+  }
+
+  public List<String> listNotices() {
+    return List.copyOf(notices);
+  }
+
   public QueryStatistics getStatistics() {
     return statistics;
+  }
+
+  /** Returns the time to the statement's deadline, or {@link TaskContext#NO_DEADLINE}. */
+  public long getRemainingMillis() {
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    return timeoutMillis == 0
+        ? TaskContext.NO_DEADLINE
+        : Math.max(0, timeoutMillis - elapsedMillis);
+  }
+
+  /** Returns what a request sent now carries. */
+  public TaskContext createTaskContext() {
+    return new TaskContext(
+        statistics.getQueryId(),
+        account.getGroup(),
+        getRemainingMillis(),
+        SemanticsVersion.CURRENT);
+  }
+
+  public Cancellation getCancellation() {
+    return cancellation;
+  }
+
+  /** Runs {@code work} with this statement's {@link Cancellation} and {@link TaskMemory}. */
+  public <T extends @Nullable Object> T callBound(Supplier<T> work) {
+    return cancellation.callBound(() -> TaskMemory.callBound(memory, work));
   }
 
   /**
    * Fails the statement with {@code reason}. Any thread may call it, as does the statement timeout.
    */
   public void cancel(SqlException reason) {
-    cancellation.complete(reason);
+    cancellation.cancel(reason);
   }
 
   public void checkCancellation() {
-    if (cancellation.isDone()) {
-      throw cancellation.join();
-    }
+    cancellation.throwIfCanceled();
   }
 
   /** Waits for {@code future}, and throws its failure or the reason of a cancellation. */
   public <T> T awaitResult(CompletableFuture<T> future) {
-    try {
-      if (!future.isDone()) {
-        CompletableFuture.anyOf(future, cancellation).join();
-      }
-      checkCancellation();
-      return future.join();
-    } catch (CompletionException failure) {
-      throw SqlException.from(failure);
-    }
+    return cancellation.awaitResult(future);
   }
 }

@@ -1,14 +1,17 @@
 package dev.skipline.planner.database;
 
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The figures of EXPLAIN ANALYZE and the query log, summed over a statement's table reads.
@@ -25,6 +28,9 @@ public final class QueryStatistics {
     ROWS_TOTAL,
     ROWS_READ,
     BYTES_READ,
+    DISK_BYTES,
+    DISK_READS,
+    DISK_WAIT_NANOS,
     CACHE_HITS,
     SHARED_CACHE_HITS,
     SCANS,
@@ -32,13 +38,70 @@ public final class QueryStatistics {
     HEDGES,
     COMBINED_PARTIALS,
     MERGE_PARTITIONS,
+    EXCHANGE_TASKS,
+    SKEW_TASKS,
+    EXCHANGE_KEY_FILTERS,
+    EXCHANGE_BYTES,
+    EXCHANGE_SPILLED_BYTES,
     BOUNDED_TOP_GROUPS,
+    STORAGE_CPU_NANOS,
+    QUEUED_NANOS,
+    CATALOG_READ_NANOS,
+    BROKER_QUEUE_NANOS,
     PLANNING_NANOS
   }
 
+  /** Bounds the memory of the query history. Later stages share one further profile. */
+  private static final int MAX_STAGE_COUNT = 24;
+
+  /** Below 2^53, so that JSON parsers read it exactly. */
+  private final long queryId = ThreadLocalRandom.current().nextLong(1, 1L << 53);
+
+  private final long startNanos = System.nanoTime();
+  private volatile boolean isRestricted;
+  private final List<StageProfile> stages = new ArrayList<>();
   private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
   private final BitSet contactedNodes = new BitSet();
   private final Set<String> projections = new LinkedHashSet<>();
+
+  /** Notes that the statement scans rows or columns that a view hides from its user. */
+  public void markRestricted() {
+    isRestricted = true;
+  }
+
+  /** If so, its plan and figures would reveal hidden data, and only administrators may see them. */
+  public boolean isRestricted() {
+    return isRestricted;
+  }
+
+  /** Returns the random number that identifies the statement on every node. */
+  public long getQueryId() {
+    return queryId;
+  }
+
+  /** Returns the profile of a stage that starts now. */
+  public synchronized StageProfile beginStage(String name) {
+    if (stages.size() <= MAX_STAGE_COUNT) {
+      stages.add(
+          new StageProfile(stages.size() < MAX_STAGE_COUNT ? name : "later stages", startNanos));
+    }
+    return stages.getLast();
+  }
+
+  public synchronized List<Map<String, Object>> listStageFigures() {
+    return stages.stream().map(StageProfile::listFigures).toList();
+  }
+
+  public synchronized Optional<StageProfile.Request> findSlowestRequest() {
+    return stages.stream()
+        .flatMap(stage -> stage.findSlowestRequest().stream())
+        .max(Comparator.comparingLong(StageProfile.Request::latencyNanos));
+  }
+
+  /** Returns the time for which requests waited for the cores of storage nodes. */
+  public synchronized long sumStorageQueueNanos() {
+    return stages.stream().mapToLong(StageProfile::getQueueNanos).sum();
+  }
 
   public synchronized void addCount(Counter counter, long amount) {
     counts.merge(counter, amount, Long::sum);
@@ -68,12 +131,30 @@ public final class QueryStatistics {
   /** Returns the figures under their names in EXPLAIN output, with times in milliseconds. */
   public synchronized Map<String, Object> listFigures() {
     Map<String, Object> figures = new LinkedHashMap<>();
-    for (Counter counter : EnumSet.complementOf(EnumSet.of(Counter.PLANNING_NANOS))) {
-      figures.put(counter.name().toLowerCase(Locale.ROOT), getCount(counter));
+    figures.put("query_id", queryId);
+    for (Counter counter : Counter.values()) {
+      if (!counter.name().endsWith("_NANOS")) {
+        figures.put(counter.name().toLowerCase(Locale.ROOT), getCount(counter));
+      }
     }
     figures.put("nodes_contacted", getContactedNodeCount());
     figures.put("projections", getProjections());
-    figures.put("planning_ms", toMillis(getCount(Counter.PLANNING_NANOS)));
+    figures.putAll(listTimes());
+    return figures;
+  }
+
+  /** Returns the figures that say where the statement's time went. */
+  public synchronized Map<String, Object> listTimes() {
+    Map<String, Object> figures = new LinkedHashMap<>();
+    for (Counter counter : Counter.values()) {
+      if (counter.name().endsWith("_NANOS")) {
+        figures.put(
+            counter.name().toLowerCase(Locale.ROOT).replace("_nanos", "_ms"),
+            toMillis(getCount(counter)));
+      }
+    }
+    figures.put("storage_queue_ms", toMillis(sumStorageQueueNanos()));
+    figures.put("stages", listStageFigures());
     return figures;
   }
 

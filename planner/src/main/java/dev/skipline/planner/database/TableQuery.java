@@ -2,6 +2,7 @@ package dev.skipline.planner.database;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.engine.plan.GroupSelection;
+import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.part.Table;
 
@@ -16,6 +17,10 @@ public record TableQuery(
     Table table, Expression predicate, ScanOutput output, GroupSelection groupSelection) {
   public TableQuery(Table table, Expression predicate, ScanOutput output) {
     this(table, predicate, output, GroupSelection.ALL);
+  }
+
+  public static TableQuery of(Table table, Plan.RemoteScan scan) {
+    return new TableQuery(table, scan.predicate(), scan.output(), scan.groupSelection());
   }
 
   public TableQuery withGroupSelection(GroupSelection selection) {

@@ -1,48 +1,44 @@
 package dev.skipline.planner.optimizer;
 
-import static dev.skipline.planner.plan.PlanExpressions.collectColumnIds;
+import static dev.skipline.engine.plan.PlanExpressions.collectColumnIds;
+import static dev.skipline.engine.plan.PlanExpressions.concatenate;
 
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
-import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.expression.ExpressionFactory;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.function.FunctionProperties;
+import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
-import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.engine.vector.Vectors;
-import dev.skipline.planner.execution.BatchEvaluator;
-import dev.skipline.planner.execution.PlanExecutor;
-import dev.skipline.planner.plan.Plan;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.plan.BrokerExpressions;
+import dev.skipline.engine.plan.JoinComparison;
+import dev.skipline.engine.plan.JoinKind;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.plan.RowLayout;
 import dev.skipline.planner.plan.PlanContext;
-import dev.skipline.planner.plan.PlanExpressions;
-import dev.skipline.planner.sql.JoinKind;
-import dev.skipline.planner.sql.SqlLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Orders joins and reads their small inputs. The result is a chain of hash joins over the largest
- * input, which is filtered by the small inputs' keys so that they prune its chunks.
+ * Turns ordered joins into a chain of hash joins over the streamed input. If the rows of a build
+ * input are known, its keys filter that input and its ranges become keys.
  */
 final class JoinPlanner {
-  /** A wider input could exhaust the statement's memory before it proves to be too large. */
-  private static final int MAX_UNCOUNTED_COLUMNS = 4;
-
   private final PlanContext context;
-  private final PlanExecutor executor;
   private final BiFunction<Plan, BitSet, Plan> optimizer;
 
   /** {@code optimizer} returns an executable plan that has the given columns. */
-  JoinPlanner(
-      PlanContext context, PlanExecutor executor, BiFunction<Plan, BitSet, Plan> optimizer) {
+  JoinPlanner(PlanContext context, BiFunction<Plan, BitSet, Plan> optimizer) {
     this.context = context;
-    this.executor = executor;
     this.optimizer = optimizer;
   }
 
@@ -51,195 +47,205 @@ final class JoinPlanner {
     if (!(plan instanceof Plan.Join join)) {
       return plan;
     }
-    if (!isReorderable(join)) {
-      BitSet columns = collectColumnIds(join.conditions(), required);
-      return RowEstimates.SMALLEST_FIRST.compare(join.left(), join.right()) >= 0
-          ? joinInputs(join.kind(), join.left(), join.right(), join.conditions(), columns)
-          : joinInputs(
-              join.kind().swapSides(), join.right(), join.left(), join.conditions(), columns);
+    BitSet columns = RequiredColumns.collectInputColumns(join, required);
+    JoinConditions conditions = JoinConditions.of(join);
+    Plan build = filterKnownRows(join.right());
+    List<ColumnReference> buildColumns =
+        ScanFolding.retainRequired(build.outputs(), build.outputs(), columns);
+    if (build instanceof Plan.Rows rows
+        && conditions.rightKeys().stream().noneMatch(BrokerExpressions::requiresBroker)) {
+      return joinKnownRows(join, rows, conditions, columns);
     }
-    List<Plan> inputs = new ArrayList<>();
-    List<Expression> conditions = new ArrayList<>();
-    flattenJoins(join, inputs, conditions);
-    return joinAll(inputs, conditions, collectColumnIds(conditions, required));
+    return new Plan.HashJoin(
+        join.kind(),
+        resolveJoins(join.left(), columns),
+        build instanceof Plan.Rows rows
+            ? hideRows(rows)
+            : Plan.Project.selectColumns(optimizer.apply(build, columns), buildColumns),
+        conditions.leftKeys(),
+        conditions.rightKeys(),
+        conditions.residuals());
   }
 
-  private static boolean isReorderable(Plan.Join join) {
-    return join.kind() == JoinKind.INNER
-        && join.conditions().stream().noneMatch(PlanContext::isVolatile);
+  /** Applies the key filters of other joins to known rows, which then stay known. */
+  private static Plan filterKnownRows(Plan plan) {
+    if (!(plan instanceof Plan.Selection(Plan.Rows rows, var conjuncts))
+        || conjuncts.stream()
+            .anyMatch(conjunct ->
+                BrokerExpressions.requiresBroker(conjunct)
+                    || FunctionProperties.canFail(conjunct))) {
+      return plan;
+    }
+    var matches =
+        (LongVector)
+            evaluateOnRows(List.of(Expressions.combineConjuncts(conjuncts)), rows).getColumn(0);
+    int[] kept =
+        IntStream.range(0, rows.rows().rowCount())
+            .filter(row -> matches.values()[row] != 0 && !matches.isNull(row))
+            .toArray();
+    if (kept.length == rows.rows().rowCount()) {
+      return rows;
+    }
+    Batch selected = rows.rows().selectRows(kept, kept.length);
+    TaskMemory.retainBytes(selected.estimateBytes());
+    return new Plan.Rows(rows.stageId(), selected, rows.outputs());
   }
 
-  private static void flattenJoins(Plan plan, List<Plan> inputs, List<Expression> conditions) {
-    if (plan instanceof Plan.Join join && isReorderable(join)) {
-      flattenJoins(join.left(), inputs, conditions);
-      flattenJoins(join.right(), inputs, conditions);
-      conditions.addAll(join.conditions());
-    } else {
-      inputs.add(plan);
+  private Plan joinKnownRows(
+      Plan.Join join, Plan.Rows build, JoinConditions conditions, BitSet required) {
+    ExpressionFactory factory = context.getFactory();
+    BitSet probeIds = collectColumnIds(join.left().outputs());
+    BitSet buildIds = collectColumnIds(build.outputs());
+    List<Expression> probeKeys = conditions.leftKeys();
+    List<Expression> buildKeys = new ArrayList<>();
+    List<Expression> residuals = conditions.residuals();
+    Plan.Rows rows = build;
+    for (Expression key : conditions.rightKeys()) {
+      if (key instanceof ColumnReference) {
+        buildKeys.add(key);
+      } else {
+        rows = appendColumn(rows, evaluateOnRows(List.of(key), build).getColumn(0), key.type());
+        buildKeys.add(rows.outputs().getLast());
+      }
     }
+    List<Expression> filters = new ArrayList<>();
+    JoinRanges ranges =
+        build.rows().rowCount() > OptimizerPolicy.MAX_RANGE_JOIN_ROWS
+            ? null
+            : JoinRanges.findRanges(
+                residuals.stream()
+                    .filter(condition -> !BrokerExpressions.requiresBroker(condition))
+                    .toList(),
+                probeIds,
+                buildIds,
+                bounds -> evaluateOnRows(bounds, build));
+    UnaryOperator<Plan> probeAdapter = UnaryOperator.identity();
+    if (ranges != null) {
+      filters.addAll(ranges.listFilters(factory));
+    }
+    // Beside other keys, the ranges of many keys would make needless buckets.
+    if (ranges != null && (probeKeys.isEmpty() || ranges.areDisjoint())) {
+      residuals.removeIf(
+          condition -> ranges.isBound(JoinComparison.match(condition, probeIds, buildIds)));
+      Expression bucketKey = ranges.createBucketKey(factory);
+      if (ranges.areDisjoint()) {
+        rows = appendColumn(rows, ranges.buildKeys(), bucketKey.type());
+        probeKeys.add(bucketKey);
+        buildKeys.add(rows.outputs().getLast());
+      } else {
+        ColumnReference bucket = context.allocateColumn(bucketKey.type());
+        residuals.addAll(0, ranges.listConditions(bucket));
+        probeAdapter =
+            plan -> Plan.Project.appendColumns(plan, List.of(bucketKey), List.of(bucket));
+      }
+    }
+    Plan probe = join.left();
+    if (!join.kind().returnsRightColumns()
+        && probeKeys.size() == 1
+        && residuals.isEmpty()
+        && ranges == null) {
+      Expression test =
+          createMembershipTest(
+              probeKeys.getFirst(), rows, buildKeys.getFirst(), join.kind() == JoinKind.SEMI);
+      if (test != null) {
+        return resolveJoins(
+            PredicatePushdown.pushPredicates(probe, Expressions.splitConjuncts(test)), required);
+      }
+    }
+    boolean isFiltered = true;
+    if (!join.kind().preservesLeft()) {
+      for (int index = 0; index < probeKeys.size(); index++) {
+        Expression key = buildKeys.get(index);
+        Expression filter =
+            JoinKeys.createFilter(probeKeys.get(index), rows.getColumn(key), key.type(), factory);
+        isFiltered &= filter != null;
+        filters.addAll(filter == null ? List.of() : Expressions.splitConjuncts(filter));
+      }
+      probe = PredicatePushdown.pushPredicates(probe, filters);
+    }
+    return distributeOverUnion(
+        new Plan.HashJoin(
+            join.kind(),
+            probeAdapter.apply(resolveJoins(probe, required)),
+            isFiltered ? rows : hideRows(rows),
+            probeKeys,
+            buildKeys,
+            residuals));
+  }
+
+  /** Joins each branch of a probed UNION ALL by itself, if that moves the join into a scan. */
+  private static Plan distributeOverUnion(Plan.HashJoin join) {
+    Plan.Union union = pullUpUnion(join.left());
+    if (union == null) {
+      return join;
+    }
+    List<Plan.HashJoin> joins =
+        union.branches().stream()
+            .map(branch ->
+                join.withLeft(
+                    new Plan.Project(branch, List.copyOf(branch.outputs()), union.outputs())))
+            .toList();
+    return joins.stream().anyMatch(ScanJoin::isApplicable)
+            && join.conditions().stream().noneMatch(BrokerExpressions::isVolatile)
+        ? new Plan.Union(List.copyOf(joins), join.outputs())
+        : join;
+  }
+
+  /** Returns {@code plan} as a union, if it is one below any projections. */
+  private static Plan.@Nullable Union pullUpUnion(Plan plan) {
+    if (!(plan instanceof Plan.Project project)) {
+      return plan instanceof Plan.Union union ? union : null;
+    }
+    Plan.Union union = pullUpUnion(project.input());
+    return union == null
+        ? null
+        : new Plan.Union(
+            union.branches().stream()
+                .map(branch ->
+                    project.withInputs(
+                        List.of(
+                            new Plan.Project(
+                                branch, List.copyOf(branch.outputs()), union.outputs()))))
+                .toList(),
+            project.outputs());
   }
 
   /**
-   * Joins the largest input with each connected group of the others. A group is joined within
-   * itself first, so that a filter on any of its tables narrows the keys that prune the largest.
+   * Returns the predicate that replaces a semi or anti join on one key, or null if there is none.
    */
-  private Plan joinAll(List<Plan> inputs, List<Expression> conditions, BitSet required) {
-    inputs.sort(RowEstimates.SMALLEST_FIRST.reversed());
-    Plan result = inputs.removeFirst();
-    while (!inputs.isEmpty()) {
-      Plan group = inputs.removeLast();
-      for (int index = findConnectedInput(group, inputs, conditions);
-          index >= 0;
-          index = findConnectedInput(group, inputs, conditions)) {
-        Plan next = inputs.remove(index);
-        group =
-            new Plan.Join(JoinKind.INNER, group, next, extractConditions(conditions, group, next));
-      }
-      result =
-          joinInputs(
-              JoinKind.INNER,
-              result,
-              group,
-              extractConditions(conditions, result, group),
-              required);
-    }
-    return result;
+  private @Nullable Expression createMembershipTest(
+      Expression probeKey, Plan.Rows rows, Expression buildKey, boolean keepsMatches) {
+    ExpressionFactory factory = context.getFactory();
+    Expression test =
+        JoinKeys.createFilter(probeKey, rows.getColumn(buildKey), buildKey.type(), factory);
+    return keepsMatches || test == null
+        ? test
+        : factory.createCall(
+            "or", factory.createCall("is_null", probeKey), factory.createCall("not", test));
   }
 
-  /** Returns the index of an input that a condition relates to {@code group}, or -1. */
-  private static int findConnectedInput(
-      Plan group, List<Plan> inputs, List<Expression> conditions) {
-    for (int index = 0; index < inputs.size(); index++) {
-      if (!extractConditions(new ArrayList<>(conditions), group, inputs.get(index)).isEmpty()) {
-        return index;
-      }
-    }
-    return -1;
+  /** Keeps the join out of the scan, where an inner join relies on the filter by its keys. */
+  private static Plan hideRows(Plan.Rows rows) {
+    return new Plan.Project(rows, List.copyOf(rows.outputs()), rows.outputs());
   }
 
-  private static List<Expression> extractConditions(
-      List<Expression> conditions, Plan left, Plan right) {
-    return PredicatePushdown.extractCovered(
-        conditions, PlanExpressions.concatenate(left.outputs(), right.outputs()));
+  private Plan.Rows appendColumn(Plan.Rows rows, Vector values, DataType type) {
+    return new Plan.Rows(
+        rows.stageId(),
+        new Batch(rows.rows().rowCount(), concatenate(rows.rows().columns(), List.of(values))),
+        concatenate(rows.outputs(), List.of(context.allocateColumn(type))));
   }
 
-  /** Uses {@code right} as the small input, or else {@code left}. */
-  private Plan joinInputs(
-      JoinKind kind, Plan left, Plan right, List<Expression> conditions, BitSet required) {
-    Plan join = tryHashJoin(kind, left, right, conditions, required);
-    if (join == null) {
-      join = tryHashJoin(kind.swapSides(), right, left, conditions, required);
-    }
-    if (join == null) {
-      throw SqlException.of(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a join of two large tables is not supported: both inputs have more than %d rows; filter or aggregate one of them",
-          SqlLimits.MAX_SMALL_INPUT_ROWS);
-    }
-    return join;
-  }
-
-  /** Returns null if {@code build} has too many rows. */
-  private @Nullable Plan tryHashJoin(
-      JoinKind kind, Plan probe, Plan build, List<Expression> conditions, BitSet required) {
-    List<ColumnReference> buildColumns =
-        ScanFolding.retainRequired(build.outputs(), build.outputs(), required);
-    if (buildColumns.size() > MAX_UNCOUNTED_COLUMNS && hasTooManyRows(build)) {
-      return null;
-    }
-    Plan buildPlan = Plan.Project.selectColumns(optimizer.apply(build, required), buildColumns);
-    Batch rows = executor.tryCollectRows(buildPlan, SqlLimits.MAX_SMALL_INPUT_ROWS);
-    if (rows == null) {
-      return null;
-    }
-    if (kind == JoinKind.INNER && rows.rowCount() == 1) {
-      return PredicatePushdown.pushPredicates(
-          appendConstants(probe, buildColumns, rows), conditions);
-    }
-    List<Expression> probeKeys = new ArrayList<>();
-    List<Expression> buildKeys = new ArrayList<>();
-    List<Expression> remaining = splitKeys(conditions, probe, buildPlan, probeKeys, buildKeys);
-    Batch keys = new BatchEvaluator(buildKeys, buildColumns, context).evaluateBatch(rows);
-    var buildSide = new Plan.BuildSide(buildPlan, rows, keys, Vectors.getTypes(buildKeys));
-    Plan filtered =
-        kind.preservesLeft()
-            ? probe
-            : PredicatePushdown.pushPredicates(probe, createKeyFilters(probeKeys, buildSide));
-    return new Plan.HashJoin(
-        kind, resolveJoins(filtered, required), probeKeys, buildSide, remaining);
-  }
-
-  /** Counts rows without transferring any column. */
-  private boolean hasTooManyRows(Plan plan) {
-    return RowEstimates.mayBeLarge(plan)
-        && executor.tryCollectRows(
-                Plan.Project.selectColumns(optimizer.apply(plan, new BitSet()), List.of()),
-                SqlLimits.MAX_SMALL_INPUT_ROWS)
-            == null;
-  }
-
-  /** Adds the operands of equalities to the key lists, and returns the other conditions. */
-  private List<Expression> splitKeys(
-      List<Expression> conditions,
-      Plan probe,
-      Plan build,
-      List<Expression> probeKeys,
-      List<Expression> buildKeys) {
-
-    BitSet probeColumns = collectColumnIds(probe.outputs());
-    BitSet buildColumns = collectColumnIds(build.outputs());
-    List<Expression> remaining = new ArrayList<>();
-    for (Expression condition : conditions) {
-      if (condition instanceof Call call
-          && call.function().equals("=")
-          && !PlanContext.isVolatile(call)) {
-        List<Expression> operands =
-            PlanExpressions.readsOnly(call.arguments().getFirst(), probeColumns)
-                ? call.arguments()
-                : call.arguments().reversed();
-        if (PlanExpressions.readsOnly(operands.getFirst(), probeColumns)
-            && PlanExpressions.readsOnly(operands.getLast(), buildColumns)) {
-          probeKeys.add(operands.getFirst());
-          buildKeys.add(operands.getLast());
-          continue;
-        }
-      }
-      remaining.add(condition);
-    }
-    return remaining;
-  }
-
-  private List<Expression> createKeyFilters(List<Expression> probeKeys, Plan.BuildSide build) {
-    List<Expression> filters = new ArrayList<>();
-    for (int index = 0; index < probeKeys.size(); index++) {
-      Expression key = probeKeys.get(index);
-      List<Object> values =
-          Vectors.boxValues(build.keys().getColumn(index)).stream()
-              .filter(Objects::nonNull)
-              .distinct()
-              .limit(BroadcastJoin.MAX_ROWS + 1L)
-              .toList();
-      if (values.size() <= BroadcastJoin.MAX_ROWS
-          && key.type().kind() != TypeKind.ARRAY
-          && !PlanContext.requiresBroker(key)) {
-        filters.add(
-            context
-                .getFactory()
-                .createCall(
-                    "any",
-                    List.of(
-                        key, new Constant(values, DataType.ofArray(build.keyTypes().get(index))))));
-      }
-    }
-    return filters;
-  }
-
-  /** Joins a single row as constants, so that conditions of any kind on it can prune. */
-  private static Plan appendConstants(Plan input, List<ColumnReference> columns, Batch row) {
-    List<Expression> expressions = new ArrayList<>();
-    for (int index = 0; index < columns.size(); index++) {
-      expressions.add(new Constant(row.getColumn(index).getValue(0), columns.get(index).type()));
-    }
-    return Plan.Project.appendColumns(input, expressions, columns);
+  /** Folds {@code expressions} for each of the constant {@code rows}. */
+  private static Batch evaluateOnRows(List<Expression> expressions, Plan.Rows rows) {
+    RowLayout layout = new RowLayout(rows.outputs());
+    int rowCount = rows.rows().rowCount();
+    return new Batch(
+        rowCount,
+        expressions.stream()
+            .map(expression ->
+                ExpressionEvaluator.evaluate(
+                    expression, id -> rows.rows().getColumn(layout.getIndex(id)), rowCount))
+            .toList());
   }
 }

@@ -1,41 +1,43 @@
 package dev.skipline.planner.optimizer;
 
+import static dev.skipline.engine.plan.PlanExpressions.collectColumnIds;
 import static dev.skipline.engine.plan.ScanOutput.NO_LIMIT;
 import static dev.skipline.planner.optimizer.ScanFolding.retainRequired;
-import static dev.skipline.planner.plan.PlanExpressions.collectColumnIds;
 
 import com.google.common.math.LongMath;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.engine.plan.BrokerExpressions;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.planner.execution.PlanExecutor;
-import dev.skipline.planner.plan.Plan;
+import dev.skipline.engine.plan.WindowCall;
 import dev.skipline.planner.plan.PlanContext;
-import dev.skipline.planner.plan.PlanExpressions;
-import dev.skipline.planner.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
- * Turns a bound plan into an executable one: pushes predicates and limits down, drops unused
- * columns and moves as much work as possible to the storage nodes. It reads the smaller input of
- * each join, because the plan of the larger input depends on those rows.
+ * Turns a plan with its predicates pushed down and its joins ordered into an executable one: pushes
+ * limits down, drops unused columns and moves as much work as possible into the scans.
  */
-public final class Optimizer {
+final class Optimizer {
   private final PlanContext context;
-  private final PlanExecutor executor;
+  private final RowEstimates estimates;
 
-  public Optimizer(PlanContext context, PlanExecutor executor) {
+  /** False within the fallback of a speculation, which would otherwise double at each level. */
+  private boolean allowsSpeculation = true;
+
+  Optimizer(PlanContext context, RowEstimates estimates) {
     this.context = context;
-    this.executor = executor;
+    this.estimates = estimates;
   }
 
-  /** Returns an executable plan with the outputs and rows of {@code plan}. */
-  public Plan optimizePlan(Plan plan) {
-    Plan filtered = PredicatePushdown.pushPredicates(plan, List.of());
+  /** Returns an executable plan with exactly the {@code columns} of {@code plan}. */
+  Plan optimizePlan(Plan plan, List<ColumnReference> columns) {
     return Plan.Project.selectColumns(
-        optimizeOperator(filtered, collectColumnIds(plan.outputs()), NO_LIMIT), plan.outputs());
+        optimizeOperator(plan, collectColumnIds(columns), NO_LIMIT), columns);
   }
 
   /**
@@ -50,20 +52,25 @@ public final class Optimizer {
           case Plan.Selection(Plan input, var conjuncts) ->
               ScanFolding.createSelection(
                   optimizeInput(input, conjuncts, required), conjuncts, required);
-          case Plan.Project(Plan input, var expressions, var outputs) -> {
-            List<Expression> retained = retainRequired(expressions, outputs, required);
+          case Plan.Project project -> {
+            BitSet computed = RequiredColumns.collectComputedColumns(project, required);
+            List<Expression> retained =
+                retainRequired(project.expressions(), project.outputs(), computed);
             yield ScanFolding.createProject(
-                optimizeOperator(input, collectColumnIds(retained), limit),
+                optimizeOperator(project.input(), collectColumnIds(retained), limit),
                 retained,
-                retainRequired(outputs, outputs, required));
+                retainRequired(project.outputs(), project.outputs(), computed));
           }
-          case Plan.Aggregate aggregate -> optimizeAggregate(aggregate, required);
-          case Plan.Sort sort -> {
-            BitSet inputColumns = (BitSet) required.clone();
-            sort.order().forEach(key -> inputColumns.set(key.column()));
-            yield ScanFolding.createSort(
-                optimizeOperator(sort.input(), inputColumns, NO_LIMIT), sort.order(), limit);
-          }
+          case Plan.Aggregate aggregate ->
+              optimizeAggregate(
+                  inlineProject(RequiredColumns.retainAggregates(aggregate, required)), required);
+          case Plan.Sort sort ->
+              ScanFolding.createSort(
+                  optimizeOperator(
+                      sort.input(), RequiredColumns.collectInputColumns(sort, required), NO_LIMIT),
+                  sort.order(),
+                  limit,
+                  context);
           case Plan.Limit(Plan input, long offset, long count) ->
               new Plan.Limit(
                   optimizeOperator(
@@ -91,7 +98,14 @@ public final class Optimizer {
           }
           case Plan.Join join -> optimizeOperator(resolveJoins(join, required), required, limit);
           case Plan.HashJoin join -> optimizeHashJoin(join, required, limit);
-          case Plan.RemoteScan _, Plan.Source _, Plan.Values _ -> plan;
+          case Plan.RemoteScan _,
+              Plan.Source _,
+              Plan.Rows _,
+              Plan.Values _,
+              Plan.PartialAggregate _,
+              Plan.FinalAggregate _,
+              Plan.Speculation _ ->
+              plan;
         };
     return ScanFolding.limitScan(optimized, limit);
   }
@@ -100,45 +114,77 @@ public final class Optimizer {
     return optimizeOperator(input, collectColumnIds(expressions, required), NO_LIMIT);
   }
 
+  /**
+   * Merges a projection of joins or a union into their aggregate, which can then be split around
+   * them.
+   */
+  private static Plan.Aggregate inlineProject(Plan.Aggregate aggregate) {
+    Plan input = aggregate.input();
+    ScanOutput.Groups groups = aggregate.groups();
+    while (input instanceof Plan.Project(Plan below, var expressions, var outputs)
+        && expressions.stream().noneMatch(BrokerExpressions::isVolatile)) {
+      Substitution substitution = new Substitution(outputs, expressions);
+      if (!(below instanceof Plan.Join
+              || below instanceof Plan.Union
+              || below instanceof Plan.Project)
+          || PlanExpressions.listInputs(groups).stream().anyMatch(BrokerExpressions::requiresBroker)
+          || !substitution.canRewrite(PlanExpressions.listInputs(groups))) {
+        break;
+      }
+      groups = PlanExpressions.mapInputs(groups, substitution::rewriteExpression);
+      input = below;
+    }
+    return input instanceof Plan.Join || input instanceof Plan.Union
+        ? new Plan.Aggregate(input, groups, aggregate.outputs())
+        : aggregate;
+  }
+
   private Plan optimizeAggregate(Plan.Aggregate aggregate, BitSet required) {
-    List<Expression> keys = aggregate.groups().keys();
-    List<ColumnReference> results =
-        aggregate.outputs().subList(keys.size(), aggregate.outputs().size());
-    var groups =
-        new ScanOutput.Groups(
-            keys, retainRequired(aggregate.groups().aggregates(), results, required));
-    List<ColumnReference> outputs =
-        PlanExpressions.concatenate(
-            aggregate.getKeyOutputs(), retainRequired(results, results, required));
+    ScanOutput.Groups groups = aggregate.groups();
+    List<ColumnReference> outputs = aggregate.outputs();
     if (outputs.isEmpty()) {
       return Plan.Values.SINGLE_ROW;
     }
     BitSet inputColumns = collectColumnIds(PlanExpressions.listInputs(groups));
-    Plan input = aggregate.input();
-    if (input instanceof Plan.Join join) {
-      input = resolveJoins(join, inputColumns);
+    Plan input =
+        aggregate.input() instanceof Plan.Join join
+            ? resolveJoins(join, inputColumns)
+            : aggregate.input();
+    Supplier<Plan> unsplit =
+        () ->
+            ScanFolding.createAggregate(
+                optimizeOperator(input, inputColumns, NO_LIMIT), groups, outputs, context);
+    AggregatePushdown.Split split =
+        AggregatePushdown.splitAggregate(
+            new Plan.Aggregate(input, groups, outputs), context, estimates);
+    if (split == null || (split.canFail() && !allowsSpeculation)) {
+      return unsplit.get();
     }
-    Plan split =
-        AggregatePushdown.splitAggregate(new Plan.Aggregate(input, groups, outputs), context);
-    return split != null
-        ? optimizeOperator(split, required, NO_LIMIT)
-        : ScanFolding.createAggregate(
-            optimizeOperator(input, inputColumns, NO_LIMIT), groups, outputs);
+    Plan optimized = optimizeOperator(split.plan(), required, NO_LIMIT);
+    if (!split.canFail()) {
+      return optimized;
+    }
+    allowsSpeculation = false;
+    Plan fallback = Plan.Project.selectColumns(unsplit.get(), optimized.outputs());
+    allowsSpeculation = true;
+    return new Plan.Speculation(optimized, fallback);
   }
 
   private Plan resolveJoins(Plan.Join join, BitSet required) {
-    return new JoinPlanner(
-            context, executor, (plan, columns) -> optimizeOperator(plan, columns, NO_LIMIT))
+    return new JoinPlanner(context, (plan, columns) -> optimizeOperator(plan, columns, NO_LIMIT))
         .resolveJoins(join, required);
   }
 
   private Plan optimizeHashJoin(Plan.HashJoin join, BitSet required, long limit) {
-    if (BroadcastJoin.isApplicable(join)) {
+    if (ScanJoin.isApplicable(join)) {
       return optimizeOperator(
-          BroadcastJoin.rewriteJoin(join, context.getFactory()), required, limit);
+          ScanJoin.rewriteJoin(join, required, context.getFactory()), required, limit);
     }
-    return join.withInput(
+    Plan probe =
         optimizeInput(
-            join.input(), PlanExpressions.concatenate(join.keys(), join.conditions()), required));
+            join.left(), PlanExpressions.concatenate(join.leftKeys(), join.conditions()), required);
+    Plan joined = join.withLeft(probe);
+    return Plan.Project.selectColumns(
+        joined, retainRequired(joined.outputs(), joined.outputs(), required));
   }
 }

@@ -1,15 +1,18 @@
 package dev.skipline.planner.optimizer;
 
+import com.google.common.collect.Iterables;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expressions;
-import dev.skipline.planner.plan.Plan;
-import dev.skipline.planner.plan.PlanContext;
-import dev.skipline.planner.plan.PlanExpressions;
-import dev.skipline.planner.plan.WindowCall;
-import dev.skipline.planner.sql.JoinKind;
+import dev.skipline.core.function.FunctionProperties;
+import dev.skipline.core.join.KeySet;
+import dev.skipline.engine.plan.BrokerExpressions;
+import dev.skipline.engine.plan.JoinKind;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.plan.PlanExpressions;
+import dev.skipline.engine.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -20,15 +23,42 @@ import java.util.function.Predicate;
 
 /** Moves predicates as close to the scans as their meaning allows. */
 final class PredicatePushdown {
-  private static final Set<String> COMPARISONS = Set.of("=", "<", "<=", ">", ">=", "in");
+  private static final Set<String> COMPARISONS = Set.of("=", "<", "<=", ">", ">=", "in", "any");
+
+  private static final int MAX_COMPARED_CONJUNCTS = 100;
+
+  /** The functions that return NULL if any argument is NULL. */
+  private static final Set<String> STRICT_OPERATORS =
+      Set.of("=", "<>", "<", "<=", ">", ">=", "+", "-", "*", "/", "cast");
 
   private PredicatePushdown() {}
 
   /** Returns a plan for the rows of {@code plan} that satisfy {@code conjuncts}. */
   static Plan pushPredicates(Plan plan, List<Expression> conjuncts) {
     if (plan instanceof Plan.Selection selection) {
-      return pushPredicates(
-          selection.input(), PlanExpressions.concatenate(selection.conjuncts(), conjuncts));
+      List<Expression> merged = new ArrayList<>(selection.conjuncts());
+      for (Expression conjunct : conjuncts) {
+        // A join's key filter may arrive by several paths, and each stage narrows it.
+        KeySet added = KeySet.match(conjunct);
+        int widerIndex =
+            added == null
+                ? -1
+                : Iterables.indexOf(
+                    merged,
+                    each ->
+                        KeySet.match(each) instanceof KeySet set
+                            && (set.equals(added) || set.includesSet(added)));
+        if (widerIndex >= 0) {
+          merged.set(widerIndex, conjunct);
+          continue;
+        }
+        if (merged.size() > MAX_COMPARED_CONJUNCTS
+            || BrokerExpressions.isVolatile(conjunct)
+            || !merged.contains(conjunct)) {
+          merged.add(conjunct);
+        }
+      }
+      return pushPredicates(selection.input(), merged);
     }
     List<Expression> remaining = new ArrayList<>(conjuncts);
     Plan result = pushIntoOperator(plan, remaining);
@@ -40,7 +70,7 @@ final class PredicatePushdown {
     return switch (plan) {
       case Plan.Project(Plan input, var expressions, var outputs) ->
           new Plan.Project(
-              pushPredicates(input, extractRewritten(conjuncts, outputs, expressions)),
+              pushPredicates(input, extractRewritten(conjuncts, outputs, expressions, _ -> true)),
               expressions,
               outputs);
       case Plan.Aggregate aggregate -> {
@@ -49,7 +79,11 @@ final class PredicatePushdown {
         List<Expression> pushed =
             keys.isEmpty()
                 ? List.of()
-                : extractRewritten(conjuncts, aggregate.getKeyOutputs(), keys);
+                : extractRewritten(
+                    conjuncts,
+                    aggregate.getKeyOutputs(),
+                    keys,
+                    PredicatePushdown::selectsWholeGroups);
         yield new Plan.Aggregate(
             pushPredicates(aggregate.input(), pushed), aggregate.groups(), aggregate.outputs());
       }
@@ -60,12 +94,12 @@ final class PredicatePushdown {
       case Plan.Limit(Plan input, long offset, long count) ->
           new Plan.Limit(pushPredicates(input, List.of()), offset, count);
       case Plan.DistinctOn(Plan input, var keys) ->
-          new Plan.DistinctOn(pushPredicates(input, extractCovered(conjuncts, keys)), keys);
+          new Plan.DistinctOn(pushPredicates(input, extractOnGroups(conjuncts, keys)), keys);
       case Plan.Window(Plan input, WindowCall call, var result) -> {
         List<Expression> columns =
             call.partitionKeys().stream().filter(ColumnReference.class::isInstance).toList();
         yield new Plan.Window(
-            pushPredicates(input, extractCovered(conjuncts, columns)), call, result);
+            pushPredicates(input, extractOnGroups(conjuncts, columns)), call, result);
       }
       case Plan.Union(var branches, var outputs) -> {
         List<Expression> pushed = extractCovered(conjuncts, outputs);
@@ -78,13 +112,52 @@ final class PredicatePushdown {
         }
         yield new Plan.Union(filtered, outputs);
       }
-      case Plan.Join join -> pushIntoJoin(join, conjuncts);
+      case Plan.Join join
+          when join.kind().returnsLeftColumns() != join.kind().returnsRightColumns() ->
+          pushIntoFilterJoin(join, conjuncts);
+      case Plan.Join join -> {
+        List<Expression> factored = Disjunctions.factorConjuncts(conjuncts);
+        conjuncts.clear();
+        conjuncts.addAll(factored);
+        conjuncts.addAll(Disjunctions.listImpliedPredicates(factored, join.left().outputs()));
+        conjuncts.addAll(Disjunctions.listImpliedPredicates(factored, join.right().outputs()));
+        List<Expression> implied =
+            List.copyOf(conjuncts.subList(factored.size(), conjuncts.size()));
+        Plan result = pushIntoJoin(join, conjuncts);
+        // An implied predicate is of no use above the join.
+        conjuncts.removeIf(conjunct -> implied.contains(conjunct) && !factored.contains(conjunct));
+        yield result;
+      }
       case Plan.HashJoin join ->
-          join.kind().preservesRight()
-              ? join
-              : join.withInput(pushCovered(join.input(), conjuncts));
-      case Plan.Scan _, Plan.RemoteScan _, Plan.Source _, Plan.Values _, Plan.Selection _ -> plan;
+          join.kind().preservesRight() ? join : join.withLeft(pushCovered(join.left(), conjuncts));
+      case Plan.Scan _,
+          Plan.RemoteScan _,
+          Plan.Source _,
+          Plan.Rows _,
+          Plan.Values _,
+          Plan.PartialAggregate _,
+          Plan.FinalAggregate _,
+          Plan.Selection _,
+          Plan.Speculation _ ->
+          plan;
     };
+  }
+
+  /** Pushes into a semi or anti join. */
+  private static Plan pushIntoFilterJoin(Plan.Join join, List<Expression> conjuncts) {
+    boolean keepsLeft = join.kind().returnsLeftColumns();
+    Plan kept = keepsLeft ? join.left() : join.right();
+    Plan tested = keepsLeft ? join.right() : join.left();
+    List<Expression> conditions = Disjunctions.factorConjuncts(join.conditions());
+    List<Expression> onKept = new ArrayList<>(extractCovered(conjuncts, kept.outputs()));
+    List<Expression> onTested = new ArrayList<>(extractCovered(conditions, tested.outputs()));
+    onTested.addAll(transferComparisons(onKept, conditions, tested.outputs()));
+    if (join.kind() == JoinKind.SEMI || join.kind() == JoinKind.RIGHT_SEMI) {
+      onKept.addAll(extractCovered(conditions, kept.outputs()));
+    }
+    List<Plan> inputs = List.of(pushPredicates(kept, onKept), pushPredicates(tested, onTested));
+    return new Plan.Join(
+        join.kind(), inputs.get(keepsLeft ? 0 : 1), inputs.get(keepsLeft ? 1 : 0), conditions);
   }
 
   private static Plan pushIntoJoin(Plan.Join join, List<Expression> conjuncts) {
@@ -92,7 +165,7 @@ final class PredicatePushdown {
     List<ColumnReference> rightColumns = join.right().outputs();
     boolean preservesLeft = join.kind().preservesLeft() && !rejectsNulls(conjuncts, rightColumns);
     boolean preservesRight = join.kind().preservesRight() && !rejectsNulls(conjuncts, leftColumns);
-    List<Expression> conditions = new ArrayList<>(join.conditions());
+    List<Expression> conditions = Disjunctions.factorConjuncts(join.conditions());
     List<Expression> left = new ArrayList<>();
     List<Expression> right = new ArrayList<>();
     if (!preservesLeft) {
@@ -150,9 +223,17 @@ final class PredicatePushdown {
 
   /** Whether a conjunct removes every row in which all of {@code columns} are NULL. */
   private static boolean rejectsNulls(List<Expression> conjuncts, List<ColumnReference> columns) {
-    return extractCovered(new ArrayList<>(conjuncts), columns).stream()
-        .map(Substitution::substituteNulls)
-        .anyMatch(result -> result instanceof Constant && !result.equals(Expression.TRUE));
+    return conjuncts.stream().anyMatch(conjunct -> propagatesNull(conjunct, columns))
+        || extractCovered(new ArrayList<>(conjuncts), columns).stream()
+            .map(Substitution::substituteNulls)
+            .anyMatch(result -> result instanceof Constant && !result.equals(Expression.TRUE));
+  }
+
+  private static boolean propagatesNull(Expression expression, List<ColumnReference> columns) {
+    return expression instanceof Call call
+        ? STRICT_OPERATORS.contains(call.function())
+            && call.arguments().stream().anyMatch(argument -> propagatesNull(argument, columns))
+        : expression instanceof ColumnReference && columns.contains(expression);
   }
 
   private static Plan pushCovered(Plan input, List<Expression> conjuncts) {
@@ -169,16 +250,33 @@ final class PredicatePushdown {
     return extractMatching(conjuncts, conjunct -> PlanExpressions.readsOnly(conjunct, columnIds));
   }
 
+  /** Removes and returns the conjuncts that keep or discard all rows with equal {@code keys}. */
+  private static List<Expression> extractOnGroups(
+      List<Expression> conjuncts, List<? extends Expression> keys) {
+    BitSet keyIds = PlanExpressions.collectColumnIds(keys);
+    return extractMatching(
+        conjuncts,
+        conjunct -> PlanExpressions.readsOnly(conjunct, keyIds) && selectsWholeGroups(conjunct));
+  }
+
+  private static boolean selectsWholeGroups(Expression conjunct) {
+    return !FunctionProperties.distinguishesEqualValues(conjunct);
+  }
+
   /** Removes the conjuncts that can be stated in terms of {@code definitions}, and does so. */
   private static List<Expression> extractRewritten(
-      List<Expression> conjuncts, List<ColumnReference> columns, List<Expression> definitions) {
+      List<Expression> conjuncts,
+      List<ColumnReference> columns,
+      List<Expression> definitions,
+      Predicate<Expression> isMovable) {
     if (conjuncts.isEmpty()) {
       return List.of();
     }
     Substitution substitution = new Substitution(columns, definitions);
     List<Expression> rewritten = new ArrayList<>();
     for (Expression conjunct :
-        extractMatching(conjuncts, candidate -> substitution.canRewrite(List.of(candidate)))) {
+        extractMatching(
+            conjuncts, isMovable.and(candidate -> substitution.canRewrite(List.of(candidate))))) {
       rewritten.addAll(Expressions.splitConjuncts(substitution.rewriteExpression(conjunct)));
     }
     return rewritten;
@@ -188,7 +286,9 @@ final class PredicatePushdown {
       List<Expression> conjuncts, Predicate<Expression> matcher) {
     List<Expression> extracted = new ArrayList<>();
     conjuncts.removeIf(conjunct ->
-        !PlanContext.isVolatile(conjunct) && matcher.test(conjunct) && extracted.add(conjunct));
+        !BrokerExpressions.isVolatile(conjunct)
+            && matcher.test(conjunct)
+            && extracted.add(conjunct));
     return extracted;
   }
 }

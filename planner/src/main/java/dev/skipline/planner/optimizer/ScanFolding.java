@@ -3,31 +3,36 @@ package dev.skipline.planner.optimizer;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.GroupSelection;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.plan.PlanExpressions;
+import dev.skipline.engine.plan.RowLayout;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
-import dev.skipline.planner.database.TableQuery;
-import dev.skipline.planner.execution.RowLayout;
-import dev.skipline.planner.plan.Plan;
+import dev.skipline.planner.plan.FixedPointForm;
+import dev.skipline.planner.plan.FixedPointGrouping;
 import dev.skipline.planner.plan.PlanContext;
-import dev.skipline.planner.plan.PlanExpressions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Creates operators, folding each into the {@link TableQuery} below it where that is possible. */
+/**
+ * Creates operators, folding each into the {@link Plan.RemoteScan} below it where that is possible.
+ */
 final class ScanFolding {
   private ScanFolding() {}
 
   /** A remote scan that returns unordered rows. */
-  private record RowScan(TableQuery query, ScanOutput.Rows rows, List<ColumnReference> outputs) {
+  private record RowScan(
+      Plan.RemoteScan query, ScanOutput.Rows rows, List<ColumnReference> outputs) {
     static @Nullable RowScan match(Plan plan) {
       return plan instanceof Plan.RemoteScan scan
-              && scan.query().output() instanceof ScanOutput.Rows rows
+              && scan.output() instanceof ScanOutput.Rows rows
               && rows.order().isEmpty()
-          ? new RowScan(scan.query(), rows, scan.outputs())
+          ? new RowScan(scan, rows, scan.outputs())
           : null;
     }
 
@@ -41,7 +46,8 @@ final class ScanFolding {
     }
 
     Plan withOutput(ScanOutput output, List<ColumnReference> columns) {
-      return new Plan.RemoteScan(new TableQuery(query.table(), query.predicate(), output), columns);
+      return new Plan.RemoteScan(
+          query.table(), query.predicate(), output, GroupSelection.ALL, columns);
     }
   }
 
@@ -55,7 +61,7 @@ final class ScanFolding {
       }
     }
     ScanOutput rows = new ScanOutput.Rows(columns, List.of(), ScanOutput.NO_LIMIT);
-    return new Plan.RemoteScan(new TableQuery(scan.table(), Expression.TRUE, rows), outputs);
+    return new Plan.RemoteScan(scan.table(), Expression.TRUE, rows, GroupSelection.ALL, outputs);
   }
 
   /** Filters {@code input}; a scan stops returning the columns that only its predicate reads. */
@@ -69,7 +75,7 @@ final class ScanFolding {
     List<Expression> remaining = new ArrayList<>();
     for (Expression conjunct : conjuncts) {
       if (canFold(List.of(conjunct), substitution)) {
-        pushed.add(substitution.rewriteExpression(conjunct));
+        pushed.add(FixedPointForm.narrowOperands(substitution.rewriteExpression(conjunct)));
       } else {
         remaining.add(conjunct);
       }
@@ -82,17 +88,32 @@ final class ScanFolding {
             ScanOutput.NO_LIMIT);
     Plan filtered =
         new Plan.RemoteScan(
-            new TableQuery(scan.query.table(), Expressions.combineConjuncts(pushed), rows),
+            scan.query.table(),
+            Expressions.combineConjuncts(pushed),
+            rows,
+            GroupSelection.ALL,
             retainRequired(scan.outputs, scan.outputs, retained));
     return remaining.isEmpty() ? filtered : new Plan.Selection(filtered, remaining);
   }
 
   /** Lets a grouping scan discard groups where it merges them, which may be on storage nodes. */
   private static Plan selectGroups(Plan input, List<Expression> conjuncts) {
-    if (input instanceof Plan.RemoteScan(TableQuery query, var outputs)
+    if (input instanceof Plan.Project(Plan.RemoteScan scan, var expressions, var outputs)
+        && scan.output() instanceof ScanOutput.Groups) {
+      Substitution substitution = new Substitution(outputs, expressions);
+      if (canFold(conjuncts, substitution)) {
+        return new Plan.Project(
+            selectGroups(
+                scan, PlanExpressions.mapExpressions(conjuncts, substitution::rewriteExpression)),
+            expressions,
+            outputs);
+      }
+    }
+    if (input instanceof Plan.RemoteScan query
         && query.output() instanceof ScanOutput.Groups groups
         && !groups.keys().isEmpty()
         && query.groupSelection().equals(GroupSelection.ALL)) {
+      List<ColumnReference> outputs = query.outputs();
       Substitution byIndex =
           new Substitution(
               outputs,
@@ -100,13 +121,11 @@ final class ScanFolding {
                   .mapToObj(index -> new ColumnReference(index, outputs.get(index).type()))
                   .toList());
       if (canFold(conjuncts, byIndex)) {
-        return new Plan.RemoteScan(
-            query.withGroupSelection(
-                new GroupSelection(
-                    PlanExpressions.mapExpressions(conjuncts, byIndex::rewriteExpression),
-                    List.of(),
-                    ScanOutput.NO_LIMIT)),
-            outputs);
+        return query.withGroupSelection(
+            new GroupSelection(
+                PlanExpressions.mapExpressions(conjuncts, byIndex::rewriteExpression),
+                List.of(),
+                ScanOutput.NO_LIMIT));
       }
     }
     return new Plan.Selection(input, conjuncts);
@@ -119,60 +138,88 @@ final class ScanFolding {
       Substitution substitution = scan.createSubstitution();
       if (canFold(expressions, substitution)) {
         List<Expression> columns =
-            PlanExpressions.mapExpressions(expressions, substitution::rewriteExpression);
+            PlanExpressions.mapExpressions(
+                expressions,
+                expression ->
+                    FixedPointForm.narrowOperands(substitution.rewriteExpression(expression)));
         return scan.withOutput(new ScanOutput.Rows(columns, List.of(), scan.rows.limit()), outputs);
       }
     }
     return new Plan.Project(input, expressions, outputs);
   }
 
-  static Plan createAggregate(Plan input, ScanOutput.Groups groups, List<ColumnReference> outputs) {
+  static Plan createAggregate(
+      Plan input, ScanOutput.Groups groups, List<ColumnReference> outputs, PlanContext context) {
     RowScan scan = RowScan.matchUnlimited(input);
     if (scan != null) {
       Substitution substitution = scan.createSubstitution();
       if (canFold(PlanExpressions.listInputs(groups), substitution)) {
-        return scan.withOutput(
-            PlanExpressions.mapInputs(groups, substitution::rewriteExpression), outputs);
+        FixedPointGrouping grouping =
+            new FixedPointGrouping(
+                PlanExpressions.mapInputs(groups, substitution::rewriteExpression), context);
+        return grouping.getResults().equals(grouping.getOutputs())
+            ? scan.withOutput(grouping.getGroups(), outputs)
+            : new Plan.Project(
+                scan.withOutput(grouping.getGroups(), grouping.getOutputs()),
+                grouping.getResults(),
+                outputs);
       }
     }
     return new Plan.Aggregate(input, groups, outputs);
   }
 
-  static Plan createSort(Plan input, List<SortKey> order, long limit) {
+  static Plan createSort(Plan input, List<SortKey> order, long limit, PlanContext context) {
+    if (limit == ScanOutput.NO_LIMIT) {
+      return new Plan.Sort(input, order, limit);
+    }
     RowScan scan = RowScan.matchUnlimited(input);
-    return scan == null || limit == ScanOutput.NO_LIMIT
-        ? new Plan.Sort(
-            limit == ScanOutput.NO_LIMIT ? input : hintTopGroups(input, order, limit), order, limit)
-        : scan.withOutput(
-            new ScanOutput.Rows(
-                scan.rows.columns(), new RowLayout(scan.outputs).resolveOrder(order), limit),
-            scan.outputs);
+    if (scan == null) {
+      return new Plan.Sort(hintTopGroups(input, order, limit), order, limit);
+    }
+    List<Expression> columns = new ArrayList<>(scan.rows.columns());
+    List<ColumnReference> outputs = new ArrayList<>(scan.outputs);
+    List<SortKey> scanOrder = new ArrayList<>();
+    for (SortKey key : new RowLayout(scan.outputs).resolveOrder(order)) {
+      // Rows are ranked by the fixed-point form, and only the top rows compute the NUMERIC.
+      FixedPointForm form = FixedPointForm.findForm(columns.get(key.column()));
+      if (form != null) {
+        columns.add(form.value());
+        outputs.add(context.allocateColumn(form.value().type()));
+      }
+      scanOrder.add(
+          form == null ? key : new SortKey(columns.size() - 1, key.descending(), key.nullsFirst()));
+    }
+    return scan.withOutput(new ScanOutput.Rows(columns, scanOrder, limit), outputs);
   }
 
   /** Tells a grouping scan which groups are needed, if the sort keys are its output columns. */
   private static Plan hintTopGroups(Plan plan, List<SortKey> order, long limit) {
     List<SortKey> byIndex = new RowLayout(plan.outputs()).resolveOrder(order);
-    if (plan instanceof Plan.RemoteScan(TableQuery query, var outputs)
-        && query.output() instanceof ScanOutput.Groups) {
-      return new Plan.RemoteScan(
-          query.withGroupSelection(
-              new GroupSelection(query.groupSelection().conjuncts(), byIndex, limit)),
-          outputs);
+    if (plan instanceof Plan.RemoteScan query && query.output() instanceof ScanOutput.Groups) {
+      return query.withGroupSelection(
+          new GroupSelection(query.groupSelection().conjuncts(), byIndex, limit));
     }
     if (!(plan instanceof Plan.Project project)) {
       return plan;
     }
     List<SortKey> inputOrder = new ArrayList<>();
     for (SortKey key : byIndex) {
-      if (!(project.expressions().get(key.column()) instanceof ColumnReference column)) {
+      Expression expression = project.expressions().get(key.column());
+      if (expression instanceof Expression.Constant) {
+        continue;
+      }
+      ColumnReference column = FixedPointGrouping.findEqualColumn(expression);
+      if (column == null) {
         return plan;
       }
       inputOrder.add(new SortKey(column.column(), key.descending(), key.nullsFirst()));
     }
-    return new Plan.Project(
-        hintTopGroups(project.input(), inputOrder, limit),
-        project.expressions(),
-        project.outputs());
+    return inputOrder.isEmpty()
+        ? plan
+        : new Plan.Project(
+            hintTopGroups(project.input(), inputOrder, limit),
+            project.expressions(),
+            project.outputs());
   }
 
   /** Lets a scan stop after {@code limit} rows; other plans are returned as they are. */
@@ -197,7 +244,7 @@ final class ScanFolding {
 
   private static boolean canFold(List<Expression> expressions, Substitution substitution) {
     for (Expression expression : expressions) {
-      if (PlanContext.requiresBroker(expression)) {
+      if (BrokerExpressions.requiresBroker(expression)) {
         return false;
       }
     }

@@ -7,9 +7,9 @@ import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expressions;
-import dev.skipline.planner.plan.PlanContext;
-import dev.skipline.planner.plan.PlanExpressions;
-import dev.skipline.planner.sql.SqlLimits;
+import dev.skipline.engine.plan.BrokerExpressions;
+import dev.skipline.engine.plan.PlanExpressions;
+import dev.skipline.sql.SqlLimits;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +53,7 @@ final class Substitution {
       } else if (expression instanceof ColumnReference column) {
         Expression definition = definitions.get(column.column());
         count +=
-            definition == null || PlanContext.requiresBroker(definition)
+            definition == null || BrokerExpressions.requiresBroker(definition)
                 ? Integer.MAX_VALUE
                 : countNodes(definition, depth) - 1;
       }
@@ -80,12 +80,14 @@ final class Substitution {
   private static Expression substitute(
       Expression expression, Function<ColumnReference, Expression> replacer) {
     if (!(expression instanceof Call call)) {
-      return expression instanceof ColumnReference column ? replacer.apply(column) : expression;
+      return expression instanceof ColumnReference column
+          ? Expressions.chargeReference(replacer.apply(column))
+          : expression;
     }
     List<Expression> arguments =
         PlanExpressions.mapExpressions(
             call.arguments(), argument -> substitute(argument, replacer));
     Call substituted = new Call(call.function(), arguments, call.type());
-    return PlanContext.isBrokerCall(call) ? substituted : Expressions.foldCall(substituted);
+    return BrokerExpressions.isBrokerCall(call) ? substituted : Expressions.foldCall(substituted);
   }
 }

@@ -5,56 +5,185 @@ import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.engine.exchange.Fragment;
+import dev.skipline.engine.exchange.Partitioning;
+import dev.skipline.engine.exchange.RowFilter;
 import dev.skipline.engine.plan.GroupSelection;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.planner.database.TableQuery;
+import dev.skipline.planner.fragment.FragmentedPlan;
+import dev.skipline.planner.fragment.StagePlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /** Describes an optimized plan for EXPLAIN: a line per operator, with its inputs indented. */
 public final class PlanFormatter {
   private static final int MAX_EXPRESSION_LENGTH = 300;
 
+  private final PlanContext context;
+  private final Function<Plan, FragmentedPlan> fragmenter;
   private final Function<TableQuery, List<String>> scanDescriber;
   private final Map<Integer, String> columnNames = new HashMap<>();
   private final List<String> lines = new ArrayList<>();
 
-  private PlanFormatter(Function<TableQuery, List<String>> scanDescriber) {
+  /** Adds the lines of input number {@code index} of a fragment or broker plan. */
+  private interface InputFormatter {
+    void addInput(int index, String indent);
+  }
+
+  private PlanFormatter(
+      PlanContext context,
+      Function<Plan, FragmentedPlan> fragmenter,
+      Function<TableQuery, List<String>> scanDescriber) {
+    this.context = context;
+    this.fragmenter = fragmenter;
     this.scanDescriber = scanDescriber;
   }
 
+  /** {@code fragmenter} cuts {@code plan} and the plans of its stages as their execution does. */
   public static List<String> formatPlan(
-      Plan plan, Function<TableQuery, List<String>> scanDescriber) {
-    PlanFormatter formatter = new PlanFormatter(scanDescriber);
-    formatter.addOperator(plan, "");
+      Plan plan,
+      PlanContext context,
+      Function<Plan, FragmentedPlan> fragmenter,
+      Function<TableQuery, List<String>> scanDescriber) {
+    PlanFormatter formatter = new PlanFormatter(context, fragmenter, scanDescriber);
+    formatter.addPlan(plan, "");
     return formatter.lines;
   }
 
+  private void addPlan(Plan plan, String indent) {
+    FragmentedPlan fragmented = fragmenter.apply(plan);
+    addBrokerPlan(fragmented.plan(), fragmented, indent);
+  }
+
+  private void addBrokerPlan(Plan plan, FragmentedPlan whole, String indent) {
+    addOperator(
+        plan,
+        indent,
+        (index, inputIndent) -> addStage(whole.gathers().get(index).stage(), whole, inputIndent));
+  }
+
   /** Inputs are visited first because they name the columns that their consumer reads. */
-  private void addOperator(Plan plan, String indent) {
+  private void addLine(
+      String indent, Consumer<String> inputFormatter, Supplier<String> description) {
     int lineIndex = lines.size();
     lines.add("");
-    String inputIndent = indent + "  ";
-    plan.getInputs().forEach(input -> addOperator(input, inputIndent));
-    if (plan instanceof Plan.HashJoin join) {
-      addOperator(join.build().plan(), inputIndent);
-    } else if (plan instanceof Plan.RemoteScan scan) {
-      describeScan(scan).forEach(detail -> lines.add(inputIndent + detail));
+    inputFormatter.accept(indent + "  ");
+    lines.set(lineIndex, indent + description.get());
+  }
+
+  private void addOperator(Plan plan, String indent, InputFormatter inputs) {
+    if (Fragment.findInputIndex(plan) >= 0) {
+      inputs.addInput(Fragment.findInputIndex(plan), indent);
+      return;
     }
-    lines.set(lineIndex, indent + describeOperator(plan));
+    addLine(
+        indent,
+        inputIndent -> {
+          (plan instanceof Plan.Speculation speculation
+                  ? List.of(speculation.input())
+                  : plan.getInputs())
+              .forEach(input -> addOperator(input, inputIndent, inputs));
+          if (plan instanceof Plan.Rows rows) {
+            addPlan(context.getStage(rows.stageId()), inputIndent);
+          } else if (plan instanceof Plan.RemoteScan scan) {
+            describeScan(scan).forEach(detail -> lines.add(inputIndent + detail));
+          }
+        },
+        () -> describeOperator(plan));
+  }
+
+  private void addStage(StagePlan stage, FragmentedPlan whole, String indent) {
+    Consumer<String> inputFormatter =
+        inputIndent -> stage.getInputs().forEach(input -> addStage(input, whole, inputIndent));
+    switch (stage) {
+      case StagePlan.Scan(var scan, Fragment fragment, _) ->
+          addFragment(
+              fragment, indent, (_, inputIndent) -> addBrokerPlan(scan, whole, inputIndent));
+      case StagePlan.Compute compute ->
+          addFragment(
+              compute.fragment(),
+              indent,
+              (index, inputIndent) -> addStage(compute.inputs().get(index), whole, inputIndent));
+      case StagePlan.Groups(var scan) ->
+          addLine(
+              indent,
+              inputIndent -> addBrokerPlan(scan, whole, inputIndent),
+              () -> "Exchange: hash of the group keys, unless the groups fit the broker");
+      case StagePlan.Broker(Plan plan, Partitioning partitioning) ->
+          addLine(
+              indent,
+              inputIndent -> addBrokerPlan(plan, whole, inputIndent),
+              () -> describeExchange(partitioning) + ", from the broker");
+      case StagePlan.Range range ->
+          addLine(
+              indent,
+              inputFormatter,
+              () ->
+                  "Exchange: ranges of "
+                      + String.join(
+                          ", ",
+                          range.order().stream().map(key -> getColumnName(key.column())).toList()));
+      case StagePlan.Union _ -> addLine(indent, inputFormatter, () -> "Union all");
+    }
+  }
+
+  private void addFragment(Fragment fragment, String indent, InputFormatter inputs) {
+    addLine(
+        indent,
+        taskIndent ->
+            addOperator(
+                fragment.taskPlan(),
+                taskIndent,
+                (_, bucketIndent) -> addOperator(fragment.bucketPlan(), bucketIndent, inputs)),
+        () -> describeExchange(fragment.partitioning()));
+  }
+
+  private String describeExchange(Partitioning partitioning) {
+    return "Exchange: "
+        + switch (partitioning) {
+          case Partitioning.Single _ -> "gather";
+          case Partitioning.RoundRobin _ -> "round robin";
+          case Partitioning.Range _ -> "ranges";
+          case Partitioning.SubBuckets _ -> "sub-buckets";
+          case Partitioning.Hash hash ->
+              (hash.followsIndex() ? "index buckets of " : "hash of ")
+                  + String.join(", ", formatExpressions(hash.keys(), this::getColumnName))
+                  + (hash.filter() instanceof RowFilter.FirstRows first
+                      ? ", for the first " + first.limit() + " rows of each"
+                      : "");
+        };
+  }
+
+  private String getColumnName(int id) {
+    return columnNames.getOrDefault(id, "#" + id);
   }
 
   private String describeOperator(Plan plan) {
-    IntFunction<String> names = id -> columnNames.getOrDefault(id, "#" + id);
+    IntFunction<String> names = this::getColumnName;
     return switch (plan) {
-      case Plan.RemoteScan scan -> "Storage scan of " + scan.query().table().schema().name();
+      case Plan.RemoteScan scan -> "Storage scan of " + scan.table();
       case Plan.Source source -> "Broker scan of " + source.name();
+      case Plan.Rows rows -> "Stage result: " + rows.rows().rowCount() + " rows";
+      case Plan.PartialAggregate aggregate -> {
+        List<String> keys = formatExpressions(aggregate.groups().keys(), names);
+        yield "Partial aggregate"
+            + (keys.isEmpty()
+                ? ""
+                : " by " + nameColumns(aggregate.outputs().subList(0, keys.size()), keys));
+      }
+      case Plan.FinalAggregate aggregate ->
+          describeGroups(aggregate.groups(), aggregate.outputs(), names);
       case Plan.Values values -> "Values: " + values.rows().size() + " rows";
       case Plan.Selection selection ->
           "Filter: " + String.join(" AND ", formatExpressions(selection.conjuncts(), names));
@@ -87,14 +216,15 @@ public final class PlanFormatter {
               + String.join(
                   ", ",
                   formatExpressions(
-                      PlanExpressions.concatenate(join.keys(), join.conditions()), names));
+                      PlanExpressions.concatenate(join.leftKeys(), join.conditions()), names));
+      case Plan.Speculation _ -> "Speculation: repeated without the split if a value fails";
       case Plan.Union _ -> "Union all";
       case Plan.Scan _, Plan.Join _ -> throw new IllegalArgumentException("plan is not optimized");
     };
   }
 
   private List<String> describeScan(Plan.RemoteScan scan) {
-    TableQuery query = scan.query();
+    TableQuery query = TableQuery.of(context.getTable(scan.table()), scan);
     IntFunction<String> names = id -> query.table().schema().getColumn(id).name();
     List<String> details = new ArrayList<>();
     if (query.output() instanceof ScanOutput.Groups groups) {
@@ -164,7 +294,7 @@ public final class PlanFormatter {
     return String.join(", ", names);
   }
 
-  private static String formatAggregate(AggregateCall call, IntFunction<String> names) {
+  public static String formatAggregate(AggregateCall call, IntFunction<String> names) {
     return Ascii.toLowerCase(call.function().name())
         + (call.distinct() ? "(DISTINCT " : "(")
         + (call.arguments().isEmpty()

@@ -72,7 +72,7 @@ class CacheUnitTest {
 
   @Test
   void partialsOfManySegmentsCountAsLarge() {
-    var grouping = new ResultCache.Grouping(List.of(Expression.TRUE), false);
+    var grouping = new ResultCache.Grouping(1, List.of(Expression.TRUE), false);
     assertThat(cache.getPartialSize(grouping, 9000)).isEqualTo(ResultCache.PartialSize.UNKNOWN);
     cache.recordPartialBytes(grouping, 20_000);
     cache.recordPartialBytes(grouping, 100);

@@ -49,12 +49,12 @@ class EdgeSplitterTest {
       LongDomain window =
           LongDomain.ofRange(times.getAsLong(), times.getAsLong())
               .union(LongDomain.ofRange(times.getAsLong(), times.getAsLong()));
-      List<PartRead> fringes = new ArrayList<>();
+      List<PartRead> partialHourReads = new ArrayList<>();
       List<PartRead> hours =
           EdgeSplitter.splitReads(
-              TABLE, List.of(createRead(bounds[0], bounds[1], window)), fringes);
+              TABLE, List.of(createRead(bounds[0], bounds[1], window)), partialHourReads);
       LongDomain selected = LongDomain.EMPTY;
-      for (PartRead read : Stream.concat(hours.stream(), fringes.stream()).toList()) {
+      for (PartRead read : Stream.concat(hours.stream(), partialHourReads.stream()).toList()) {
         Domain domain = ((Filter.InDomain) read.filter()).domain();
         assertThat(selected.intersect(domain)).isEqualTo(LongDomain.EMPTY);
         selected = selected.union(domain);

@@ -1,10 +1,8 @@
 package dev.skipline.server.http;
 
-import com.sun.net.httpserver.HttpExchange;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A 200 response whose header is held back until the body outgrows a buffer, so that a failure of
@@ -14,7 +12,7 @@ final class DeferredResponse extends OutputStream {
   private static final int MAX_BUFFERED_BYTES = 256 << 10;
 
   private final HttpExchange exchange;
-  private @Nullable ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+  private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
 
   DeferredResponse(HttpExchange exchange) {
     this.exchange = exchange;
@@ -27,18 +25,22 @@ final class DeferredResponse extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
-    if (buffer != null && length > MAX_BUFFERED_BYTES - buffer.size()) {
-      exchange.getResponseHeaders().set("Content-Type", HttpService.JSON_TYPE);
-      exchange.sendResponseHeaders(200, 0);
-      buffer.writeTo(exchange.getResponseBody());
-      buffer = null;
+    for (int end = offset + length, position = offset; position < end; ) {
+      if (buffer.size() == MAX_BUFFERED_BYTES) {
+        exchange.writeChunk(buffer.toByteArray());
+        buffer.reset();
+      }
+      int count = Math.min(end - position, MAX_BUFFERED_BYTES - buffer.size());
+      buffer.write(bytes, position, count);
+      position += count;
     }
-    (buffer != null ? buffer : exchange.getResponseBody()).write(bytes, offset, length);
   }
 
-  void finishResponse() throws IOException {
-    if (buffer != null) {
-      HttpService.sendResponse(exchange, 200, HttpService.JSON_TYPE, buffer.toByteArray());
+  void finishResponse() {
+    if (exchange.isStreaming()) {
+      exchange.writeLastChunk(buffer.toByteArray());
+    } else {
+      exchange.sendResponse(200, exchange.streamContentType, buffer.toByteArray());
     }
   }
 }

@@ -2,11 +2,11 @@ package dev.skipline.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.User;
 import dev.skipline.server.session.Authenticator;
+import dev.skipline.server.session.LoginThrottle;
 import java.security.MessageDigest;
 import java.util.Base64;
 
@@ -14,8 +14,16 @@ import java.util.Base64;
 final class HttpCredentials {
   private HttpCredentials() {}
 
-  /** Returns the user that Basic authentication proves, or throws. */
+  /** Returns the user that a token or a password proves, or throws. */
   static User authenticateUser(HttpExchange exchange, Authenticator authenticator) {
+    String token = getCredentials(exchange, "Bearer ");
+    return token.isEmpty()
+        ? authenticatePassword(exchange, authenticator)
+        : authenticator.authenticateToken(exchange.clientAddress, token);
+  }
+
+  /** Returns the user that Basic authentication proves, or throws. */
+  static User authenticatePassword(HttpExchange exchange, Authenticator authenticator) {
     String credentials;
     try {
       credentials =
@@ -28,14 +36,19 @@ final class HttpCredentials {
       throw createMissingCredentialsError();
     }
     return authenticator.authenticateUser(
-        credentials.substring(0, separator), credentials.substring(separator + 1));
+        exchange.clientAddress,
+        credentials.substring(0, separator),
+        credentials.substring(separator + 1));
   }
 
   /** An empty {@code token} matches nothing. */
-  static boolean hasBearerToken(HttpExchange exchange, String token) {
-    return !token.isEmpty()
-        && MessageDigest.isEqual(
-            getCredentials(exchange, "Bearer ").getBytes(UTF_8), token.getBytes(UTF_8));
+  static boolean hasBearerToken(HttpExchange exchange, String token, LoginThrottle throttle) {
+    byte[] candidate = getCredentials(exchange, "Bearer ").getBytes(UTF_8);
+    return candidate.length > 0
+        && throttle.checkCredentials(
+            exchange.clientAddress,
+            "(metrics token)",
+            () -> MessageDigest.isEqual(candidate, token.getBytes(UTF_8)));
   }
 
   static SqlException createMissingCredentialsError() {
@@ -44,7 +57,7 @@ final class HttpCredentials {
   }
 
   private static String getCredentials(HttpExchange exchange, String scheme) {
-    String header = exchange.getRequestHeaders().getFirst("Authorization");
+    String header = exchange.request.headers().get("Authorization");
     return header != null && header.regionMatches(true, 0, scheme, 0, scheme.length())
         ? header.substring(scheme.length()).strip()
         : "";

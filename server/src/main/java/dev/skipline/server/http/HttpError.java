@@ -2,6 +2,7 @@ package dev.skipline.server.http;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.server.session.LoginThrottle;
 
 /** A refused request. */
 final class HttpError extends SqlException {
@@ -16,6 +17,9 @@ final class HttpError extends SqlException {
   static int getStatus(SqlException error) {
     if (error instanceof HttpError httpError) {
       return httpError.status;
+    }
+    if (error instanceof LoginThrottle.ThrottledException) {
+      return 429;
     }
     return switch (error.getState()) {
       case INVALID_AUTHORIZATION_SPECIFICATION, INVALID_PASSWORD -> 401;

@@ -1,24 +1,40 @@
 package dev.skipline.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
+import com.google.common.primitives.Bytes;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.server.session.BrokerServices;
+import dev.skipline.sql.ErrorPositions;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -27,55 +43,75 @@ public final class HttpService implements AutoCloseable {
   static final String JSON_TYPE = "application/json";
 
   private static final int MAX_CONNECTIONS = 2000;
+  private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final int DRAIN_TIMEOUT_SECONDS = 5;
 
-  private record Route(String method, HttpHandler handler) {}
-
-  private final HttpServer server;
-  private final Map<String, Route> routes = new ConcurrentHashMap<>();
-
-  private HttpService(HttpServer server) {
-    this.server = server;
+  /** Completes the response, or throws a {@code SqlException} that becomes the response. */
+  interface Handler {
+    void handleRequest(HttpExchange exchange) throws IOException;
   }
 
-  /** Starts serving liveness. Readiness fails until {@link #setReadinessCheck} is called. */
+  private record Route(String method, Handler handler) {}
+
+  private final Map<String, Route> routes = new ConcurrentHashMap<>();
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(
+          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 8),
+          new DefaultThreadFactory("http-io", true),
+          NioIoHandler.newFactory());
+  private final ChannelGroup connections = new DefaultChannelGroup(eventLoops.next());
+  private final ExecutorService handlerThreads =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform()
+              .daemon()
+              .name("http")
+              .stackSize(BrokerServices.SESSION_STACK_BYTES)
+              .factory());
+
+  /** Until then, a path without a route may still get one. */
+  private volatile boolean hasStarted;
+
+  private HttpService() {}
+
+  /** Starts serving liveness. Other paths answer 503 until {@link #setReadinessCheck} is called. */
   public static HttpService start(
       InetSocketAddress address,
       @Nullable SSLContext tlsContext,
       Duration requestTimeout,
       Duration responseTimeout)
       throws IOException {
-    // The JDK server takes these settings only as system properties.
-    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTIONS));
-    System.setProperty("sun.net.httpserver.maxIdleConnections", Integer.toString(MAX_CONNECTIONS));
-    System.setProperty("sun.net.httpserver.maxReqTime", Long.toString(requestTimeout.toSeconds()));
-    System.setProperty("sun.net.httpserver.maxRspTime", Long.toString(responseTimeout.toSeconds()));
-    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "16384");
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-    HttpServer server = tlsContext == null ? HttpServer.create() : createTlsServer(tlsContext);
-    try {
-      server.bind(address, MAX_CONNECTIONS);
-    } catch (IOException failure) {
-      throw new IOException("cannot listen on " + address + ": " + failure.getMessage(), failure);
-    }
-    HttpService service = new HttpService(server);
+    HttpService service = new HttpService();
     service.addHealthCheck("/health/live", () -> {});
-    service.markUnavailable("the node is starting");
-    server.createContext("/", service::handleRequest);
-    server.setExecutor(
-        Executors.newCachedThreadPool(
-            Thread.ofPlatform()
-                .daemon()
-                .name("http")
-                .stackSize(BrokerServices.SESSION_STACK_BYTES)
-                .factory()));
-    server.start();
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(service.eventLoops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, MAX_CONNECTIONS)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    service.acceptConnection(
+                        channel,
+                        tlsContext,
+                        new HttpConnection(
+                            requestTimeout, responseTimeout, service::dispatchRequest));
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + address + ": " + binding.cause().getMessage(), binding.cause());
+    }
     return service;
   }
 
   /** {@code check} throws a {@code SqlException} while the node cannot serve. */
   public void setReadinessCheck(Runnable check) {
     addHealthCheck("/health/ready", check);
+    hasStarted = true;
   }
 
   public void markUnavailable(String reason) {
@@ -84,24 +120,18 @@ public final class HttpService implements AutoCloseable {
     });
   }
 
+  /** Refuses new requests, and gives running ones a limited time to finish. */
   @Override
   public void close() {
-    server.stop(DRAIN_TIMEOUT_SECONDS);
+    handlerThreads.shutdown();
+    var _ =
+        Uninterruptibles.awaitTerminationUninterruptibly(
+            handlerThreads, DRAIN_TIMEOUT_SECONDS, SECONDS);
+    eventLoops.shutdownGracefully(0, DRAIN_TIMEOUT_SECONDS, SECONDS).awaitUninterruptibly();
   }
 
-  void addRoute(String method, String path, HttpHandler handler) {
+  void addRoute(String method, String path, Handler handler) {
     routes.put(path, new Route(method, handler));
-  }
-
-  static void sendResponse(HttpExchange exchange, int status, String contentType, byte[] body)
-      throws IOException {
-    exchange.getResponseHeaders().set("Content-Type", contentType);
-    if (exchange.getRequestMethod().equals("HEAD")) {
-      exchange.sendResponseHeaders(status, -1);
-    } else {
-      exchange.sendResponseHeaders(status, body.length);
-      exchange.getResponseBody().write(body);
-    }
   }
 
   private void addHealthCheck(String path, Runnable check) {
@@ -110,62 +140,103 @@ public final class HttpService implements AutoCloseable {
         path,
         exchange -> {
           check.run();
-          sendResponse(exchange, 200, JSON_TYPE, "{\"status\":\"ok\"}\n".getBytes(UTF_8));
+          exchange.sendResponse(200, JSON_TYPE, "{\"status\":\"ok\"}\n".getBytes(UTF_8));
         });
   }
 
-  private void handleRequest(HttpExchange exchange) throws IOException {
-    Headers headers = exchange.getResponseHeaders();
-    headers.set(
-        "Content-Security-Policy",
-        "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'");
-    headers.set("X-Content-Type-Options", "nosniff");
-    headers.set("Cache-Control", "no-store");
-    try {
-      findHandler(exchange).handle(exchange);
-    } catch (SqlException error) {
-      sendError(exchange, error);
+  private void acceptConnection(
+      Channel channel, @Nullable SSLContext tlsContext, HttpConnection connection) {
+    if (connections.size() >= MAX_CONNECTIONS) {
+      var _ = channel.close();
+      return;
     }
-    // Not reached after an exception, upon which the server drops the connection. A streamed
-    // response then lacks its final chunk, and every HTTP client reports a failure.
-    exchange.close();
+    connections.add(channel);
+    if (tlsContext != null) {
+      SSLEngine engine = tlsContext.createSSLEngine();
+      engine.setUseClientMode(false);
+      channel.pipeline().addLast(new SslHandler(engine));
+    }
+    channel
+        .pipeline()
+        .addLast(
+            new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES)),
+            connection);
   }
 
-  private HttpHandler findHandler(HttpExchange exchange) {
-    Route route = routes.get(exchange.getRequestURI().getPath());
-    if (route == null) {
-      throw new HttpError(404, SqlState.UNDEFINED_OBJECT, "no such path");
+  private void dispatchRequest(HttpExchange exchange) {
+    exchange
+        .responseHeaders
+        .set(
+            "Content-Security-Policy",
+            "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'")
+        .set("X-Content-Type-Options", "nosniff")
+        .set("Cache-Control", "no-store");
+    if (handlerThreads.isShutdown()) {
+      exchange.sendResponse(
+          503,
+          JSON_TYPE,
+          formatError("", new SqlException(SqlState.ADMIN_SHUTDOWN, "the node is shutting down")));
+    } else {
+      handlerThreads.execute(() -> serveRequest(exchange));
     }
-    String method = exchange.getRequestMethod();
+  }
+
+  private void serveRequest(HttpExchange exchange) {
+    try {
+      try {
+        findHandler(exchange).handleRequest(exchange);
+      } catch (RuntimeException failure) {
+        sendError(exchange, SqlException.from(failure));
+      }
+    } catch (IOException disconnect) {
+      exchange.closeConnection();
+    }
+  }
+
+  private Handler findHandler(HttpExchange exchange) {
+    if (exchange.request.decoderResult().isFailure()) {
+      throw new SqlException(SqlState.PROTOCOL_VIOLATION, "the request is not valid HTTP");
+    }
+    Route route = routes.get(new QueryStringDecoder(exchange.request.uri()).rawPath());
+    if (route == null) {
+      throw hasStarted
+          ? new HttpError(404, SqlState.UNDEFINED_OBJECT, "no such path")
+          : new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the node is starting");
+    }
+    String method = exchange.request.method().name();
     if (!route.method().equals(method.equals("HEAD") ? "GET" : method)) {
-      exchange.getResponseHeaders().set("Allow", route.method());
+      exchange.responseHeaders.set("Allow", route.method());
       throw new HttpError(405, SqlState.PROTOCOL_VIOLATION, "the method must be " + route.method());
     }
     return route.handler();
   }
 
   private static void sendError(HttpExchange exchange, SqlException error) throws IOException {
-    Map<String, String> fields =
-        new TreeMap<>(
-            Map.of("sqlstate", error.getState().getCode(), "message", error.getMessage()));
-    String body = JsonMapper.shared().writeValueAsString(Map.of("error", fields)) + "\n";
-    if (exchange.getResponseCode() != -1) {
-      exchange.getResponseBody().write(("\n" + body).getBytes(UTF_8));
-      exchange.getResponseBody().flush();
-      throw error;
+    byte[] body = formatError(exchange.sql, error);
+    if (exchange.isStreaming() && exchange.hasErrorTrailer) {
+      exchange.writeLastChunk(Bytes.concat(new byte[] {0}, body));
+      return;
+    }
+    if (exchange.isStreaming()) {
+      // The response lacks its final chunk, so every HTTP client reports a failure.
+      exchange.writeChunk(new byte[] {'\n'});
+      exchange.writeChunk(body);
+      exchange.closeConnection();
+      return;
     }
     int status = HttpError.getStatus(error);
     if (status == 401) {
-      exchange
-          .getResponseHeaders()
-          .set("WWW-Authenticate", "Basic realm=\"Skipline\", charset=\"UTF-8\"");
+      exchange.responseHeaders.set(
+          "WWW-Authenticate", "Basic realm=\"Skipline\", charset=\"UTF-8\"");
     }
-    sendResponse(exchange, status, JSON_TYPE, body.getBytes(UTF_8));
+    exchange.sendResponse(status, JSON_TYPE, body);
   }
 
-  private static HttpServer createTlsServer(SSLContext context) throws IOException {
-    HttpsServer server = HttpsServer.create();
-    server.setHttpsConfigurator(new HttpsConfigurator(context));
-    return server;
+  private static byte[] formatError(String sql, SqlException error) {
+    Map<String, Object> fields =
+        new TreeMap<>(
+            Map.of("sqlstate", error.getState().getCode(), "message", error.getMessage()));
+    ErrorPositions.findPosition(sql, error).ifPresent(position -> fields.put("position", position));
+    return (JsonMapper.shared().writeValueAsString(Map.of("error", fields)) + "\n").getBytes(UTF_8);
   }
 }

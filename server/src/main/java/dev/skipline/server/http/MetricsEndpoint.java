@@ -2,6 +2,7 @@ package dev.skipline.server.http;
 
 import com.google.common.base.Suppliers;
 import dev.skipline.server.session.Authenticator;
+import dev.skipline.server.session.LoginThrottle;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -23,20 +24,20 @@ public final class MetricsEndpoint {
   /** Admits the bearer {@code token} and, on a broker, which has an authenticator, every user. */
   public static void register(
       HttpService http, String token, @Nullable Authenticator authenticator) {
+    LoginThrottle tokenThrottle = new LoginThrottle();
     http.addRoute(
         "GET",
         "/metrics",
         exchange -> {
-          if (!HttpCredentials.hasBearerToken(exchange, token)) {
+          if (!HttpCredentials.hasBearerToken(exchange, token, tokenThrottle)) {
             if (authenticator == null) {
               throw HttpCredentials.createMissingCredentialsError();
             }
-            HttpCredentials.authenticateUser(exchange, authenticator);
+            HttpCredentials.authenticatePassword(exchange, authenticator);
           }
           ByteArrayOutputStream body = new ByteArrayOutputStream();
           PrometheusTextFormatWriter.create().write(body, REGISTRY_WITH_JVM_METRICS.get().scrape());
-          HttpService.sendResponse(
-              exchange, 200, PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
+          exchange.sendResponse(200, PrometheusTextFormatWriter.CONTENT_TYPE, body.toByteArray());
         });
   }
 }

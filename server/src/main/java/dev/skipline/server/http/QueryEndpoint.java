@@ -3,28 +3,40 @@ package dev.skipline.server.http;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import com.sun.net.httpserver.HttpExchange;
+import dev.skipline.broker.session.ParsedStatement;
+import dev.skipline.broker.session.Session;
+import dev.skipline.broker.session.StatementResult;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.planner.database.QueryStatistics;
-import dev.skipline.planner.session.ParsedStatement;
-import dev.skipline.planner.session.Session;
-import dev.skipline.planner.session.StatementResult;
 import dev.skipline.server.session.BrokerServices;
+import dev.skipline.sql.Query;
+import dev.skipline.sql.SqlStatement;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.exc.JacksonIOException;
 import tools.jackson.databind.json.JsonMapper;
 
 /** {@code POST /v1/query}: runs one statement in a session of its own and streams the result. */
 public final class QueryEndpoint {
+  /** The receive buffer as it grows, the complete body and the parsed strings. */
+  private static final int BODY_COPY_COUNT = 4;
+
+  private static final Duration TOKEN_LIFETIME = Duration.ofHours(12);
+  private static final Map<String, String> CSV_OPTIONS =
+      Map.of("format", "csv", "header", "on", "escape_formulas", "on");
+
   private final BrokerServices services;
 
   private QueryEndpoint(BrokerServices services) {
@@ -32,19 +44,39 @@ public final class QueryEndpoint {
   }
 
   public static void register(HttpService http, BrokerServices services) {
-    http.addRoute("POST", "/v1/query", new QueryEndpoint(services)::handleRequest);
+    QueryEndpoint endpoint = new QueryEndpoint(services);
+    http.addRoute("POST", "/v1/query", endpoint::handleRequest);
+    http.addRoute("POST", "/v1/token", endpoint::sendToken);
+  }
+
+  /** Needs the password, so that a token cannot extend its own life. */
+  private void sendToken(HttpExchange exchange) {
+    User user = HttpCredentials.authenticatePassword(exchange, services.authenticator());
+    String token = services.authenticator().createToken(user, Instant.now().plus(TOKEN_LIFETIME));
+    exchange.sendResponse(
+        200, HttpService.JSON_TYPE, JsonMapper.shared().writeValueAsBytes(Map.of("token", token)));
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {
-    try {
+    try (MemoryBudget requestMemory = services.sessions().createBudget("HTTP request")) {
       User user = HttpCredentials.authenticateUser(exchange, services.authenticator());
+      requestMemory.reserveBytes(BODY_COPY_COUNT * exchange.getMaxBodyBytes());
       QueryRequest request = QueryRequest.read(exchange);
+      exchange.sql = requireNonNull(request.sql());
+      exchange.hasErrorTrailer = Boolean.TRUE.equals(request.errorTrailer());
       try (Session session = services.sessions().openSession(user, request.getSettings())) {
+        var _ = exchange.disconnect.thenRun(session::cancelStatement);
+        session.getControl().addTerminationListener(_ -> exchange.closeConnection());
         DeferredResponse response = new DeferredResponse(exchange);
-        // Closed only on success, because closing a generator completes the open JSON structures.
-        JsonGenerator json = JsonMapper.shared().createGenerator(response);
-        runStatement(session, request, json, response);
-        json.writeRaw('\n').close();
+        long startNanos = System.nanoTime();
+        ParsedStatement statement = parseStatement(session, request);
+        if (request.isCsv()) {
+          exchange.streamContentType = "text/csv; charset=utf-8";
+          writeCsv(session, statement, request, response);
+        } else {
+          writeJson(session, statement, request, startNanos, response);
+        }
+        services.metrics().recordSuccess(startNanos);
         response.finishResponse();
       }
     } catch (JacksonIOException disconnect) {
@@ -54,16 +86,24 @@ public final class QueryEndpoint {
     }
   }
 
-  private void runStatement(
-      Session session, QueryRequest request, JsonGenerator json, OutputStream response)
-      throws IOException {
-    long startNanos = System.nanoTime();
+  private static ParsedStatement parseStatement(Session session, QueryRequest request) {
     List<ParsedStatement> statements = session.parseStatements(requireNonNull(request.sql()));
     if (statements.size() != 1) {
       throw SqlException.of(
           SqlState.SYNTAX_ERROR, "\"sql\" must hold one statement, not %d", statements.size());
     }
     ParsedStatement statement = statements.getFirst();
+    if (statement.statement() instanceof SqlStatement.SessionCommand command
+        && !(command instanceof SqlStatement.Show)) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s has no effect over HTTP, where each statement commits in a session of its own; pass settings in \"settings\", or use the PostgreSQL protocol",
+          command.getTag());
+    }
+    if (statement.statement() instanceof SqlStatement.DeclareCursor) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "a cursor needs the PostgreSQL protocol");
+    }
     List<Expression.Constant> parameters = request.getConstants();
     if (parameters.size() != statement.parameterCount()) {
       throw SqlException.of(
@@ -72,14 +112,41 @@ public final class QueryEndpoint {
           parameters.size(),
           statement.parameterCount());
     }
+    return statement;
+  }
+
+  private static void writeCsv(
+      Session session, ParsedStatement statement, QueryRequest request, OutputStream response) {
+    if (!(statement.statement() instanceof Query query)) {
+      throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a query has a CSV form");
+    }
+    ParsedStatement copy =
+        new ParsedStatement(
+            statement.text(),
+            new SqlStatement.CopyTo(query, CSV_OPTIONS),
+            statement.parameterCount());
+    try (StatementResult result = session.executeStatement(copy, request.getConstants())) {
+      ((StatementResult.CopyOut) result).writeRows(response);
+    }
+  }
+
+  private static void writeJson(
+      Session session,
+      ParsedStatement statement,
+      QueryRequest request,
+      long startNanos,
+      OutputStream response)
+      throws IOException {
+    // Closed only on success, because closing a generator completes the open JSON structures.
+    JsonGenerator json = JsonMapper.shared().createGenerator(response);
     json.writeStartObject();
-    try (StatementResult result = session.executeStatement(statement, parameters)) {
+    try (StatementResult result = session.executeStatement(statement, request.getConstants())) {
       switch (result) {
         case StatementResult.Command command -> json.writeStringProperty("command", command.tag());
         case StatementResult.Rows rows ->
             writeRows(
                 rows, request.getMaxRows(), new TextFormat(session.getTimeZone()), json, response);
-        case StatementResult.CopyIn _, StatementResult.CopyOut _ ->
+        case StatementResult.CopyIn _, StatementResult.CopyOut _, StatementResult.BinaryCopyOut _ ->
             throw new SqlException(
                 SqlState.FEATURE_NOT_SUPPORTED, "COPY needs the PostgreSQL protocol");
       }
@@ -90,7 +157,7 @@ public final class QueryEndpoint {
         "elapsed_ms", QueryStatistics.toMillis(System.nanoTime() - startNanos));
     json.writePOJOProperty("statistics", session.getLastStatistics().listFigures());
     json.writeEndObject();
-    services.metrics().recordSuccess(startNanos);
+    json.writeRaw('\n').close();
   }
 
   private static void writeRows(

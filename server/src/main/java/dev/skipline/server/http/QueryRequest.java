@@ -1,6 +1,5 @@
 package dev.skipline.server.http;
 
-import com.sun.net.httpserver.HttpExchange;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
@@ -25,13 +24,17 @@ import tools.jackson.databind.json.JsonMapper;
  * @param parameters the values of $1, $2 and so on; each acts as a quoted literal
  * @param settings session settings, as for SET
  * @param maxRows the number of rows after which the result is truncated
+ * @param format "json" or "csv"
+ * @param errorTrailer whether a response that fails midway ends with the error, instead of a
+ *     disconnect
  */
 record QueryRequest(
     @Nullable String sql,
     @Nullable List<@Nullable String> parameters,
     @Nullable Map<String, String> settings,
-    @Nullable Long maxRows) {
-  private static final int MAX_BODY_BYTES = 8 << 20;
+    @Nullable Long maxRows,
+    @Nullable String format,
+    @Nullable Boolean errorTrailer) {
   private static final int MAX_TOKEN_COUNT = 100_000;
   private static final JsonMapper JSON =
       JsonMapper.builder(
@@ -46,19 +49,13 @@ record QueryRequest(
 
   static QueryRequest read(HttpExchange exchange) throws IOException {
     // A page of another origin cannot send this content type, which prevents request forgery.
-    String contentType = exchange.getRequestHeaders().getFirst("Content-Type");
+    String contentType = exchange.request.headers().get("Content-Type");
     if (contentType == null
         || !contentType.toLowerCase(Locale.ROOT).startsWith(HttpService.JSON_TYPE)) {
       throw new HttpError(
           415, SqlState.PROTOCOL_VIOLATION, "Content-Type must be application/json");
     }
-    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
-    if (body.length > MAX_BODY_BYTES) {
-      throw new HttpError(
-          413,
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the request body exceeds " + MAX_BODY_BYTES + " bytes");
-    }
+    byte[] body = exchange.readBody();
     QueryRequest request;
     try {
       request = JSON.readValue(body, QueryRequest.class);
@@ -68,16 +65,23 @@ record QueryRequest(
     if (request == null
         || request.sql == null
         || request.getMaxRows() < 0
+        || !(request.format == null
+            || request.format.equals("json")
+            || (request.isCsv() && request.maxRows == null))
         || request.getSettings().values().stream().anyMatch(Objects::isNull)) {
       throw new SqlException(
           SqlState.PROTOCOL_VIOLATION,
-          "the request body must be a JSON object with a string \"sql\" and optionally a non-negative integer \"max_rows\", an array of scalars \"parameters\" and an object of scalars \"settings\"");
+          "the request body must be a JSON object with a string \"sql\" and optionally a non-negative integer \"max_rows\", an array of scalars \"parameters\", an object of scalars \"settings\", a boolean \"error_trailer\" and, without \"max_rows\", the \"format\" \"csv\"");
     }
     return request;
   }
 
   Map<String, String> getSettings() {
     return settings == null ? Map.of() : settings;
+  }
+
+  boolean isCsv() {
+    return "csv".equals(format);
   }
 
   long getMaxRows() {

@@ -1,6 +1,7 @@
 package dev.skipline.server.node;
 
-import dev.skipline.cluster.broker.Broker;
+import dev.skipline.broker.Broker;
+import dev.skipline.broker.session.SessionManager;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.User;
 import dev.skipline.planner.database.Snapshot;
@@ -21,13 +22,19 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Gauges of a broker's sessions and, from the system tables, of the whole cluster. */
-record BrokerMetrics(Broker broker, PostgresServer postgres) implements MultiCollector {
+record BrokerMetrics(Broker broker, PostgresServer postgres, SessionManager sessions)
+    implements MultiCollector {
   private static final User READER = new User("metrics", 0, "", Set.of(User.Privilege.READ));
 
   @Override
   public MetricSnapshots collect() {
     List<MetricSnapshot> gauges = new ArrayList<>();
     gauges.add(createGauge("sessions", "Open PostgreSQL sessions", postgres.getSessionCount()));
+    gauges.add(
+        createGauge(
+            "broker_memory_reserved_bytes",
+            "Heap that statements and sessions hold",
+            (double) sessions.getReservedBytes()));
     boolean isCatalogReachable = true;
     try (Snapshot snapshot = Authenticator.openSnapshot(broker)) {
       gauges.add(createNodeGauge(readSystemTable("nodes", snapshot)));

@@ -3,8 +3,8 @@ package dev.skipline.server.node;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
-import dev.skipline.cluster.rpc.ClusterSecret;
-import dev.skipline.cluster.rpc.NodeAddress;
+import dev.skipline.rpc.ClusterSecret;
+import dev.skipline.rpc.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

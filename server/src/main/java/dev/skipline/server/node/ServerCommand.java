@@ -1,12 +1,12 @@
 package dev.skipline.server.node;
 
-import dev.skipline.cluster.NodeConfig;
-import dev.skipline.cluster.broker.Broker;
-import dev.skipline.cluster.node.CatalogNode;
-import dev.skipline.cluster.node.StorageNode;
+import dev.skipline.broker.Broker;
+import dev.skipline.broker.session.QueryLogArchive;
+import dev.skipline.broker.session.QueryWarmUp;
+import dev.skipline.broker.session.SessionManager;
+import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
-import dev.skipline.planner.session.QueryLogArchive;
-import dev.skipline.planner.session.SessionManager;
+import dev.skipline.rpc.NodeConfig;
 import dev.skipline.server.http.ConsoleEndpoint;
 import dev.skipline.server.http.HttpService;
 import dev.skipline.server.http.MetricsEndpoint;
@@ -15,6 +15,7 @@ import dev.skipline.server.pgwire.PostgresServer;
 import dev.skipline.server.session.Authenticator;
 import dev.skipline.server.session.BrokerServices;
 import dev.skipline.server.session.StatementMetrics;
+import dev.skipline.storage.disk.DiskScheduler;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -48,6 +49,9 @@ public final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig config = options.createNodeConfig();
+    HostRequirements.checkHost(options.role, options.maxConnections);
+    FatalErrors.enableExit();
+    PauseMonitor.start();
     lockDataDirectory();
     Runtime.getRuntime().addShutdownHook(new Thread(this::closeServices, "shutdown"));
     SSLContext tlsContext = options.loadClientTlsContext();
@@ -60,12 +64,22 @@ public final class ServerCommand implements Callable<Integer> {
     MetricsEndpoint.register(http, options.readMetricsToken(), null);
     if (options.role == Role.BROKER) {
       startBroker(config, http, tlsContext);
+    } else if (options.role == Role.STORAGE) {
+      DiskScheduler.SHARED.setLimits(options.getDiskLimits());
+      DiskMetrics.registerMetrics(DiskScheduler.SHARED);
+      StorageNode node =
+          StorageNode.start(
+              config,
+              options.getDriveOptions(),
+              options.createSpillSpace(),
+              options.getWarmUpLimit());
+      services.push(node);
+      node.warmUp(config);
+      http.setReadinessCheck(node::checkReady);
     } else {
-      services.push(
-          options.role == Role.STORAGE
-              ? StorageNode.start(config)
-              : CatalogNode.start(config, options.createAdminUser(), options.replicaCount));
-      http.setReadinessCheck(() -> {});
+      CatalogNode node = CatalogNode.start(config, options.createAdminUser(), options.replicaCount);
+      services.push(node);
+      http.setReadinessCheck(node::checkReady);
     }
     services.push(() -> http.markUnavailable("the node is shutting down"));
     if (options.readyFile != null) {
@@ -80,15 +94,22 @@ public final class ServerCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Broker broker = Broker.start(config);
     services.push(broker);
+    QueryWarmUp warmUp = new QueryWarmUp(config.dataDirectory(), options.getWarmUpLimit());
+    services.push(warmUp);
     SessionManager sessions =
         new SessionManager(
             broker,
+            broker.getPeers(),
+            warmUp,
             broker.getSystemTables(),
+            options.createSpillSpace(),
             new QueryLogArchive(
                 config.dataDirectory().resolve("query-log"),
                 Duration.ofDays(options.queryLogDays),
                 (long) options.queryLogMebibytes << 20));
     services.push(sessions);
+    broker.followErasures(sessions);
+    broker.listenForPeers();
     Authenticator authenticator = new Authenticator(broker);
     BrokerServices brokerServices =
         new BrokerServices(
@@ -108,10 +129,12 @@ public final class ServerCommand implements Callable<Integer> {
             brokerServices);
     services.push(http);
     services.push(postgres);
-    PrometheusRegistry.defaultRegistry.register(new BrokerMetrics(broker, postgres));
+    PrometheusRegistry.defaultRegistry.register(
+        new BrokerMetrics(broker, postgres, brokerServices.sessions()));
     MetricsEndpoint.register(http, options.readMetricsToken(), authenticator);
     QueryEndpoint.register(http, brokerServices);
     ConsoleEndpoint.register(http);
+    warmUp.replayQueries(sessions);
     http.setReadinessCheck(readCatalog);
   }
 

@@ -2,17 +2,21 @@ package dev.skipline.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.skipline.cluster.NodeConfig;
-import dev.skipline.cluster.rpc.NodeAddress;
+import com.google.common.math.LongMath;
 import dev.skipline.core.auth.ScramVerifier;
 import dev.skipline.core.schema.User;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
+import dev.skipline.engine.spill.SpillPolicy;
+import dev.skipline.engine.spill.SpillSpace;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.NodeConfig;
+import dev.skipline.storage.disk.DiskLimits;
+import dev.skipline.worker.store.DriveOptions;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -37,6 +41,19 @@ final class ServerOptions {
       paramLabel = "DIR",
       description = "This node's own directory.")
   Path dataDirectory;
+
+  @Option(
+      names = "--drive",
+      paramLabel = "DIR",
+      description =
+          "An existing directory for a storage node's files; repeat it for each drive. Default: the data directory.")
+  List<Path> drives = new ArrayList<>();
+
+  @Option(
+      names = "--drive-quota-mib",
+      paramLabel = "N",
+      description = "The limit on a storage node's files on each drive. Default: the free space.")
+  @Nullable Long driveQuotaMebibytes;
 
   @Mixin CatalogAccess catalogAccess;
 
@@ -108,7 +125,8 @@ final class ServerOptions {
   @Option(
       names = "--tls-certificate-file",
       paramLabel = "FILE",
-      description = "A PEM certificate chain. With it, PostgreSQL and HTTP clients must use TLS.")
+      description =
+          "A PEM certificate chain. With it, PostgreSQL and HTTP clients must use TLS. Default: on a broker that listens beyond loopback, a generated certificate.")
   @Nullable Path tlsCertificateFile;
 
   @Option(
@@ -118,10 +136,35 @@ final class ServerOptions {
   @Nullable Path tlsKeyFile;
 
   @Option(
+      names = "--tls-terminated-by-proxy",
+      description =
+          "Serves clients without TLS beyond loopback, for a broker that only a TLS proxy can reach.")
+  boolean isTlsTerminatedByProxy;
+
+  @Option(
       names = "--max-connections",
       paramLabel = "N",
       description = "A broker's limit on PostgreSQL sessions. Default: ${DEFAULT-VALUE}.")
   int maxConnections = 5000;
+
+  @Option(
+      names = "--disk-reads-per-second",
+      paramLabel = "N",
+      description = "The reads per second that a storage node stays below. Default: no limit.")
+  int diskReadsPerSecond;
+
+  @Option(
+      names = "--disk-mib-per-second",
+      paramLabel = "N",
+      description = "The MiB per second that a storage node's reads stay below. Default: no limit.")
+  int diskMebibytesPerSecond;
+
+  @Option(
+      names = "--warm-up-seconds",
+      paramLabel = "N",
+      description =
+          "The longest time for which a restarted broker or storage node replays recent requests before it reports ready. With 0 it stores none. Default: ${DEFAULT-VALUE}.")
+  int warmUpSeconds = 30;
 
   @Option(
       names = "--query-log-days",
@@ -134,6 +177,13 @@ final class ServerOptions {
       paramLabel = "N",
       description = "A broker's disk space for its query log. Default: ${DEFAULT-VALUE}.")
   int queryLogMebibytes = 102_400;
+
+  @Option(
+      names = "--spill-quota-mib",
+      paramLabel = "N",
+      description =
+          "The disk space for the intermediate results of queries; 0 disables spilling. Default: a fifth of the data directory's file system.")
+  @Nullable Integer spillQuotaMebibytes;
 
   @Option(
       names = "--login-timeout",
@@ -155,11 +205,19 @@ final class ServerOptions {
       description = "A file to create once the node is serving.")
   @Nullable Path readyFile;
 
+  Duration getWarmUpLimit() {
+    return Duration.ofSeconds(warmUpSeconds);
+  }
+
   NodeConfig createNodeConfig() throws IOException {
+    checkArgument(
+        drives.isEmpty() || role == Role.STORAGE, "--drive is an option of storage nodes");
     checkArgument(replicaCount > 0, "--replicas must be positive, not %s", replicaCount);
     checkArgument(
         stallTimeoutSeconds > 0, "--stall-timeout must be positive, not %s", stallTimeoutSeconds);
     checkArgument(maxConnections > 0, "--max-connections must be positive, not %s", maxConnections);
+    checkArgument(
+        warmUpSeconds >= 0, "--warm-up-seconds must not be negative, not %s", warmUpSeconds);
     checkArgument(queryLogDays > 0, "--query-log-days must be positive, not %s", queryLogDays);
     checkArgument(
         queryLogMebibytes > 0, "--query-log-mib must be positive, not %s", queryLogMebibytes);
@@ -182,6 +240,35 @@ final class ServerOptions {
         address);
     return new NodeConfig(
         dataDirectory, bindHost, port, address, members, zone, catalogAccess.readClusterSecret());
+  }
+
+  DriveOptions getDriveOptions() {
+    checkArgument(
+        driveQuotaMebibytes == null || driveQuotaMebibytes > 0,
+        "--drive-quota-mib must be positive, not %s",
+        driveQuotaMebibytes);
+    return new DriveOptions(
+        drives,
+        driveQuotaMebibytes == null
+            ? Long.MAX_VALUE
+            : LongMath.saturatedMultiply(driveQuotaMebibytes, 1 << 20));
+  }
+
+  DiskLimits getDiskLimits() {
+    return new DiskLimits(diskReadsPerSecond, (long) diskMebibytesPerSecond << 20);
+  }
+
+  /** The data directory must exist. */
+  SpillSpace createSpillSpace() {
+    checkArgument(
+        spillQuotaMebibytes == null || spillQuotaMebibytes >= 0,
+        "--spill-quota-mib must not be negative, not %s",
+        spillQuotaMebibytes);
+    return new SpillSpace(
+        dataDirectory.resolve("spill"),
+        spillQuotaMebibytes == null
+            ? dataDirectory.toFile().getTotalSpace() / SpillPolicy.DEFAULT_QUOTA_DIVISOR
+            : (long) spillQuotaMebibytes << 20);
   }
 
   User createAdminUser() throws IOException {
@@ -215,14 +302,21 @@ final class ServerOptions {
 
   @Nullable SSLContext loadClientTlsContext() throws IOException {
     if (tlsCertificateFile == null && tlsKeyFile == null) {
-      return null;
+      boolean needsTls =
+          role == Role.BROKER
+              && !isTlsTerminatedByProxy
+              && !InetAddress.getByName(bindHost).isLoopbackAddress();
+      return needsTls
+          ? ClientTls.loadGeneratedContext(
+              dataDirectory, Objects.requireNonNullElse(advertisedHost, bindHost))
+          : null;
     }
+    checkArgument(
+        !isTlsTerminatedByProxy, "--tls-terminated-by-proxy excludes --tls-certificate-file");
     if (tlsCertificateFile == null || tlsKeyFile == null) {
       throw new IllegalArgumentException(
           "--tls-certificate-file and --tls-key-file need each other");
     }
-    SslContextBuilder builder =
-        SslContextBuilder.forServer(tlsCertificateFile.toFile(), tlsKeyFile.toFile());
-    return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
+    return ClientTls.loadContext(tlsCertificateFile, tlsKeyFile);
   }
 }

@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Decimals;
 import dev.skipline.core.type.Interval;
+import dev.skipline.core.type.NetworkAddress;
 import dev.skipline.core.type.PostgresType;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.type.Uuids;
+import dev.skipline.core.type.WideDecimals;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
@@ -32,6 +35,8 @@ final class BinaryEncoder {
   static void appendValue(DataType type, Vector vector, int row, OutputBuffer output) {
     switch (vector) {
       case LongVector longs -> appendLongValue(type, longs.values()[row], output);
+      case TextVector text when type.kind().isEncodedAsString() ->
+          appendEncodedValue(type, requireNonNull(text.getValue(row)), output);
       case TextVector text ->
           output.appendBytes(text.bytes(), text.starts()[row], text.getLength(row));
       case DoubleVector doubles -> {
@@ -58,6 +63,18 @@ final class BinaryEncoder {
     }
   }
 
+  private static void appendEncodedValue(DataType type, String value, OutputBuffer output) {
+    if (type.kind() == TypeKind.WIDE_DECIMAL) {
+      appendNumeric(WideDecimals.decodeValue(value, type.scale()), output);
+      return;
+    }
+    byte[] bytes =
+        type.kind() == TypeKind.UUID
+            ? Uuids.toBinary(value)
+            : NetworkAddress.decodeValue(value).toBinary(type.equals(DataType.CIDR));
+    output.appendBytes(bytes, 0, bytes.length);
+  }
+
   private static void appendObject(DataType type, Object value, OutputBuffer output) {
     switch (value) {
       case Interval interval -> {
@@ -73,9 +90,10 @@ final class BinaryEncoder {
   /** Dimension count, NULL flag, element OID, length and lower bound if not empty, elements. */
   private static void appendArray(DataType elementType, List<?> elements, OutputBuffer output) {
     Vector vector = VectorBuilder.buildVector(elementType, elements);
+    boolean isOid = elementType.equals(DataType.OID);
     output.appendInt(elements.isEmpty() ? 0 : 1);
     output.appendInt(vector.nulls() == null ? 0 : 1);
-    output.appendInt(PostgresType.getOid(elementType));
+    output.appendInt(isOid ? PostgresType.OID.getOid() : PostgresType.getOid(elementType));
     if (!elements.isEmpty()) {
       output.appendInt(elements.size());
       output.appendInt(1);
@@ -84,7 +102,7 @@ final class BinaryEncoder {
       int lengthOffset = output.size();
       output.appendInt(-1);
       if (!vector.isNull(row)) {
-        appendValue(elementType, vector, row, output);
+        appendValue(isOid ? DataType.INTEGER : elementType, vector, row, output);
         output.setInt(lengthOffset, output.size() - lengthOffset - 4);
       }
     }

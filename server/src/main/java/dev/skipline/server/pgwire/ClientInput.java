@@ -1,5 +1,6 @@
 package dev.skipline.server.pgwire;
 
+import dev.skipline.core.task.Cancellation;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
@@ -13,6 +14,7 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 final class ClientInput extends InputStream {
   private static final int MAX_PROBED_BYTES = 8192;
+  private static final int CANCEL_POLL_MILLIS = 200;
 
   private final Socket socket;
   private final InputStream input;
@@ -35,7 +37,9 @@ final class ClientInput extends InputStream {
     lock.lock();
     try {
       if (probedBytes.length == 0) {
-        return input.read(target, offset, length);
+        return Cancellation.isBound()
+            ? readUntilCanceled(target, offset, length)
+            : input.read(target, offset, length);
       }
       int count = Math.min(length, probedBytes.length);
       System.arraycopy(probedBytes, 0, target, offset, count);
@@ -46,34 +50,62 @@ final class ClientInput extends InputStream {
     }
   }
 
-  /** Returns false while another thread is reading, since that thread sees a disconnect itself. */
-  boolean isDisconnected() {
+  /** Lets a COPY whose client sends nothing be canceled. */
+  private int readUntilCanceled(byte[] target, int offset, int length) throws IOException {
+    socket.setSoTimeout(CANCEL_POLL_MILLIS);
+    try {
+      while (true) {
+        Cancellation.checkCurrent();
+        try {
+          return input.read(target, offset, length);
+        } catch (SocketTimeoutException _) {
+          // Nothing was consumed.
+        }
+      }
+    } finally {
+      if (!socket.isClosed()) {
+        socket.setSoTimeout(0);
+      }
+    }
+  }
+
+  enum ProbeResult {
+    CONNECTED,
+    DISCONNECTED,
+    /** Unread input fills the probe's buffer, and the end of the stream may follow it. */
+    UNKNOWN
+  }
+
+  /**
+   * Returns CONNECTED while another thread is reading, since that thread sees a disconnect itself.
+   */
+  ProbeResult probeConnection() {
     if (!lock.tryLock()) {
-      return false;
+      return ProbeResult.CONNECTED;
     }
     try {
       return probeForEnd();
     } catch (IOException reset) {
-      return true;
+      return ProbeResult.DISCONNECTED;
     } finally {
       lock.unlock();
     }
   }
 
-  private boolean probeForEnd() throws IOException {
+  private ProbeResult probeForEnd() throws IOException {
     socket.setSoTimeout(1);
     try {
       while (probedBytes.length < MAX_PROBED_BYTES) {
         byte[] bytes = Arrays.copyOf(probedBytes, MAX_PROBED_BYTES);
         int count = input.read(bytes, probedBytes.length, bytes.length - probedBytes.length);
         if (count < 0) {
-          return true;
+          return ProbeResult.DISCONNECTED;
         }
         probedBytes = Arrays.copyOf(bytes, probedBytes.length + count);
       }
-      return false;
+      return ProbeResult.UNKNOWN;
     } catch (SocketTimeoutException stillConnected) {
-      return false;
+      return ProbeResult.CONNECTED;
     } finally {
       socket.setSoTimeout(0);
     }

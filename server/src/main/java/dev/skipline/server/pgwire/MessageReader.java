@@ -1,5 +1,6 @@
 package dev.skipline.server.pgwire;
 
+import dev.skipline.core.error.SqlException;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -13,6 +14,8 @@ final class MessageReader {
 
   /** The limit on messages before authentication. */
   static final int MAX_LOGIN_MESSAGE_BYTES = 10_000;
+
+  private static final int HEADER_BYTES = 5;
 
   private final DataInputStream input;
   private int remainingBytes;
@@ -30,9 +33,20 @@ final class MessageReader {
   /** Skips the unread part of the previous message and returns the type of the next. */
   int readHeader() throws IOException {
     input.skipNBytes(remainingBytes);
-    int type = input.readUnsignedByte();
-    readLength();
-    return type;
+    remainingBytes = 0;
+    input.mark(HEADER_BYTES);
+    try {
+      int type = input.readUnsignedByte();
+      readLength();
+      return type;
+    } catch (SqlException cancellation) {
+      input.reset();
+      throw cancellation;
+    }
+  }
+
+  int getBodyLength() {
+    return remainingBytes;
   }
 
   MessageBody readBody() throws IOException {

@@ -1,5 +1,9 @@
 package dev.skipline.server.pgwire;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.skipline.broker.pgcatalog.ColumnOrigin;
+import dev.skipline.broker.session.Session;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
@@ -7,11 +11,15 @@ import dev.skipline.core.type.PostgresType;
 import dev.skipline.core.type.TextBlock;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.planner.session.Session;
+import dev.skipline.sql.ErrorPositions;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * pieces, and a client that reads slowly thereby blocks the thread that produces its rows.
  */
 final class MessageWriter {
+  /** The signature, no flags and no extension. */
+  private static final byte[] BINARY_COPY_HEADER =
+      Arrays.copyOf("PGCOPY\n\377\r\n".getBytes(ISO_8859_1), 19);
+
   static final char PARSE_COMPLETE = '1';
   static final char BIND_COMPLETE = '2';
   static final char CLOSE_COMPLETE = '3';
@@ -33,6 +45,10 @@ final class MessageWriter {
   private static final int MAX_IDLE_BUFFER_BYTES = 16 << 10;
 
   private final OutputStream output;
+
+  /** Guards {@link #output}, to which each write sends whole messages. */
+  private final ReentrantLock outputLock = new ReentrantLock();
+
   private final OutputBuffer buffer = new OutputBuffer();
 
   /** Bytes past this offset belong to an unfinished message, which the next message overwrites. */
@@ -100,7 +116,9 @@ final class MessageWriter {
   }
 
   /** Writes RowDescription, or NoData if {@code columns} is null. */
-  void writeRowDescription(@Nullable List<Column> columns, FormatCodes formats) throws IOException {
+  void writeRowDescription(
+      @Nullable List<Column> columns, List<ColumnOrigin> origins, FormatCodes formats)
+      throws IOException {
     if (columns == null) {
       writeEmptyMessage(NO_DATA);
       return;
@@ -111,8 +129,9 @@ final class MessageWriter {
     for (int index = 0; index < columns.size(); index++) {
       DataType type = columns.get(index).type();
       buffer.appendString(columns.get(index).name());
-      buffer.appendInt(0); // Table OID.
-      buffer.appendShort(0); // Attribute number.
+      ColumnOrigin origin = origins.isEmpty() ? ColumnOrigin.NONE : origins.get(index);
+      buffer.appendInt((int) origin.tableOid());
+      buffer.appendShort(origin.columnNumber());
       buffer.appendInt(PostgresType.getOid(type));
       buffer.appendShort(PostgresType.getLength(type));
       buffer.appendInt(PostgresType.getModifier(type));
@@ -163,22 +182,56 @@ final class MessageWriter {
     Vector[] vectors = batch.columns().toArray(Vector[]::new);
     for (int row = startRow; row < endRow; row++) {
       beginMessage('D');
-      buffer.appendShort(types.length);
-      for (int column = 0; column < types.length; column++) {
-        Vector vector = vectors[column];
-        if (vector.isNull(row)) {
-          buffer.appendInt(-1);
-          continue;
-        }
-        int lengthOffset = buffer.extend(4);
-        if (isBinary[column]) {
-          BinaryEncoder.appendValue(types[column], vector, row, buffer);
-        } else {
-          textFormat.formatRow(types[column], vector, row, buffer);
-        }
-        buffer.setInt(lengthOffset, buffer.size() - lengthOffset - 4);
-      }
+      appendRow(vectors, row, types, isBinary, textFormat);
       endMessage();
+    }
+  }
+
+  /**
+   * Writes the CopyData messages of a binary COPY, and returns its row count. Some clients expect
+   * the header in the message of the first row, as PostgreSQL sends it.
+   */
+  long writeBinaryCopy(DataType[] types, BatchCursor rows) throws IOException {
+    boolean[] isBinary = new boolean[types.length];
+    Arrays.fill(isBinary, true);
+    long rowCount = 0;
+    for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+      Vector[] vectors = batch.columns().toArray(Vector[]::new);
+      for (int row = 0; row < batch.rowCount(); row++) {
+        beginCopyData(rowCount++ == 0);
+        appendRow(vectors, row, types, isBinary, TextFormat.UTC);
+        endMessage();
+      }
+    }
+    beginCopyData(rowCount == 0);
+    buffer.appendShort(-1);
+    endMessage();
+    return rowCount;
+  }
+
+  private void beginCopyData(boolean isFirst) {
+    beginMessage('d');
+    if (isFirst) {
+      buffer.appendBytes(BINARY_COPY_HEADER, 0, BINARY_COPY_HEADER.length);
+    }
+  }
+
+  private void appendRow(
+      Vector[] vectors, int row, DataType[] types, boolean[] isBinary, TextFormat textFormat) {
+    buffer.appendShort(types.length);
+    for (int column = 0; column < types.length; column++) {
+      Vector vector = vectors[column];
+      if (vector.isNull(row)) {
+        buffer.appendInt(-1);
+        continue;
+      }
+      int lengthOffset = buffer.extend(4);
+      if (isBinary[column]) {
+        BinaryEncoder.appendValue(types[column], vector, row, buffer);
+      } else {
+        textFormat.formatRow(types[column], vector, row, buffer);
+      }
+      buffer.setInt(lengthOffset, buffer.size() - lengthOffset - 4);
     }
   }
 
@@ -206,12 +259,32 @@ final class MessageWriter {
   }
 
   /** Writes an ErrorResponse and flushes it. {@code severity} is ERROR or FATAL. */
+  void writeNotice(String message) throws IOException {
+    beginMessage('N');
+    appendField('S', "NOTICE");
+    appendField('V', "NOTICE");
+    appendField('C', "00000");
+    appendField('M', message);
+    buffer.appendByte(0);
+    endMessage();
+  }
+
   void writeError(String severity, SqlException error) throws IOException {
+    writeError(severity, error, "");
+  }
+
+  /** Includes the error's position in {@code sql}, if it has one. */
+  void writeError(String severity, SqlException error, String sql) throws IOException {
     beginMessage('E');
     appendField('S', severity);
     appendField('V', severity);
     appendField('C', error.getState().getCode());
     appendField('M', error.getMessage());
+    OptionalInt position =
+        sql.isEmpty() ? OptionalInt.empty() : ErrorPositions.findPosition(sql, error);
+    if (position.isPresent()) {
+      appendField('P', Integer.toString(position.getAsInt()));
+    }
     if (error instanceof PreparedStatement.ResultTypeChangedException) {
       // pgjdbc and asyncpg prepare the statement again when they see this routine name.
       appendField('R', "RevalidateCachedQuery");
@@ -224,8 +297,30 @@ final class MessageWriter {
   void flush() throws IOException {
     int length = completeBytes;
     completeBytes = 0;
-    output.write(buffer.elements(), 0, length);
+    outputLock.lock();
+    try {
+      output.write(buffer.elements(), 0, length);
+    } finally {
+      outputLock.unlock();
+    }
     buffer.clear();
+  }
+
+  /**
+   * Sends a ParameterStatus that changes nothing, which the protocol allows between any two
+   * messages. Any thread may call it. It does nothing during another write, which fails itself
+   * after a disconnect.
+   */
+  void sendProbe() throws IOException {
+    if (outputLock.tryLock()) {
+      try {
+        MessageWriter probe = new MessageWriter(output);
+        probe.writeParameterStatus("server_encoding", "UTF8");
+        probe.flush();
+      } finally {
+        outputLock.unlock();
+      }
+    }
   }
 
   private void appendField(char code, String value) {

@@ -3,15 +3,20 @@ package dev.skipline.server.pgwire;
 import com.google.common.collect.Maps;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.memory.MemoryReservation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** A session's prepared statements or portals, limited in count and total size. */
+/**
+ * A session's prepared statements or portals, charged to it and limited in count and total size.
+ */
 final class NamedObjects<T> {
   private static final long MAX_TOTAL_BYTES = 2L * MessageReader.MAX_MESSAGE_BYTES;
 
@@ -20,6 +25,8 @@ final class NamedObjects<T> {
   private final SqlState missingState;
   private final SqlState duplicateState;
   private final ToIntFunction<T> sizeFunction;
+  private final ToLongFunction<T> heapFunction;
+  private final MemoryReservation memory;
   private final Consumer<T> closer;
   private final Map<String, T> objects = new HashMap<>();
   private long totalBytes;
@@ -30,7 +37,11 @@ final class NamedObjects<T> {
       SqlState missingState,
       SqlState duplicateState,
       ToIntFunction<T> sizeFunction,
-      Consumer<T> closer) {
+      ToLongFunction<T> heapFunction,
+      Consumer<T> closer,
+      MemoryBudget budget) {
+    this.heapFunction = heapFunction;
+    memory = new MemoryReservation(budget);
     this.kind = kind;
     this.maxCount = maxCount;
     this.missingState = missingState;
@@ -39,24 +50,28 @@ final class NamedObjects<T> {
     this.closer = closer;
   }
 
-  static NamedObjects<PreparedStatement> forStatements() {
+  static NamedObjects<PreparedStatement> forStatements(MemoryBudget budget) {
     return new NamedObjects<>(
         "prepared statement",
         10_000,
         SqlState.INVALID_SQL_STATEMENT_NAME,
         SqlState.DUPLICATE_PREPARED_STATEMENT,
         PreparedStatement::getSize,
-        _ -> {});
+        PreparedStatement::estimateBytes,
+        _ -> {},
+        budget);
   }
 
-  static NamedObjects<Portal> forPortals() {
+  static NamedObjects<Portal> forPortals(MemoryBudget budget) {
     return new NamedObjects<>(
         "portal",
         100,
         SqlState.INVALID_CURSOR_NAME,
         SqlState.DUPLICATE_CURSOR,
         Portal::getSize,
-        Portal::close);
+        Portal::getHeapBytes,
+        Portal::close,
+        budget);
   }
 
   /** Adds an object. Only the unnamed one, whose name is empty, may be replaced. */
@@ -75,6 +90,7 @@ final class NamedObjects<T> {
           kind,
           MAX_TOTAL_BYTES);
     }
+    memory.addBytes(name.length() + heapFunction.applyAsLong(object));
     objects.put(name, object);
     totalBytes += bytes;
   }
@@ -95,6 +111,7 @@ final class NamedObjects<T> {
     T object = objects.remove(name);
     if (object != null) {
       totalBytes -= getBytes(name, object);
+      memory.addBytes(-name.length() - heapFunction.applyAsLong(object));
       closer.accept(object);
     }
   }
@@ -115,6 +132,7 @@ final class NamedObjects<T> {
     objects.values().forEach(closer);
     objects.clear();
     totalBytes = 0;
+    memory.setBytes(0);
   }
 
   private long getBytes(String name, T object) {

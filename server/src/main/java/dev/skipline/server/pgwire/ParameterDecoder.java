@@ -1,9 +1,12 @@
 package dev.skipline.server.pgwire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.type.BinaryFormat;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Interval;
@@ -11,6 +14,7 @@ import dev.skipline.core.type.PostgresType;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.VectorBuilder;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +22,29 @@ import org.jspecify.annotations.Nullable;
 /** Converts the parameter values of a Bind message to boxed values. */
 final class ParameterDecoder {
   private ParameterDecoder() {}
+
+  /**
+   * Returns an infinite date or timestamp as an untyped literal, which a comparison accepts as a
+   * bound; null for any other value.
+   */
+  static Expression.@Nullable Constant decodeInfinity(
+      DataType type, byte[] bytes, boolean isBinary) {
+    if (!type.kind().isDateTime()) {
+      return null;
+    }
+    String text = null;
+    if (!isBinary) {
+      text = Ascii.toLowerCase(new String(bytes, UTF_8).strip());
+    } else if (bytes.length == PostgresType.getLength(type)) {
+      // They are the greatest and the least value of that width.
+      long value = new BigInteger(bytes).longValue();
+      long max = Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * bytes.length);
+      text = value == max ? "infinity" : value == ~max ? "-infinity" : null;
+    }
+    return "infinity".equals(text) || "-infinity".equals(text)
+        ? new Expression.Constant(text, DataType.UNKNOWN)
+        : null;
+  }
 
   static Object decodeText(DataType type, byte[] bytes, TextFormat textFormat) {
     VectorBuilder builder = new VectorBuilder(type, 1);

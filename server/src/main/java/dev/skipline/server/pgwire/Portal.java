@@ -3,6 +3,10 @@ package dev.skipline.server.pgwire;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Booleans;
+import dev.skipline.broker.session.ParsedStatement;
+import dev.skipline.broker.session.Session;
+import dev.skipline.broker.session.StatementDescription;
+import dev.skipline.broker.session.StatementResult;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
@@ -11,9 +15,7 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextBlock;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.planner.session.ParsedStatement;
-import dev.skipline.planner.session.Session;
-import dev.skipline.planner.session.StatementResult;
+import dev.skipline.core.vector.ObjectVector;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -22,12 +24,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement with bound parameters, and the position reached in its result. */
 final class Portal implements AutoCloseable {
+  /** The value, and its forms in the evaluator, a scan request or the query log. */
+  private static final int PARAMETER_COPIES = 3;
+
   private final Session session;
   private final StallTracker stalls;
   private final PreparedStatement statement;
+  private final @Nullable ParsedStatement parsed;
   private final List<Expression.Constant> parameters;
   private final FormatCodes resultFormats;
   private final int size;
+  private final long heapBytes;
 
   private @Nullable StatementResult result;
   private @Nullable Batch batch;
@@ -43,6 +50,7 @@ final class Portal implements AutoCloseable {
       Session session,
       StallTracker stalls,
       PreparedStatement statement,
+      @Nullable ParsedStatement parsed,
       List<Expression.Constant> parameters,
       FormatCodes resultFormats,
       int size) {
@@ -52,6 +60,12 @@ final class Portal implements AutoCloseable {
     this.parameters = parameters;
     this.resultFormats = resultFormats;
     this.size = size;
+    this.parsed = parsed;
+    long byteCount = parsed == null ? 0 : ParsedStatement.estimateBytes(parsed.text());
+    for (Expression.Constant parameter : parameters) {
+      byteCount += PARAMETER_COPIES * ObjectVector.estimateValueBytes(parameter.value());
+    }
+    heapBytes = byteCount;
     savepointDepth = session.getSavepointCount();
   }
 
@@ -64,8 +78,16 @@ final class Portal implements AutoCloseable {
     return savepointDepth >= session.getSavepointCount();
   }
 
+  String getSql() {
+    return statement.getSql();
+  }
+
   int getSize() {
     return size;
+  }
+
+  long getHeapBytes() {
+    return heapBytes;
   }
 
   boolean isLoad() {
@@ -78,7 +100,7 @@ final class Portal implements AutoCloseable {
 
   /** Returns null for an empty query. */
   @Nullable ParsedStatement getParsed() {
-    return statement.getParsed();
+    return parsed;
   }
 
   /**
@@ -88,8 +110,14 @@ final class Portal implements AutoCloseable {
    */
   void describeResult(MessageWriter writer, boolean mayStart) throws IOException {
     boolean usesResult = result != null || (mayStart && getParsed() != null);
-    writer.writeRowDescription(
-        usesResult ? getResultColumns() : statement.inferTypes(session), resultFormats);
+    if (!usesResult) {
+      StatementDescription description = statement.inferTypes(session);
+      writer.writeRowDescription(description.columns(), description.origins(), resultFormats);
+    } else if (startStatement() instanceof StatementResult.Rows rows) {
+      writer.writeRowDescription(rows.columns(), rows.origins(), resultFormats);
+    } else {
+      writer.writeEmptyMessage(MessageWriter.NO_DATA);
+    }
   }
 
   /** Starts the statement if needed, and returns null if it has no rows. */
@@ -111,6 +139,7 @@ final class Portal implements AutoCloseable {
           case StatementResult.Rows rows -> sendRows(rows, writer, maxRows);
           case StatementResult.CopyIn copy -> "COPY " + receiveCopy(copy, reader, writer);
           case StatementResult.CopyOut copy -> "COPY " + sendCopy(copy, writer);
+          case StatementResult.BinaryCopyOut(var rows) -> "COPY " + sendBinaryCopy(rows, writer);
         };
     if (tag != null) {
       close();
@@ -136,7 +165,7 @@ final class Portal implements AutoCloseable {
             "the portal was closed by an error in its transaction");
       }
       startNanos = System.nanoTime();
-      result = session.executeStatement(requireNonNull(statement.getParsed()), parameters);
+      result = session.executeStatement(requireNonNull(parsed), parameters);
       stalls.beginStatement();
       if (result instanceof StatementResult.Rows rows) {
         statement.checkResultColumns(rows.columns());
@@ -147,6 +176,9 @@ final class Portal implements AutoCloseable {
 
   private @Nullable String sendRows(StatementResult.Rows rows, MessageWriter writer, long maxRows)
       throws IOException {
+    if (batch != null) {
+      rows.checkPrivileges();
+    }
     DataType[] types = new DataType[rows.columns().size()];
     Arrays.setAll(types, index -> rows.columns().get(index).type());
     boolean[] isBinary = resultFormats.expand(types.length);
@@ -183,6 +215,9 @@ final class Portal implements AutoCloseable {
     try {
       long rowCount = copy.loadInput(input);
       input.skipToEnd();
+      for (String notice : copy.listNotices()) {
+        writer.writeNotice(notice);
+      }
       return rowCount;
     } catch (SqlException failure) {
       input.checkConnection();
@@ -190,9 +225,19 @@ final class Portal implements AutoCloseable {
     }
   }
 
+  private static long sendBinaryCopy(StatementResult.Rows rows, MessageWriter writer)
+      throws IOException {
+    DataType[] types = rows.columns().stream().map(Column::type).toArray(DataType[]::new);
+    writer.writeCopyResponse(MessageWriter.COPY_OUT_RESPONSE, true, types.length);
+    long rowCount = writer.writeBinaryCopy(types, rows.cursor());
+    writer.writeEmptyMessage(MessageWriter.COPY_DONE);
+    return rowCount;
+  }
+
   private static long sendCopy(StatementResult.CopyOut copy, MessageWriter writer)
       throws IOException {
-    writer.writeCopyResponse(MessageWriter.COPY_OUT_RESPONSE, false, copy.getColumnCount());
+    writer.writeCopyResponse(
+        MessageWriter.COPY_OUT_RESPONSE, copy.isBinary(), copy.getColumnCount());
     long rowCount =
         copy.writeRows(
             new OutputStream() {

@@ -1,17 +1,16 @@
 package dev.skipline.server.pgwire;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.skipline.broker.session.Session;
+import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.planner.session.Session;
 import dev.skipline.server.session.BrokerServices;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLContext;
@@ -39,16 +38,13 @@ public final class PostgresServer implements AutoCloseable {
       Duration loginTimeout,
       Duration stallTimeout) {}
 
-  private record CancelTarget(Session session, int secretKey) {}
-
   private final Config config;
   private final BrokerServices services;
   private final ServerSocket listener;
-  private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
-  private final Map<Integer, CancelTarget> sessionsByProcessId = new ConcurrentHashMap<>();
-  private final SecureRandom random = new SecureRandom();
+  private final Set<PostgresConnection> connections = ConcurrentHashMap.newKeySet();
+  private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
   private final Thread monitor =
-      Thread.ofPlatform().daemon().name("pgwire-monitor").unstarted(this::monitorConnections);
+      FatalErrors.buildEssentialThread("pgwire-monitor").unstarted(this::monitorConnections);
   private volatile boolean isClosing;
 
   private PostgresServer(Config config, BrokerServices services, ServerSocket listener) {
@@ -68,12 +64,12 @@ public final class PostgresServer implements AutoCloseable {
     }
     PostgresServer server = new PostgresServer(config, services, listener);
     server.monitor.start();
-    Thread.ofPlatform().daemon().name("pgwire-accept").start(server::acceptConnections);
+    FatalErrors.buildEssentialThread("pgwire-accept").start(server::acceptConnections);
     return server;
   }
 
   public int getSessionCount() {
-    return sessionsByProcessId.size();
+    return sessions.size();
   }
 
   /** Stops accepting, and gives running statements and transactions a limited time to finish. */
@@ -82,7 +78,7 @@ public final class PostgresServer implements AutoCloseable {
     isClosing = true;
     listener.close();
     Uninterruptibles.joinUninterruptibly(monitor, DRAIN_TIMEOUT);
-    connections.forEach(ClientConnection::closeSocket);
+    connections.forEach(PostgresConnection::closeSocket);
   }
 
   boolean isClosing() {
@@ -93,25 +89,15 @@ public final class PostgresServer implements AutoCloseable {
     return config.tlsContext();
   }
 
-  /** Admits a session and returns the secret key that its cancel requests must carry. */
-  synchronized int registerSession(Session session) {
-    if (sessionsByProcessId.size() >= config.maxSessions()) {
+  synchronized void registerSession(Session session) {
+    if (sessions.size() >= config.maxSessions()) {
       throw createTooManyConnectionsError();
     }
-    int secretKey = random.nextInt();
-    sessionsByProcessId.put(session.getProcessId(), new CancelTarget(session, secretKey));
-    return secretKey;
+    sessions.add(session);
   }
 
   void unregisterSession(Session session) {
-    sessionsByProcessId.remove(session.getProcessId());
-  }
-
-  void cancelStatement(int processId, int secretKey) {
-    CancelTarget target = sessionsByProcessId.get(processId);
-    if (target != null && target.secretKey() == secretKey) {
-      target.session().cancelStatement();
-    }
+    sessions.remove(session);
   }
 
   private void acceptConnections() {
@@ -119,6 +105,7 @@ public final class PostgresServer implements AutoCloseable {
       try {
         startConnection(listener.accept());
       } catch (IOException | OutOfMemoryError failure) {
+        FatalErrors.exitIfFatal(failure);
         if (!isClosing) {
           // The process has run out of file descriptors or threads until some connection ends.
           LOGGER.warn("Cannot accept a connection", failure);
@@ -129,7 +116,7 @@ public final class PostgresServer implements AutoCloseable {
   }
 
   private void startConnection(Socket socket) throws IOException {
-    ClientConnection connection = new ClientConnection(this, services, socket);
+    PostgresConnection connection = new PostgresConnection(this, services, socket);
     if (connections.size() - MAX_EXTRA_SOCKETS >= config.maxSessions()) {
       connection.reportFatalError(createTooManyConnectionsError());
       connection.closeSocket();
@@ -149,7 +136,7 @@ public final class PostgresServer implements AutoCloseable {
     }
   }
 
-  private void runConnection(ClientConnection connection) {
+  private void runConnection(PostgresConnection connection) {
     try {
       connection.run();
     } finally {
@@ -159,7 +146,7 @@ public final class PostgresServer implements AutoCloseable {
 
   private void monitorConnections() {
     while (!isClosing || !connections.isEmpty()) {
-      for (ClientConnection connection : connections) {
+      for (PostgresConnection connection : connections) {
         connection.checkState(config);
       }
       Uninterruptibles.sleepUninterruptibly(CHECK_INTERVAL);

@@ -1,16 +1,19 @@
 package dev.skipline.server.pgwire;
 
+import dev.skipline.broker.session.ParsedStatement;
+import dev.skipline.broker.session.Session;
+import dev.skipline.broker.session.StatementDescription;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.PostgresType;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.TypeKind;
-import dev.skipline.planner.session.ParsedStatement;
-import dev.skipline.planner.session.Session;
-import dev.skipline.planner.session.StatementDescription;
+import dev.skipline.core.vector.ObjectVector;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,14 +28,22 @@ final class PreparedStatement {
     }
   }
 
-  private final @Nullable ParsedStatement parsed;
+  private final String sql;
+
+  /**
+   * Null for an empty query. Connection pools keep many statements, and a tree is many times the
+   * size of its text, so the garbage collector may drop it.
+   */
+  private @Nullable SoftReference<ParsedStatement> tree;
+
   private final int[] parameterOids;
   private final DataType[] parameterTypes;
   private @Nullable List<Column> firstColumns;
 
-  /** {@code parsed} is null for an empty query. */
-  PreparedStatement(@Nullable ParsedStatement parsed, int[] declaredOids) {
-    this.parsed = parsed;
+  /** {@code parsed} is the statement of {@code sql}, or null for an empty query. */
+  PreparedStatement(String sql, @Nullable ParsedStatement parsed, int[] declaredOids) {
+    this.sql = sql;
+    tree = parsed == null ? null : new SoftReference<>(parsed);
     parameterOids =
         Arrays.copyOf(
             declaredOids,
@@ -41,13 +52,31 @@ final class PreparedStatement {
     Arrays.setAll(parameterTypes, index -> PostgresType.toDataType(parameterOids[index]));
   }
 
-  @Nullable ParsedStatement getParsed() {
+  String getSql() {
+    return sql;
+  }
+
+  /** Returns the syntax tree, parsing the text again if needed, or null for an empty query. */
+  @Nullable ParsedStatement loadParsed(Session session) {
+    if (tree == null) {
+      return null;
+    }
+    ParsedStatement parsed = tree.get();
+    if (parsed == null) {
+      parsed = session.parseStatements(sql).getFirst();
+      tree = new SoftReference<>(parsed);
+    }
     return parsed;
   }
 
   /** Returns the size that counts against the session's limit. */
   int getSize() {
-    return 8 * parameterOids.length + (parsed == null ? 0 : parsed.text().length());
+    return 8 * parameterOids.length + sql.length();
+  }
+
+  /** Returns the heap bytes without the syntax tree. */
+  long estimateBytes() {
+    return 256L + getSize();
   }
 
   /** Complete only after {@link #inferTypes}. */
@@ -55,10 +84,11 @@ final class PreparedStatement {
     return parameterOids;
   }
 
-  /** Fixes the types of undeclared parameters and returns the result columns, if any. */
-  @Nullable List<Column> inferTypes(Session session) {
+  /** Fixes the types of undeclared parameters and describes the result. */
+  StatementDescription inferTypes(Session session) {
+    ParsedStatement parsed = loadParsed(session);
     if (parsed == null) {
-      return null;
+      return new StatementDescription(List.of(), null, List.of());
     }
     StatementDescription description = session.describeStatement(parsed, List.of(parameterTypes));
     for (int index = 0; index < description.parameterTypes().size(); index++) {
@@ -69,7 +99,7 @@ final class PreparedStatement {
       }
     }
     checkResultColumns(description.columns());
-    return description.columns();
+    return description;
   }
 
   /** Checks that {@code columns} have the names and types that the statement first had. */
@@ -107,15 +137,24 @@ final class PreparedStatement {
     List<Expression.Constant> parameters = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       byte[] bytes = body.readValue();
+      if (bytes != null && isBinary[index] && parameterTypes[index].kind() == TypeKind.UNKNOWN) {
+        inferTypes(session);
+      }
+      Expression.Constant bound =
+          bytes == null
+              ? null
+              : ParameterDecoder.decodeInfinity(parameterTypes[index], bytes, isBinary[index]);
+      if (bound != null) {
+        parameters.add(bound);
+        continue;
+      }
       Object value = null;
       if (bytes != null && isBinary[index]) {
-        if (parameterTypes[index].kind() == TypeKind.UNKNOWN) {
-          inferTypes(session);
-        }
         value = ParameterDecoder.decodeBinary(parameterTypes[index], bytes);
       } else if (bytes != null) {
         value = ParameterDecoder.decodeText(parameterTypes[index], bytes, textFormat);
       }
+      TaskMemory.chargeBytes(ObjectVector.estimateValueBytes(value));
       parameters.add(new Expression.Constant(value, parameterTypes[index]));
     }
     return parameters;

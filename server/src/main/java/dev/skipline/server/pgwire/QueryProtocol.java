@@ -2,14 +2,17 @@ package dev.skipline.server.pgwire;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.broker.session.ParsedStatement;
+import dev.skipline.broker.session.Session;
+import dev.skipline.broker.session.SessionControl;
+import dev.skipline.broker.session.StatementDescription;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.schema.Column;
-import dev.skipline.planner.session.ParsedStatement;
-import dev.skipline.planner.session.Session;
-import dev.skipline.planner.sql.SqlStatement;
+import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.task.TaskMemory;
 import dev.skipline.server.session.StatementMetrics;
+import dev.skipline.sql.SqlStatement;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -34,17 +37,26 @@ import org.jspecify.annotations.Nullable;
 final class QueryProtocol implements AutoCloseable {
   private static final int[] NO_OIDS = {};
 
+  /** A body is read in pieces, joined and decoded. */
+  private static final int MESSAGE_COPIES = 4;
+
   private final Session session;
   private final MessageReader reader;
   private final MessageWriter writer;
   private final StatementMetrics metrics;
   private final StallTracker stalls;
-  private final NamedObjects<PreparedStatement> statements = NamedObjects.forStatements();
-  private final NamedObjects<Portal> portals = NamedObjects.forPortals();
+  private final NamedObjects<PreparedStatement> statements;
+  private final NamedObjects<Portal> portals;
+  private final SessionControl control;
+  private final MemoryReservation messageMemory;
 
   private Map<String, String> reportedSettings = Map.of();
   private boolean isSkippingToSync;
   private boolean hasUncommittedLoad;
+  private boolean holdsSnapshot;
+
+  /** The text to which the position of an error in the current message refers. */
+  private String currentSql = "";
 
   /** A Describe that is answered when the next message shows whether the portal is to be run. */
   private @Nullable Portal portalToDescribe;
@@ -63,10 +75,16 @@ final class QueryProtocol implements AutoCloseable {
     this.writer = writer;
     this.metrics = metrics;
     this.stalls = stalls;
+    control = session.getControl();
+    statements = NamedObjects.forStatements(control.getMemory());
+    portals = NamedObjects.forPortals(control.getMemory());
+    messageMemory = new MemoryReservation(control.getMemory());
   }
 
   /** Handles the message whose header has been read. Returns whether ReadyForQuery is due. */
   boolean handleMessage(int type) throws IOException {
+    control.throwIfTerminated();
+    control.beginMessage();
     if (isSkippingToSync && type != 'S') {
       return false;
     }
@@ -79,6 +97,7 @@ final class QueryProtocol implements AutoCloseable {
       }
       dispatchMessage(type);
     } catch (RuntimeException | AssertionError | VirtualMachineError failure) {
+      control.throwIfTerminated();
       isSkippingToSync = !endsRequest;
       portalToDescribe = null;
       if (session.getTransactionStatus() != Session.TransactionStatus.FAILED) {
@@ -88,7 +107,11 @@ final class QueryProtocol implements AutoCloseable {
         portals.forEach(Portal::close);
       }
       session.failTransaction();
-      writer.writeError("ERROR", metrics.recordFailure(failure));
+      writer.writeError("ERROR", metrics.recordFailure(failure), currentSql);
+    } finally {
+      currentSql = "";
+      messageMemory.setBytes(0);
+      control.endMessage();
     }
     return endsRequest;
   }
@@ -102,6 +125,15 @@ final class QueryProtocol implements AutoCloseable {
         stalls.endStatement();
       }
     }
+    // The stall timeout limits how long an idle client keeps files from being deleted.
+    if (holdsSnapshot != session.holdsSnapshot()) {
+      holdsSnapshot = !holdsSnapshot;
+      if (holdsSnapshot) {
+        stalls.beginStatement();
+      } else {
+        stalls.endStatement();
+      }
+    }
     Map<String, String> settings = session.getReportedSettings();
     if (!settings.equals(reportedSettings)) {
       for (Map.Entry<String, String> setting : settings.entrySet()) {
@@ -112,6 +144,7 @@ final class QueryProtocol implements AutoCloseable {
     }
     reportedSettings = settings;
     writer.writeReadyForQuery(status);
+    session.beginIdlePeriod();
   }
 
   @Override
@@ -121,12 +154,12 @@ final class QueryProtocol implements AutoCloseable {
 
   private void dispatchMessage(int type) throws IOException {
     switch (type) {
-      case 'Q' -> handleQuery(reader.readBody());
-      case 'P' -> handleParse(reader.readBody());
-      case 'B' -> handleBind(reader.readBody());
-      case 'D' -> handleDescribe(reader.readBody());
-      case 'E' -> handleExecute(reader.readBody());
-      case 'C' -> handleClose(reader.readBody());
+      case 'Q' -> handleQuery(readBody());
+      case 'P' -> handleParse(readBody());
+      case 'B' -> handleBind(readBody());
+      case 'D' -> handleDescribe(readBody());
+      case 'E' -> handleExecute(readBody());
+      case 'C' -> handleClose(readBody());
       case 'H' -> writer.flush();
       case 'S' -> session.commitImplicitTransaction();
       // The rest of a COPY that has already failed.
@@ -138,9 +171,16 @@ final class QueryProtocol implements AutoCloseable {
     }
   }
 
+  private MessageBody readBody() throws IOException {
+    messageMemory.setBytes(
+        (long) MESSAGE_COPIES * Math.min(reader.getBodyLength(), MessageReader.MAX_MESSAGE_BYTES));
+    return reader.readBody();
+  }
+
   private void handleQuery(MessageBody body) throws IOException {
     String sql = body.readString();
     body.checkEnd();
+    currentSql = sql;
     statements.remove("");
     portals.remove("");
     List<ParsedStatement> parsed = session.parseStatements(sql);
@@ -149,9 +189,10 @@ final class QueryProtocol implements AutoCloseable {
       writer.writeEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
     }
     for (int index = 0; index < parsed.size(); index++) {
-      PreparedStatement statement = new PreparedStatement(parsed.get(index), NO_OIDS);
+      PreparedStatement statement = new PreparedStatement(sql, parsed.get(index), NO_OIDS);
       try (Portal portal =
-          new Portal(session, stalls, statement, List.of(), FormatCodes.ALL_TEXT, 0)) {
+          new Portal(
+              session, stalls, statement, parsed.get(index), List.of(), FormatCodes.ALL_TEXT, 0)) {
         if (portal.getResultColumns() != null) {
           portal.describeResult(writer, true);
         }
@@ -170,6 +211,7 @@ final class QueryProtocol implements AutoCloseable {
     int[] parameterOids = new int[body.readUnsignedShort()];
     Arrays.setAll(parameterOids, _ -> body.readInt());
     body.checkEnd();
+    currentSql = sql;
     if (name.isEmpty()) {
       // Also if parsing fails, so that a later Bind cannot run the previous statement.
       statements.remove(name);
@@ -181,15 +223,18 @@ final class QueryProtocol implements AutoCloseable {
     }
     parsed.forEach(session::checkTransactionAccepts);
     statements.put(
-        name, new PreparedStatement(parsed.isEmpty() ? null : parsed.getFirst(), parameterOids));
+        name,
+        new PreparedStatement(sql, parsed.isEmpty() ? null : parsed.getFirst(), parameterOids));
     writer.writeEmptyMessage(MessageWriter.PARSE_COMPLETE);
   }
 
   private void handleBind(MessageBody body) throws IOException {
     String portalName = body.readString();
     PreparedStatement statement = statements.get(body.readString());
-    checkTransactionAccepts(statement.getParsed());
-    List<Expression.Constant> parameters = statement.readParameters(body, session);
+    ParsedStatement parsed = statement.loadParsed(session);
+    checkTransactionAccepts(parsed);
+    List<Expression.Constant> parameters =
+        TaskMemory.callBound(control.getMemory(), () -> statement.readParameters(body, session));
     FormatCodes resultFormats = FormatCodes.read(body);
     body.checkEnd();
     portals.put(
@@ -198,6 +243,7 @@ final class QueryProtocol implements AutoCloseable {
             session,
             stalls,
             statement,
+            parsed,
             parameters,
             resultFormats,
             body.getLength() + statement.getSize()));
@@ -208,20 +254,27 @@ final class QueryProtocol implements AutoCloseable {
     boolean isPortal = readIsPortal(body);
     String name = body.readString();
     body.checkEnd();
+    StatementDescription cursor = isPortal ? session.describeCursor(name) : null;
+    if (cursor != null) {
+      writer.writeRowDescription(cursor.columns(), cursor.origins(), FormatCodes.ALL_TEXT);
+      return;
+    }
     if (isPortal) {
       portalToDescribe = portals.get(name);
       return;
     }
     PreparedStatement statement = statements.get(name);
-    List<Column> columns = statement.inferTypes(session);
+    currentSql = statement.getSql();
+    StatementDescription description = statement.inferTypes(session);
     writer.writeParameterDescription(statement.getParameterOids());
-    writer.writeRowDescription(columns, FormatCodes.ALL_TEXT);
+    writer.writeRowDescription(description.columns(), description.origins(), FormatCodes.ALL_TEXT);
   }
 
   private void answerDeferredDescribe(@Nullable Portal portalToExecute) throws IOException {
     Portal portal = portalToDescribe;
     if (portal != null) {
       portalToDescribe = null;
+      currentSql = portal.getSql();
       portal.describeResult(writer, portal.equals(portalToExecute));
     }
   }
@@ -233,6 +286,7 @@ final class QueryProtocol implements AutoCloseable {
     executingPortal = portals.find(name);
     answerDeferredDescribe(executingPortal);
     Portal portal = portals.get(name);
+    currentSql = portal.getSql();
     checkTransactionAccepts(portal.getParsed());
     if (portal.getParsed() == null) {
       writer.writeEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);

@@ -5,10 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skipline.core.auth.ScramVerifier;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.server.session.Authenticator;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -39,9 +40,12 @@ final class ScramExchange {
 
   private ScramExchange() {}
 
-  /** Returns normally only if the client proves that it knows the password. */
+  /** {@code proofChecker} runs the check of the client's proof, and throws unless it passes. */
   static void authenticate(
-      MessageReader reader, MessageWriter writer, String userName, ScramVerifier verifier)
+      MessageReader reader,
+      MessageWriter writer,
+      ScramVerifier verifier,
+      Consumer<BooleanSupplier> proofChecker)
       throws IOException {
     writer.writeAuthentication(SASL, MECHANISM + "\0\0");
     MessageBody initialResponse = awaitResponse(reader, writer);
@@ -69,10 +73,8 @@ final class ScramExchange {
     }
     String authMessage =
         clientFirst.group("bare") + "," + serverFirst + "," + clientFinal.group("signed");
-    if (!verifier.matchesProof(
-        authMessage, Base64.getDecoder().decode(clientFinal.group("proof")))) {
-      throw Authenticator.createLoginFailure(userName);
-    }
+    byte[] proof = Base64.getDecoder().decode(clientFinal.group("proof"));
+    proofChecker.accept(() -> verifier.matchesProof(authMessage, proof));
     writer.writeAuthentication(SASL_FINAL, "v=" + verifier.signMessage(authMessage));
     writer.writeAuthentication(AUTHENTICATION_OK, "");
   }

@@ -8,20 +8,31 @@ import com.google.common.hash.Hashing;
 import dev.skipline.core.auth.ScramVerifier;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.User;
-import dev.skipline.engine.memory.MemoryBudget;
 import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.Snapshot;
+import java.net.InetAddress;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up the credentials of users in the catalog. */
+/** Checks logins against the credentials in the catalog. */
 public final class Authenticator {
+  private static final Pattern TOKEN_FORMAT =
+      Pattern.compile("(((?:[\\w-]{4}){0,100}(?:[\\w-]{2}==|[\\w-]{3}=)?)\\.(\\d{1,18}))\\.(.+)");
+
   private final Database database;
+  private final LoginThrottle throttle = new LoginThrottle();
 
   /** Per user, a digest of the verifier and the password that last matched it. */
   private final Map<String, HashCode> acceptedDigests = new ConcurrentHashMap<>();
@@ -49,25 +60,66 @@ public final class Authenticator {
   }
 
   /** HTTP clients send the password with every request, so a repeat skips the key derivation. */
-  public User authenticateUser(String userName, String password) {
+  public User authenticateUser(InetAddress address, String userName, String password) {
     Account account = readAccount(userName);
     ScramVerifier verifier = account.verifier();
     HashCode digest = Hashing.sha256().hashString(verifier.format() + password, UTF_8);
-    if (digest.equals(acceptedDigests.get(userName)) || verifier.matchesPassword(password)) {
-      acceptedDigests.put(userName, digest);
-      return requireNonNull(account.user());
+    checkCredentials(
+        address,
+        userName,
+        () -> digest.equals(acceptedDigests.get(userName)) || verifier.matchesPassword(password));
+    acceptedDigests.put(userName, digest);
+    return requireNonNull(account.user());
+  }
+
+  /**
+   * Returns {@code name in base 64 URL form . expiry in epoch seconds . signature}. Every broker
+   * accepts it until it expires or the password changes.
+   */
+  public String createToken(User user, Instant expiry) {
+    String claims =
+        Base64.getUrlEncoder().encodeToString(user.name().getBytes(UTF_8))
+            + "."
+            + expiry.getEpochSecond();
+    return claims + "." + signClaims(ScramVerifier.parse(user.verifier()), claims);
+  }
+
+  /** Returns the user of a token from {@link #createToken}, or throws. */
+  public User authenticateToken(InetAddress address, String token) {
+    Matcher fields = TOKEN_FORMAT.matcher(token);
+    if (!fields.matches() || Long.parseLong(fields.group(3)) <= Instant.now().getEpochSecond()) {
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the token is malformed or has expired");
     }
-    throw createLoginFailure(userName);
+    String userName = new String(Base64.getUrlDecoder().decode(fields.group(2)), UTF_8);
+    Account account = readAccount(userName);
+    byte[] expected = signClaims(account.verifier(), fields.group(1)).getBytes(UTF_8);
+    checkCredentials(
+        address,
+        userName,
+        () ->
+            MessageDigest.isEqual(expected, fields.group(4).getBytes(UTF_8))
+                && account.user() != null);
+    return requireNonNull(account.user());
+  }
+
+  /** No SCRAM exchange signs a message with this prefix. */
+  private static String signClaims(ScramVerifier verifier, String claims) {
+    return verifier.signMessage("HTTP token " + claims);
+  }
+
+  /** Returns normally only if the client is not throttled and {@code credentialCheck} passes. */
+  public void checkCredentials(
+      InetAddress address, String userName, BooleanSupplier credentialCheck) {
+    if (!throttle.checkCredentials(address, userName, credentialCheck)) {
+      throw SqlException.of(
+          SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"", userName);
+    }
   }
 
   /** Opens a snapshot outside any statement. */
   public static Snapshot openSnapshot(Database database) {
     return database.openSnapshot(
         new QueryContext(true, true, new MemoryBudget("catalog read", 1 << 20, null)));
-  }
-
-  public static SqlException createLoginFailure(String userName) {
-    return SqlException.of(
-        SqlState.INVALID_PASSWORD, "password authentication failed for user \"%s\"", userName);
   }
 }

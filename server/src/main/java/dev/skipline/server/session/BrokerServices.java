@@ -1,6 +1,6 @@
 package dev.skipline.server.session;
 
-import dev.skipline.planner.session.SessionManager;
+import dev.skipline.broker.session.SessionManager;
 
 /** What the PostgreSQL and HTTP front ends of a broker share. */
 public record BrokerServices(

@@ -270,6 +270,29 @@ public final class BitmapKernels {
   }
 
   /**
+   * Like {@link #lookUpFlags}, in a table of bits. {@code indexes} is rounded up to whole words.
+   */
+  static void lookUpBits(
+      int[] indexes, int count, int[] table, int[] loaded, long[] bitmap, int firstWord) {
+    for (int i = 0; i < count; i++) {
+      loaded[i] = table[indexes[i] >>> 5];
+    }
+    for (int first = 0; first < count; first += Long.SIZE) {
+      long bits = 0;
+      for (int bit = 0; bit < Long.SIZE; bit += INT_LANES) {
+        bits |=
+            IntVector.fromArray(INTS, loaded, first + bit)
+                    .lanewise(VectorOperators.LSHR, IntVector.fromArray(INTS, indexes, first + bit))
+                    .and(1)
+                    .compare(VectorOperators.NE, 0)
+                    .toLong()
+                << bit;
+      }
+      bitmap[firstWord + first / Long.SIZE] = bits;
+    }
+  }
+
+  /**
    * Writes {@code table[index]} for each of {@code indexes[0..count)} as bits from {@code
    * firstWord} on. {@code flags} is temporary storage, rounded up to whole words.
    */

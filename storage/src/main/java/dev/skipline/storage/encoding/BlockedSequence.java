@@ -23,7 +23,7 @@ final class BlockedSequence extends LongSequence {
   BlockedSequence(ChecksummedFile file, ByteCursor descriptor, int length) {
     int blockCount = Math.ceilDiv(length, BLOCK_LENGTH);
     this.file = file;
-    widthSumsOffset = descriptor.readVarInt();
+    widthSumsOffset = descriptor.readOffset();
     blocksOffset = widthSumsOffset + (blockCount + 1) * Short.BYTES;
     bases = open(file, descriptor, blockCount, MAX_DEPTH);
   }

@@ -19,7 +19,28 @@ public final class ChunkDecoder {
   static final int PATTERN_TEXT_TAG = 4;
   static final int HEAP_TEXT_TAG = 5;
 
+  /**
+   * What a descriptor says about the position of its chunk's data.
+   *
+   * @param byteCount the size of the data, with the chunk's share of a dictionary
+   * @param dictionaryId equal in the chunks that share a text dictionary; negative without one
+   * @param codesOffset with such a dictionary, the start of the codes; the greatest int if they
+   *     take no bytes
+   */
+  public record Placement(int byteCount, int dictionaryId, int codesOffset) {}
+
   private ChunkDecoder() {}
+
+  public static Placement readPlacement(
+      ChecksummedFile file, int offset, int length, int rowCount) {
+    ByteCursor descriptor = new ByteCursor(file.readBytes(offset, length), 0, length);
+    int byteCount = descriptor.readVarInt() - descriptor.getRemaining();
+    if (descriptor.readByte() != DICTIONARY_TEXT_TAG) {
+      return new Placement(byteCount, -1, 0);
+    }
+    var _ = RowCodes.open(file, descriptor, rowCount, byteCount);
+    return new Placement(byteCount, descriptor.readVarInt(), descriptor.getLeastOffset());
+  }
 
   /** Opens the chunk whose descriptor is the {@code length} bytes at {@code offset}. */
   public static ColumnChunk openChunk(

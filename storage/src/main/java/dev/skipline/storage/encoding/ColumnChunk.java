@@ -23,6 +23,12 @@ public interface ColumnChunk {
   int MAX_ROWS = PAGE_ROWS * Long.SIZE;
   int NO_SHARED_DICTIONARY = -1;
 
+  /** The most text that a reader should decode at once, unless it is a single row. */
+  long MAX_READ_BYTES = 16 << 20;
+
+  /** A larger dictionary is never decoded whole, and its chunk has no dense codes. */
+  long MAX_DICTIONARY_BYTES = 32 << 20;
+
   /** Returns the page count of a chunk of {@code rowCount} rows. */
   static int countPages(int rowCount) {
     return (rowCount + PAGE_ROWS - 1) / PAGE_ROWS;
@@ -67,6 +73,32 @@ public interface ColumnChunk {
   Vector readVector(int from, int to);
 
   Vector readVector(int[] rows, int count);
+
+  /**
+   * Returns an upper bound on the text that reading any of the rows {@code from} to {@code to}
+   * decodes, apart from a dictionary of at most {@link #MAX_DICTIONARY_BYTES}.
+   */
+  default long estimateTextBytes(int from, int to) {
+    return 0;
+  }
+
+  /**
+   * Returns how many leading rows of the ascending {@code rows[from..to)}, at least one, span at
+   * most {@link #MAX_READ_BYTES} by {@code estimator}.
+   */
+  static int countReadableRows(int[] rows, int from, int to, RangeEstimator estimator) {
+    int count = to - from;
+    while (count > 1
+        && estimator.estimateTextBytes(rows[from], rows[from + count - 1] + 1) > MAX_READ_BYTES) {
+      count /= 2;
+    }
+    return count;
+  }
+
+  /** {@link #estimateTextBytes} of one or more chunks. */
+  interface RangeEstimator {
+    long estimateTextBytes(int from, int to);
+  }
 
   /**
    * Returns the number of dense codes, or 0 if the chunk has none. Dictionaries and small integer

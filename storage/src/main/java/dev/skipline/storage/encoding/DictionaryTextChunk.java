@@ -2,6 +2,7 @@ package dev.skipline.storage.encoding;
 
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.TextDomain;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.DomainSearch;
@@ -17,6 +18,8 @@ final class DictionaryTextChunk extends CodedChunk {
   /** Up to this many random accesses are faster than decoding even a tiny dictionary. */
   private static final int MIN_BULK_COUNT = 3;
 
+  private static final int MIN_CHECKED_BYTES = 1 << 20;
+
   private final int dictionaryId;
   private final TextSequence entries;
   private final int entryCount;
@@ -25,6 +28,9 @@ final class DictionaryTextChunk extends CodedChunk {
   private @Nullable TextVector decodedEntries;
 
   private long accessCount;
+
+  /** Negative until it is needed. */
+  private long dictionaryBytes = -1;
 
   DictionaryTextChunk(RowCodes codes, int dictionaryId, TextSequence entries) {
     super(codes);
@@ -36,6 +42,32 @@ final class DictionaryTextChunk extends CodedChunk {
   @Override
   public int getDictionaryId() {
     return dictionaryId;
+  }
+
+  private boolean isDictionaryLarge() {
+    if (dictionaryBytes < 0) {
+      dictionaryBytes = entries.estimateBytes(0, entryCount);
+    }
+    return dictionaryBytes > MAX_DICTIONARY_BYTES;
+  }
+
+  @Override
+  public int getCodeCount() {
+    return isDictionaryLarge() ? 0 : super.getCodeCount();
+  }
+
+  @Override
+  public long estimateTextBytes(int from, int to) {
+    if (!isDictionaryLarge()) {
+      return 0;
+    }
+    int[] rowCodes = new int[to - from];
+    readCodes(from, to, rowCodes);
+    long byteCount = 0;
+    for (int code : rowCodes) {
+      byteCount += code == entryCount ? 0 : entries.estimateBytes(code, code + 1);
+    }
+    return byteCount;
   }
 
   /** Searches the domain and the dictionary in turn, so the smaller of them bounds the cost. */
@@ -88,12 +120,17 @@ final class DictionaryTextChunk extends CodedChunk {
         : Arrays.copyOfRange(decoded.bytes(), decoded.starts()[code], decoded.ends()[code]);
   }
 
+  private TextVector decodeEntries() {
+    return ScratchArrays.callAllocating(() -> entries.readRange(0, entryCount));
+  }
+
   /** Counts {@code count} accesses, and returns all entries if they are now worth decoding. */
   private @Nullable TextVector recordAccesses(int count) {
     accessCount += count;
     if (decodedEntries == null
-        && (accessCount - MIN_BULK_COUNT) * RANDOM_ACCESS_COST > entryCount) {
-      decodedEntries = entries.readRange(0, entryCount);
+        && (accessCount - MIN_BULK_COUNT) * RANDOM_ACCESS_COST > entryCount
+        && !isDictionaryLarge()) {
+      decodedEntries = decodeEntries();
     }
     return decodedEntries;
   }
@@ -122,7 +159,10 @@ final class DictionaryTextChunk extends CodedChunk {
     return convertToVector(new int[] {(int) lowCode, (int) highCode});
   }
 
-  /** Returns the values of {@code rowCodes}, reusing that array for the ends of the strings. */
+  /**
+   * Returns the values of {@code rowCodes}, possibly reusing that array for the ends of the
+   * strings.
+   */
   private TextVector convertToVector(int[] rowCodes) {
     int count = rowCodes.length;
     int[] starts = new int[count];
@@ -134,7 +174,13 @@ final class DictionaryTextChunk extends CodedChunk {
     }
     TextVector decoded = recordAccesses(count);
     if (decoded == null) {
-      return new TextVector(count, concatenateEntries(rowCodes, starts), starts, rowCodes, nulls);
+      int[] ends = new int[count];
+      byte[] bytes = concatenateEntries(rowCodes, starts, ends);
+      if (bytes != null) {
+        return new TextVector(count, bytes, starts, ends, nulls);
+      }
+      decoded = decodeEntries();
+      decodedEntries = decoded;
     }
     if (nulls != null && decoded.size() == entryCount) {
       // An empty entry for NULL keeps the loop below free of branches.
@@ -155,10 +201,10 @@ final class DictionaryTextChunk extends CodedChunk {
   }
 
   /**
-   * Returns the entries of {@code rowCodes}, fills {@code starts}, and replaces each code by its
-   * end.
+   * Returns the entries of {@code rowCodes} and fills their {@code starts} and {@code ends}.
+   * Returns null if repeated entries make that larger than the whole dictionary.
    */
-  private byte[] concatenateEntries(int[] rowCodes, int[] starts) {
+  private byte @Nullable [] concatenateEntries(int[] rowCodes, int[] starts, int[] ends) {
     byte[] bytes = {};
     int size = 0;
     int previousCode = -1;
@@ -174,8 +220,11 @@ final class DictionaryTextChunk extends CodedChunk {
           System.arraycopy(entry, 0, bytes, size, entry.length);
         }
         size += entry.length;
+        if (size > MIN_CHECKED_BYTES && !isDictionaryLarge() && size > dictionaryBytes) {
+          return null;
+        }
       }
-      rowCodes[i] = size;
+      ends[i] = size;
       previousCode = code;
     }
     return bytes;

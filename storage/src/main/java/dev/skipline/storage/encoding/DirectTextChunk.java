@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.TextDomain;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.DomainSearch;
+import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -80,13 +83,20 @@ final class DirectTextChunk extends CodedChunk {
         rows[count++] = page * PAGE_ROWS + word * Long.SIZE + Long.numberOfTrailingZeros(rest);
       }
     }
-    TextVector text = strings.gatherStrings(rows, count);
-    for (int i = 0; i < count; i++) {
-      if (!DomainSearch.isInside(
-          domain.countBoundsUpTo(text.bytes(), text.starts()[i], text.ends()[i]))) {
-        bitmap[rows[i] / Long.SIZE] ^= 1L << rows[i];
-        selectedCount--;
+    for (int first = 0; first < count; ) {
+      Cancellation.checkCurrent();
+      int end = first + ColumnChunk.countReadableRows(rows, first, count, strings::estimateBytes);
+      TextVector text =
+          strings.gatherStrings(
+              first == 0 ? rows : Arrays.copyOfRange(rows, first, end), end - first);
+      for (int i = 0; i < text.size(); i++) {
+        if (!DomainSearch.isInside(
+            domain.countBoundsUpTo(text.bytes(), text.starts()[i], text.ends()[i]))) {
+          bitmap[rows[first + i] / Long.SIZE] ^= 1L << rows[first + i];
+          selectedCount--;
+        }
       }
+      first = end;
     }
     return selectedCount > 0;
   }
@@ -94,7 +104,8 @@ final class DirectTextChunk extends CodedChunk {
   @Override
   public long retainPossibleSuperstrings(byte[] substring, long pages, long[] bitmap) {
     if (!(strings instanceof PatternText text)) {
-      return pages;
+      return ((HeapText) strings)
+          .retainPossibleSuperstrings(substring, pages, bitmap, getRowCount());
     }
     CodeSet values = new CodeSet();
     values.addRange(codes.minCode(), codes.maxCode());
@@ -121,19 +132,24 @@ final class DirectTextChunk extends CodedChunk {
   /** Reads the {@code count} rows {@code rowsByIndex}, whose codes are {@code rowCodes}. */
   private TextVector readSkippingNulls(long[] rowCodes, int count, IntUnaryOperator rowsByIndex) {
     boolean[] nulls = requireNonNull(findNulls(rowCodes, count));
-    int[] indexes = new int[count];
+    int[] indexes = ScratchArrays.takeUninitializedInts(count);
     int[] rows = new int[BitmapKernels.listValueRows(nulls, count, indexes)];
     for (int i = 0; i < rows.length; i++) {
       rows[i] = rowsByIndex.applyAsInt(indexes[i]);
     }
     TextVector values = strings.gatherStrings(rows, rows.length);
-    int[] starts = new int[count];
-    int[] ends = new int[count];
+    int[] starts = ScratchArrays.takeInts(count);
+    int[] ends = ScratchArrays.takeInts(count);
     for (int i = 0; i < rows.length; i++) {
       starts[indexes[i]] = values.starts()[i];
       ends[indexes[i]] = values.ends()[i];
     }
     return new TextVector(count, values.bytes(), starts, ends, nulls);
+  }
+
+  @Override
+  public long estimateTextBytes(int from, int to) {
+    return strings.estimateBytes(from, to);
   }
 
   @Override

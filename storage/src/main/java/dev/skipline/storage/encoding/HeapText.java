@@ -1,9 +1,14 @@
 package dev.skipline.storage.encoding;
 
+import static dev.skipline.storage.encoding.ColumnChunk.PAGE_ROWS;
+import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
+
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.io.Corruption;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class HeapText implements TextSequence {
   /** A gather reads its whole span if it needs at least one string in this many. */
   private static final int MAX_BULK_SPARSITY = 4;
+
+  /** A page is searched in its compressed form if at least one row in this many is selected. */
+  private static final int MAX_SEARCH_SPARSITY = 12;
+
+  private static final int MAX_SEARCHED_PAGE_BYTES = 1 << 20;
 
   private final ChecksummedFile file;
   private final LongSequence endOffsets;
@@ -45,31 +55,92 @@ final class HeapText implements TextSequence {
     if (symbolTableOffset == 0) {
       return stored;
     }
-    TextVector text = decodeStrings(stored, new int[] {stored.length});
+    TextVector text = decodeStrings(stored, new int[] {stored.length}, 1);
     return Arrays.copyOf(text.bytes(), text.getLength(0));
+  }
+
+  @Override
+  public long estimateBytes(int from, int to) {
+    long storedBytes = getStart(to) - (long) getStart(from);
+    return symbolTableOffset == 0 ? storedBytes : storedBytes * Long.BYTES;
   }
 
   @Override
   public TextVector readRange(int from, int to) {
     int count = to - from;
     int start = getStart(from);
-    int[] ends = new int[count];
+    int[] ends = ScratchArrays.takeUninitializedInts(count);
     endOffsets.readInts(from, to, ends, 0);
     for (int i = 0; i < count; i++) {
       ends[i] -= start;
     }
-    return decodeStrings(
-        file.readBytes(heapOffset + start, count == 0 ? 0 : ends[count - 1]), ends);
+    return decodeStrings(readStored(start, count == 0 ? 0 : ends[count - 1]), ends, count);
+  }
+
+  private byte[] readStored(int start, int byteCount) {
+    Corruption.check(
+        byteCount >= 0 && byteCount < file.getByteCount(), "string offsets are out of range");
+    byte[] stored = ScratchArrays.takeUninitializedBytes(byteCount);
+    file.copyBytes(heapOffset + start, byteCount, stored, 0);
+    return stored;
+  }
+
+  /** See {@link ColumnChunk#retainPossibleSuperstrings}. */
+  long retainPossibleSuperstrings(byte[] substring, long pages, long[] bitmap, int rowCount) {
+    if (symbolTableOffset == 0) {
+      return pages;
+    }
+    SymbolSearch search = new SymbolSearch(getSymbolTable(), substring);
+    int[] ends = ReadBuffers.get().ints;
+    long remainingPages = pages;
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      int page = Long.numberOfTrailingZeros(rest);
+      int from = page * PAGE_ROWS;
+      int to = Math.min(rowCount, from + PAGE_ROWS);
+      int start = getStart(from);
+      int end = getStart(to);
+      if (BitmapKernels.countPageRows(bitmap, page) * MAX_SEARCH_SPARSITY < to - from
+          || end - start > MAX_SEARCHED_PAGE_BYTES) {
+        continue;
+      }
+      Corruption.check(start <= end, "string offsets descend");
+      IntList matches = search.findMatches(file, heapOffset + start, end - start);
+      if (!matches.isEmpty()) {
+        endOffsets.readInts(from, to, ends, 0);
+      }
+      long[] candidates = new long[PAGE_WORDS];
+      for (int index = 0, row = 0; index < matches.size(); index++) {
+        int offset = start + matches.getInt(index);
+        while (row < to - from - 1 && ends[row] <= offset) {
+          row++;
+        }
+        candidates[row / Long.SIZE] |= 1L << row;
+      }
+      long remainingRows = 0;
+      for (int word = 0; word < PAGE_WORDS; word++) {
+        bitmap[page * PAGE_WORDS + word] &= candidates[word];
+        remainingRows |= bitmap[page * PAGE_WORDS + word];
+      }
+      remainingPages &= remainingRows == 0 ? ~(1L << page) : -1L;
+      if (matches.size() * MAX_BULK_SPARSITY > to - from) {
+        // Strings this frequent are decoded together with all others.
+        break;
+      }
+    }
+    return remainingPages;
   }
 
   @Override
   public TextVector gatherStrings(int[] indexes, int count) {
-    if (count > 1 && count * MAX_BULK_SPARSITY > indexes[count - 1] - indexes[0]) {
-      int[] relative = new int[count];
+    if (count > 1
+        && count * MAX_BULK_SPARSITY > indexes[count - 1] - indexes[0]
+        && estimateBytes(indexes[0], indexes[count - 1] + 1) <= ColumnChunk.MAX_READ_BYTES) {
+      int[] relative = ScratchArrays.takeUninitializedInts(count);
       for (int i = 0; i < count; i++) {
         relative[i] = indexes[i] - indexes[0];
       }
-      return readRange(indexes[0], indexes[count - 1] + 1).selectRows(relative, count);
+      return (TextVector)
+          ScratchArrays.selectRows(readRange(indexes[0], indexes[count - 1] + 1), relative, count);
     }
     int[] offsets = new int[count];
     int[] ends = new int[count];
@@ -81,11 +152,11 @@ final class HeapText implements TextSequence {
     }
     Corruption.check(
         byteCount >= 0 && byteCount < file.getByteCount(), "string offsets are out of range");
-    byte[] stored = new byte[(int) byteCount];
+    byte[] stored = ScratchArrays.takeUninitializedBytes((int) byteCount);
     for (int i = 0, start = 0; i < count; start = ends[i++]) {
       file.copyBytes(heapOffset + offsets[i], ends[i] - start, stored, start);
     }
-    return decodeStrings(stored, ends);
+    return decodeStrings(stored, ends, count);
   }
 
   private int getStart(int index) {
@@ -96,24 +167,29 @@ final class HeapText implements TextSequence {
    * Returns the consecutive strings of {@code stored} that end at {@code ends}, reusing both
    * arrays.
    */
-  private TextVector decodeStrings(byte[] stored, int[] ends) {
+  private TextVector decodeStrings(byte[] stored, int[] ends, int count) {
     byte[] bytes = stored;
-    if (symbolTableOffset != 0 && stored.length > 0) {
-      if (symbolTable == null) {
-        symbolTable = SymbolTable.readTable(file, symbolTableOffset);
-      }
-      bytes = symbolTable.decompressStrings(stored, ends);
+    if (symbolTableOffset != 0 && count > 0 && ends[count - 1] > 0) {
+      bytes = getSymbolTable().decompressStrings(stored, ends, count);
     }
-    int[] starts = new int[ends.length];
-    if (ends.length > 0) {
-      System.arraycopy(ends, 0, starts, 1, ends.length - 1);
+    int[] starts = ScratchArrays.takeUninitializedInts(count);
+    if (count > 0) {
+      starts[0] = 0;
+      System.arraycopy(ends, 0, starts, 1, count - 1);
     }
     int signs = 0;
-    for (int i = 0; i < ends.length; i++) {
+    for (int i = 0; i < count; i++) {
       signs |= ends[i] | (ends[i] - starts[i]);
     }
     Corruption.check(signs >= 0, "string offsets descend");
-    return new TextVector(ends.length, bytes, starts, ends, null);
+    return new TextVector(count, bytes, starts, ends, null);
+  }
+
+  private SymbolTable getSymbolTable() {
+    if (symbolTable == null) {
+      symbolTable = SymbolTable.readTable(file, symbolTableOffset);
+    }
+    return symbolTable;
   }
 
   @Override

@@ -37,7 +37,7 @@ abstract sealed class LongSequence
     int tag = descriptor.readByte();
     if (tag <= BitPacker.MAX_UNALIGNED_WIDTH || tag == Long.SIZE) {
       long base = descriptor.readSignedVarLong();
-      return new PackedSequence(file, tag == 0 ? 0 : descriptor.readVarInt(), tag, base);
+      return new PackedSequence(file, tag == 0 ? 0 : descriptor.readOffset(), tag, base);
     }
     Corruption.check(depth < MAX_DEPTH, "sequence encodings are nested too deeply");
     return switch (tag) {

@@ -9,6 +9,9 @@ final class PackedSequence extends LongSequence {
   /** With more ranges, one table lookup per value is faster than one SIMD pass per range. */
   private static final int MAX_RANGE_PASSES = 8;
 
+  /** A bit for each code pays off if at least one value is tested for so many codes. */
+  private static final int MAX_BITMAP_CODES_PER_VALUE = 256;
+
   private final ChecksummedFile file;
   private final int dataOffset;
   private final int width;
@@ -127,6 +130,16 @@ final class PackedSequence extends LongSequence {
     }
     int firstRange = codes.findRange(base);
     boolean usesTable = codes.findRange(maximum) - firstRange > MAX_RANGE_PASSES;
+    if (usesTable
+        && width > Short.SIZE
+        && width <= UnpackKernels.MAX_INT_WIDTH
+        && base >= 0
+        && maximum < (long) MAX_BITMAP_CODES_PER_VALUE * ColumnChunk.MAX_ROWS
+        && (codes.hasBitmap((int) maximum + 1)
+            || maximum < (long) MAX_BITMAP_CODES_PER_VALUE * (to - from))) {
+      lookUpBits(codes.getBitmap((int) maximum + 1), from, to, bitmap, firstWord);
+      return;
+    }
     int batchLength = ColumnChunk.PAGE_ROWS * (usesTable ? 1 : Math.ceilDiv(Long.SIZE, width));
     for (int start = from; start < to; start += batchLength) {
       int count = Math.min(batchLength, to - start);
@@ -144,6 +157,17 @@ final class PackedSequence extends LongSequence {
         UnpackKernels.markRange(
             packed, width, low, high, bitmap, word, Math.ceilDiv(count, Long.SIZE));
       }
+    }
+  }
+
+  private void lookUpBits(int[] table, int from, int to, long[] bitmap, int firstWord) {
+    int[] values = ReadBuffers.get().ints;
+    int[] loaded = new int[ColumnChunk.PAGE_ROWS];
+    for (int start = from; start < to; start += ColumnChunk.PAGE_ROWS) {
+      int count = Math.min(ColumnChunk.PAGE_ROWS, to - start);
+      readInts(start, start + count, values, 0);
+      BitmapKernels.lookUpBits(
+          values, count, table, loaded, bitmap, firstWord + (start - from) / Long.SIZE);
     }
   }
 

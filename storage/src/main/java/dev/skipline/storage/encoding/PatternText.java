@@ -1,5 +1,8 @@
 package dev.skipline.storage.encoding;
 
+import static dev.skipline.core.vector.ScratchArrays.takeUninitializedInts;
+
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.ByteCursor;
@@ -45,6 +48,11 @@ final class PatternText implements TextSequence {
   }
 
   @Override
+  public long estimateBytes(int from, int to) {
+    return (long) (to - from) * pattern.getMaxLength();
+  }
+
+  @Override
   public TextVector readRange(int from, int to) {
     return decodeStrings(to - from, (sequence, output) -> sequence.readLongs(from, to, output, 0));
   }
@@ -63,7 +71,7 @@ final class PatternText implements TextSequence {
     }
     // Each group stores eight bytes, and the next group overwrites the excess.
     int stride = pattern.getStart(groupCount - 1) + Long.BYTES;
-    byte[] bytes = new byte[count * stride + Long.BYTES];
+    byte[] bytes = ScratchArrays.takeUninitializedBytes(count * stride + Long.BYTES);
     long[] values = ReadBuffers.get().getCodes(count);
     for (int group = 0; group < groupCount; group++) {
       if (group == 0 || pattern.getWord(group) != pattern.getWord(group - 1)) {
@@ -91,8 +99,8 @@ final class PatternText implements TextSequence {
 
   private TextVector createVector(byte[] bytes, int count, int stride) {
     int minLength = pattern.getMinLength();
-    int[] starts = new int[count];
-    int[] ends = new int[count];
+    int[] starts = takeUninitializedInts(count);
+    int[] ends = takeUninitializedInts(count);
     for (int i = 0; i < count; i++) {
       starts[i] = i * stride;
       ends[i] = i * stride + minLength;

@@ -32,7 +32,7 @@ final class PositionSet {
     this.file = file;
     this.length = length;
     memberCount = descriptor.readVarInt(length - 1);
-    ranksOffset = descriptor.readVarInt();
+    ranksOffset = descriptor.readOffset();
     membersOffset = ranksOffset + countRanks(length) * Short.BYTES;
     isBitmap = usesBitmap(memberCount, length);
   }

@@ -37,6 +37,7 @@ final class ReadBuffers {
   final boolean[] flags = new boolean[CAPACITY];
   final long[] blockBases = new long[CAPACITY / BlockedSequence.BLOCK_LENGTH];
   final byte[] blockWidthSums = new byte[blockBases.length * Short.BYTES + Long.BYTES];
+  final int[] symbolOffsets = new int[SymbolTable.BLOCK_CODES + 1];
   final long[] matches = new long[MAX_WORDS];
   final Level[] levels = new Level[LongSequence.MAX_DEPTH];
   private long[] codes = {};

@@ -10,4 +10,7 @@ sealed interface TextSequence permits HeapText, PatternText {
   TextVector gatherStrings(int[] indexes, int count);
 
   byte[] get(int index);
+
+  /** Returns an upper bound on the length of the strings {@code from} to {@code to}, in O(1). */
+  long estimateBytes(int from, int to);
 }

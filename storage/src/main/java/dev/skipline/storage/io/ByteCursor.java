@@ -8,6 +8,8 @@ public final class ByteCursor {
   private final int end;
   private int position;
 
+  private int leastOffset = Integer.MAX_VALUE;
+
   public ByteCursor(byte[] bytes, int start, int end) {
     this.bytes = bytes;
     this.position = start;
@@ -75,5 +77,17 @@ public final class ByteCursor {
   public byte[] readBytes(int length) {
     int start = skipBytes(length);
     return Arrays.copyOfRange(bytes, start, position);
+  }
+
+  /** Reads a varint that is the offset of data in a file. */
+  public int readOffset() {
+    int offset = readVarInt();
+    leastOffset = Math.min(leastOffset, offset);
+    return offset;
+  }
+
+  /** Returns the least result of {@link #readOffset} so far, or the greatest int. */
+  public int getLeastOffset() {
+    return leastOffset;
   }
 }

@@ -3,6 +3,8 @@ package dev.skipline.storage.io;
 import com.google.common.primitives.Ints;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.storage.disk.DiskPolicy;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -14,8 +16,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -35,11 +39,13 @@ import java.util.function.Supplier;
 public final class ChecksummedFile implements AutoCloseable {
   private static final int BLOCK_SHIFT = 12;
   static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
-  private static final int TRAILER_BYTES = 12;
+  static final int TRAILER_BYTES = 12;
   private static final int MAX_BLOCKS_PER_READ = 32;
 
-  /** Holds the checksums, the root and what precedes it if the file has a few megabytes. */
-  private static final int TAIL_BYTES = 32 << 10;
+  /** The checksums, the root and what precedes it usually fit in this share of a file. */
+  private static final int TAIL_DIVISOR = 640;
+
+  private static final int MIN_TAIL_BYTES = 16 << 10;
 
   // How long a block counts as cached after a check: normally, and after recent evictions.
   private static final long CACHE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -68,6 +74,12 @@ public final class ChecksummedFile implements AutoCloseable {
   private final long[] readableBlocks;
 
   private volatile long cacheCheckTime = System.nanoTime();
+  private final BlockLoader loader;
+
+  /** The bytes from here to the end of the file are needed by most reads. */
+  private volatile int metadataOffset;
+
+  private volatile IntConsumer missHandler = _ -> {};
 
   @SuppressWarnings("MustBeClosedChecker") // The arena lives until close().
   public ChecksummedFile(Path path) throws IOException {
@@ -83,21 +95,21 @@ public final class ChecksummedFile implements AutoCloseable {
           reader.getChannel(this).map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
       address = memory.address();
       mapping = memory.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN);
+      loader = new BlockLoader(this, address);
       if (!isCached(size - TRAILER_BYTES, TRAILER_BYTES)) {
-        int tailOffset = Math.max(0, size - TAIL_BYTES);
-        awaitDisk(() -> readRange(tailOffset, size - tailOffset));
+        int tailBytes = MIN_TAIL_BYTES + size / TAIL_DIVISOR;
+        tailBytes = tailBytes <= DiskPolicy.MIN_READ_COST_BYTES ? tailBytes : BLOCK_BYTES;
+        BitSet tail = new BitSet();
+        addRange(tail, Math.max(0, size - tailBytes), size);
+        loader.loadBlocks(tail);
       }
       ByteBuffer trailer = reader.readRange(this, size - TRAILER_BYTES, TRAILER_BYTES);
       contentLength = trailer.getInt(0);
       rootOffset = trailer.getInt(Integer.BYTES);
-      checkFile(
-          trailer.getInt(Long.BYTES)
-              == Corruption.computeChecksum(trailer.array(), trailer.arrayOffset(), Long.BYTES),
-          "trailer checksum mismatch");
+      metadataOffset = Math.clamp(rootOffset, 0, size);
+      checkFile(isTrailerIntact(trailer), "trailer checksum mismatch");
       blockCount = Math.ceilDiv(contentLength, BLOCK_BYTES);
-      checkFile(
-          size == contentLength + (long) blockCount * Integer.BYTES + TRAILER_BYTES,
-          "length differs from the trailer's");
+      checkFile(size == computeByteCount(contentLength), "length differs from the trailer's");
     } catch (IOException | RuntimeException failure) {
       arena.close();
       throw failure;
@@ -106,12 +118,28 @@ public final class ChecksummedFile implements AutoCloseable {
     readableBlocks = new long[verifiedBlocks.length];
   }
 
+  static boolean isTrailerIntact(ByteBuffer trailer) {
+    return trailer.getInt(Long.BYTES)
+        == Corruption.computeChecksum(trailer.array(), trailer.arrayOffset(), Long.BYTES);
+  }
+
+  /** Returns the length of a file with {@code contentLength} bytes of content. */
+  static long computeByteCount(int contentLength) {
+    return contentLength
+        + (long) Math.ceilDiv(contentLength, BLOCK_BYTES) * Integer.BYTES
+        + TRAILER_BYTES;
+  }
+
   Path getPath() {
     return path;
   }
 
   public long getByteCount() {
     return attributes.size();
+  }
+
+  int getMetadataOffset() {
+    return metadataOffset;
   }
 
   public int getRootOffset() {
@@ -130,6 +158,13 @@ public final class ChecksummedFile implements AutoCloseable {
     return (int) getLong(offset);
   }
 
+  public int[] readInts(int offset, int count) {
+    checkFile(count >= 0 && count < contentLength / Integer.BYTES, "directory exceeds the file");
+    int[] values = new int[count];
+    Arrays.setAll(values, index -> getInt(offset + index * Integer.BYTES));
+    return values;
+  }
+
   /** Copies {@code length} bytes at {@code offset} to {@code output[outputOffset..]}. */
   public void copyBytes(int offset, int length, byte[] output, int outputOffset) {
     verifyRange(offset, length);
@@ -143,20 +178,79 @@ public final class ChecksummedFile implements AutoCloseable {
     return bytes;
   }
 
-  /** Brings the part of a range that lies within the content into the page cache. */
-  public void prefetchRange(int offset, int length) {
-    int start = Math.clamp(offset, 0, contentLength);
-    int end = Math.clamp((long) offset + length, start, contentLength);
-    int firstBlock = start >>> BLOCK_SHIFT;
-    int endBlock = Math.ceilDiv(end, BLOCK_BYTES);
-    boolean hasMissingBlock = false;
-    for (int block = firstBlock; block < endBlock; block = (block | 63) + 1) {
-      long cachedBlocks = checkPageCache(block >>> 6);
-      int missingBlock = block + Long.numberOfTrailingZeros(~cachedBlocks >>> block);
-      hasMissingBlock |= missingBlock < Math.min(endBlock, (block | 63) + 1);
+  /**
+   * Describes the file's layout, so that a miss can read more than the missing block.
+   *
+   * @param missHandler receives the offset of each miss, and may prefetch ranges
+   */
+  public void setLayout(int metadataOffset, IntConsumer missHandler) {
+    this.metadataOffset = Math.clamp(metadataOffset, 0, contentLength);
+    this.missHandler = missHandler;
+  }
+
+  /**
+   * Brings ranges of the content and their checksums into the page cache, in few concurrent reads.
+   *
+   * @param bounds the start and the end of each range, ascending
+   * @param maxGapBytes two ranges with a gap of up to this size are read as one
+   */
+  public void prefetchRanges(IntList bounds, int maxGapBytes) {
+    BitSet blocks = new BitSet();
+    int previousEnd = -1;
+    for (int index = 0; index < bounds.size(); index += 2) {
+      int start = Math.clamp(bounds.getInt(index), 0, contentLength);
+      int end = Math.clamp(bounds.getInt(index + 1), start, contentLength);
+      if (start == end) {
+        continue;
+      }
+      boolean isAdjacent = previousEnd >= 0 && start - previousEnd <= maxGapBytes;
+      addRange(blocks, isAdjacent ? Math.min(start, previousEnd) : start, end);
+      previousEnd = end;
+      addMetadata(
+          blocks,
+          getChecksumOffset(start >>> BLOCK_SHIFT),
+          getChecksumOffset(Math.ceilDiv(end, BLOCK_BYTES)));
+      if (end > metadataOffset) {
+        addMetadata(blocks, Math.max(start, metadataOffset), end);
+      }
     }
-    if (hasMissingBlock && start < end) {
-      readBlocks(firstBlock, endBlock - firstBlock);
+    loader.loadBlocks(blocks);
+  }
+
+  /** Adds a range of the metadata or, if all of it costs no more than one read, all of it. */
+  private void addMetadata(BitSet blocks, int start, int end) {
+    int size = (int) attributes.size();
+    boolean isWhole =
+        size - metadataOffset <= DiskPolicy.MIN_READ_COST_BYTES && !isCached(start, 1);
+    addRange(blocks, isWhole ? metadataOffset : start, isWhole ? size : end);
+  }
+
+  private static void addRange(BitSet blocks, int start, int end) {
+    blocks.set(start >>> BLOCK_SHIFT, Math.ceilDiv(end, BLOCK_BYTES));
+  }
+
+  /** Removes blocks from the page cache. A later read of them loads and verifies them again. */
+  void evictBlocks(int firstBlock, int endBlock) {
+    long offset = (long) firstBlock << BLOCK_SHIFT;
+    long length = (long) (endBlock - firstBlock) << BLOCK_SHIFT;
+    synchronized (this) {
+      if (arena.scope().isAlive()) {
+        for (int block = firstBlock; block < Math.min(endBlock, blockCount); block++) {
+          readableBlocks[block >>> 6] &= ~(1L << block);
+          verifiedBlocks[block >>> 6] &= ~(1L << block);
+        }
+        PageCache.unmapPages(address + offset, length);
+      }
+    }
+    PageCache.evictRange(path, offset, length);
+  }
+
+  /** Waits for a block in a read call, which unlike a page fault delays no safepoint. */
+  void awaitBlock(int block) {
+    try {
+      READERS.get().readRange(this, block << BLOCK_SHIFT, 1);
+    } catch (IOException e) {
+      throw translateFailure(e);
     }
   }
 
@@ -222,13 +316,13 @@ public final class ChecksummedFile implements AutoCloseable {
     int lastBlock = (offset + length - 1) >> BLOCK_SHIFT;
     for (int block = offset >>> BLOCK_SHIFT; block <= lastBlock; block++) {
       if (!isReadable(block)) {
-        loadBlocks(block, lastBlock + 1 - block);
+        loadBlocks(block, lastBlock + 1 - block, offset);
       }
     }
   }
 
   /** Makes {@code firstBlock} readable, and some of the next blocks in its bitmap word. */
-  private void loadBlocks(int firstBlock, int requiredCount) {
+  private void loadBlocks(int firstBlock, int requiredCount, int offset) {
     int word = firstBlock >>> 6;
     long cachedBlocks = checkPageCache(word);
     long laterBlocks = (verifiedBlocks[word] & cachedBlocks) >>> firstBlock;
@@ -241,6 +335,10 @@ public final class ChecksummedFile implements AutoCloseable {
         && isReadable(firstBlock - runLength - 1)) {
       runLength++;
     }
+    if ((cachedBlocks >>> firstBlock & 1) == 0) {
+      missHandler.accept(Math.max(offset, firstBlock << BLOCK_SHIFT));
+      cachedBlocks = widenRepeatedMiss(firstBlock, requiredCount);
+    }
     int count =
         Ints.min(
             Math.clamp(requiredCount, runLength, MAX_BLOCKS_PER_READ),
@@ -251,20 +349,37 @@ public final class ChecksummedFile implements AutoCloseable {
     long blocks = (-1L >>> -count) << firstBlock;
     if ((blocks & ~cachedBlocks) != 0
         || !isCached(getChecksumOffset(firstBlock), count * Integer.BYTES)) {
-      readBlocks(firstBlock, count);
+      prefetchRanges(IntList.of(firstBlock << BLOCK_SHIFT, (firstBlock + count) << BLOCK_SHIFT), 0);
     }
     byte[] bytes = READERS.get().getBuffer(BLOCK_BYTES).array();
     for (int block = firstBlock; block < firstBlock + count; block++) {
-      int offset = block << BLOCK_SHIFT;
-      int length = Math.min(BLOCK_BYTES, contentLength - offset);
-      mapping.get(offset, bytes, 0, length);
+      int start = block << BLOCK_SHIFT;
+      int length = Math.min(BLOCK_BYTES, contentLength - start);
+      mapping.get(start, bytes, 0, length);
       if (Corruption.computeChecksum(bytes, 0, length)
           != mapping.getInt(getChecksumOffset(block))) {
-        throw createError("checksum mismatch at offset " + offset);
+        throw createError("checksum mismatch at offset " + start);
       }
     }
     verifiedBlocks[word] |= blocks;
     readableBlocks[word] |= blocks;
+  }
+
+  /**
+   * A region of which two separate ranges are cached is in use, and would otherwise fill block by
+   * block. So a small miss there reads as much as one read's cost covers. Returns the region's
+   * cached blocks.
+   */
+  private long widenRepeatedMiss(int block, int requiredCount) {
+    long cached = checkPageCache(block >>> 6);
+    int start = (block << BLOCK_SHIFT) & -DiskPolicy.MIN_READ_COST_BYTES;
+    if ((cached >>> block & 1) != 0
+        || requiredCount * BLOCK_BYTES >= DiskPolicy.MIN_READ_COST_BYTES
+        || Long.bitCount(cached & ~(cached << 1)) < 2) {
+      return cached;
+    }
+    prefetchRanges(IntList.of(start, start + DiskPolicy.MIN_READ_COST_BYTES), 0);
+    return checkPageCache(block >>> 6);
   }
 
   /** Returns the cached blocks of a bitmap word. The others will be verified again. */
@@ -292,52 +407,6 @@ public final class ChecksummedFile implements AutoCloseable {
 
   private int getChecksumOffset(int block) {
     return contentLength + block * Integer.BYTES;
-  }
-
-  /** Reads blocks and their checksums into the page cache concurrently. */
-  private void readBlocks(int firstBlock, int count) {
-    int offset = firstBlock << BLOCK_SHIFT;
-    int length = Math.min(count << BLOCK_SHIFT, contentLength - offset);
-    awaitDisk(() -> {
-      PageCache.requestRange(address + getChecksumOffset(firstBlock), count * Integer.BYTES);
-      readRange(offset, length);
-      awaitRange(getChecksumOffset(firstBlock), count * Integer.BYTES);
-    });
-  }
-
-  private void readRange(int offset, int length) {
-    PageCache.requestRange(address + offset, length);
-    awaitRange(offset, length);
-  }
-
-  /** Waits for the blocks of a requested range, the last one first because it arrives last. */
-  private void awaitRange(int offset, int length) {
-    int firstBlock = offset >>> BLOCK_SHIFT;
-    for (int endBlock = Math.ceilDiv(offset + length, BLOCK_BYTES); endBlock > firstBlock; ) {
-      int count = Math.min(Long.SIZE, endBlock - firstBlock);
-      endBlock -= count;
-      long missing =
-          ~PageCache.findCachedBlocks(address + ((long) endBlock << BLOCK_SHIFT), count)
-              & (-1L >>> -count);
-      if (missing != 0) {
-        endBlock += Long.SIZE - 1 - Long.numberOfLeadingZeros(missing);
-        try {
-          READERS.get().readRange(this, endBlock << BLOCK_SHIFT, 1);
-        } catch (IOException e) {
-          throw translateFailure(e);
-        }
-      }
-    }
-  }
-
-  private static void awaitDisk(Runnable read) {
-    DiskWaitListener listener = DiskWaitListener.getCurrent();
-    listener.beginWait();
-    try {
-      read.run();
-    } finally {
-      listener.endWait();
-    }
   }
 
   private SqlException translateFailure(IOException failure) {

@@ -11,24 +11,36 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
 
 /**
  * Queries and fills the page cache behind a file mapping. The JDK's wrappers of these calls do not
  * suffice: {@link MemorySegment#isLoaded} has one answer for a whole range, and {@link
  * MemorySegment#load} waits for the disk in page faults.
  *
- * <p>Neither call accesses the memory, so an address that was just unmapped is harmless.
+ * <p>No call accesses the memory, so an address that was just unmapped is harmless, except in
+ * {@link #unmapPages}.
  */
 final class PageCache {
   private static final int MADV_WILLNEED = 3;
+  private static final int MADV_DONTNEED = 4;
+  private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
+  private static final int O_RDONLY_CLOEXEC = 0x80000;
 
-  /** Linux shortens a request to the device's read-ahead or request size, 128 KiB by default. */
-  private static final int MAX_REQUEST_BYTES = 128 << 10;
+  /** Linux shortens a request to the device's read-ahead or request size, at least this much. */
+  private static final int MIN_REQUEST_BYTES = 128 << 10;
 
   private static final MethodHandle MADVISE =
       linkFunction("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle MINCORE =
       linkFunction("mincore", JAVA_LONG, JAVA_LONG, ADDRESS);
+  private static final MethodHandle OPEN = linkFunction("open", ADDRESS, JAVA_INT);
+  private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT);
+  private static final MethodHandle FADVISE =
+      linkFunction("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle SYNC_FILE_RANGE =
+      linkFunction("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final int PAGE_BYTES = getPageBytes();
   private static final ThreadLocal<MemorySegment> PAGE_FLAGS =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(Long.SIZE));
@@ -59,11 +71,50 @@ final class PageCache {
   static void requestRange(long address, int length) {
     long end = address + length;
     try {
-      for (long start = address & -PAGE_BYTES; start < end; start += MAX_REQUEST_BYTES) {
-        var _ =
-            (int)
-                MADVISE.invokeExact(start, Math.min(MAX_REQUEST_BYTES, end - start), MADV_WILLNEED);
+      // The first call usually reads the whole range, and the others then find nothing to do.
+      for (long start = address & -PAGE_BYTES; start < end; start += MIN_REQUEST_BYTES) {
+        var _ = (int) MADVISE.invokeExact(start, end - start, MADV_WILLNEED);
       }
+    } catch (Throwable failure) {
+      throw translateFailure(failure);
+    }
+  }
+
+  /** Drops the page table entries of a range, which must belong to a live mapping of a file. */
+  static void unmapPages(long address, long length) {
+    long start = address & -PAGE_BYTES;
+    try {
+      var _ = (int) MADVISE.invokeExact(start, address + length - start, MADV_DONTNEED);
+    } catch (Throwable failure) {
+      throw translateFailure(failure);
+    }
+  }
+
+  /** Evicts the pages of a range that no process has mapped. A failure is ignored. */
+  static void evictRange(Path path, long offset, long length) {
+    var _ = callOnRange(FADVISE, path, offset, length, POSIX_FADV_DONTNEED);
+  }
+
+  /**
+   * Writes the dirty pages of a range to the device, which does not make them durable. Returns
+   * false if that fails; a later fsync may then not report the error again.
+   */
+  static boolean writeRange(Path path, long offset, long length) {
+    return callOnRange(SYNC_FILE_RANGE, path, offset, length, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+  }
+
+  /** Returns false if the function fails, and true if it succeeds or the file cannot be opened. */
+  private static boolean callOnRange(
+      MethodHandle function, Path path, long offset, long length, int flags) {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor =
+          (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY_CLOEXEC);
+      if (descriptor < 0) {
+        return true;
+      }
+      int status = (int) function.invokeExact(descriptor, offset, length, flags);
+      var _ = (int) CLOSE.invokeExact(descriptor);
+      return status == 0;
     } catch (Throwable failure) {
       throw translateFailure(failure);
     }

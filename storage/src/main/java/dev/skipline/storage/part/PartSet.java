@@ -60,6 +60,24 @@ public final class PartSet {
     return partsByDay;
   }
 
+  /** Returns the days whose parts are within one UTC day, so that their times ascend with them. */
+  public NavigableMap<Integer, List<Part>> getCalendarDays() {
+    return partsByDay.tailMap(Part.LAST_STRAY_DAY, false);
+  }
+
+  /** Returns the {@linkplain Part#isStrayDay stray days}. */
+  public NavigableMap<Integer, List<Part>> getStrayDays() {
+    return partsByDay.subMap(Part.STRAY_DAY, true, Part.LAST_STRAY_DAY, true);
+  }
+
+  public List<Part> getDayParts(int day) {
+    return partsByDay.getOrDefault(day, List.of());
+  }
+
+  public long countDayRows(int day) {
+    return getDayParts(day).stream().mapToLong(Part::rowCount).sum();
+  }
+
   public Stream<Part> streamParts() {
     return partsByDay.values().stream().flatMap(List::stream);
   }

@@ -1,5 +1,6 @@
 package dev.skipline.storage.part;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 
 /**
@@ -8,4 +9,13 @@ import java.util.List;
  * @param checksum CRC32C of the whole file
  * @param replicas storage node IDs
  */
-public record StoredFile(FileId id, long byteCount, int checksum, List<Integer> replicas) {}
+public record StoredFile(FileId id, long byteCount, int checksum, List<Integer> replicas) {
+  /** Returns the index of the replica that readers prefer, so that only one caches the file. */
+  public int getHomeIndex() {
+    return Math.floorMod(HashCommon.mix(id.hashCode()), Math.max(1, replicas.size()));
+  }
+
+  public StoredFile withReplicas(List<Integer> nodeIds) {
+    return new StoredFile(id, byteCount, checksum, List.copyOf(nodeIds));
+  }
+}

@@ -2,18 +2,20 @@ package dev.skipline.storage.segment;
 
 import com.google.common.primitives.Ints;
 import dev.skipline.core.type.DataType;
+import dev.skipline.storage.disk.DiskPolicy;
 import dev.skipline.storage.encoding.ChunkDecoder;
 import dev.skipline.storage.encoding.ColumnChunk;
-import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.ChecksummedFile;
-import dev.skipline.storage.io.Corruption;
 import dev.skipline.storage.synopsis.Synopses;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.Supplier;
+import java.util.List;
 
 /**
  * A segment in a {@link ChecksummedFile} whose root is the directory.
@@ -26,60 +28,37 @@ import java.util.function.Supplier;
  *              filter offset of each column or 0, offset of each descriptor and of their end (u32 each)
  * </pre>
  */
-final class MappedSegment implements Segment {
+final class MappedSegment extends FileSegment {
   static final int MAGIC = 0x47534B53;
   static final int FORMAT_VERSION = 2;
 
-  private final ChecksummedFile file;
-  private final int[] chunkRowCounts;
-  private final int[] columnIds;
   private final int filterOffsetsStart;
   private final int descriptorOffsetsStart;
+  private final int descriptorsStart;
 
   /** Only cold reads need these, and they take kilobytes. */
-  private volatile SoftReference<int[][]> chunkOffsets = new SoftReference<>(null);
+  private volatile SoftReference<List<ColumnExtents>> cachedExtents = new SoftReference<>(null);
 
   private MappedSegment(ChecksummedFile file) {
-    this.file = file;
-    int offset = file.getRootOffset();
-    int[] header = readInts(offset, 4);
-    Corruption.check(header[0] == MAGIC, "file is not a segment");
-    Corruption.checkVersion("segment", header[1], FORMAT_VERSION);
-    offset += header.length * Integer.BYTES;
-    chunkRowCounts = readInts(offset, header[2]);
-    for (int rowCount : chunkRowCounts) {
-      Corruption.check(
-          rowCount > 0 && rowCount <= ColumnChunk.MAX_ROWS, "chunk row count is out of range");
-    }
-    offset += chunkRowCounts.length * Integer.BYTES;
-    columnIds = readInts(offset, header[3]);
-    filterOffsetsStart = offset + columnIds.length * Integer.BYTES;
+    super(file, MAGIC, FORMAT_VERSION);
+    filterOffsetsStart = getLayoutOffset();
     descriptorOffsetsStart = filterOffsetsStart + columnIds.length * Integer.BYTES;
+    descriptorsStart = file.getInt(descriptorOffsetsStart);
+    file.setLayout(descriptorsStart, this::widenRead);
   }
 
+  /** Opens a segment of either layout. */
   static Segment openFile(Path path) throws IOException {
     ChecksummedFile file = new ChecksummedFile(path);
     try {
-      return file.readGuarded(() -> new MappedSegment(file));
+      return file.readGuarded(() ->
+          file.getInt(file.getRootOffset()) == ChunkMajorSegment.MAGIC
+              ? new ChunkMajorSegment(file)
+              : new MappedSegment(file));
     } catch (RuntimeException e) {
       file.close();
       throw e;
     }
-  }
-
-  @Override
-  public int getChunkCount() {
-    return chunkRowCounts.length;
-  }
-
-  @Override
-  public int getRowCount(int chunk) {
-    return chunkRowCounts[chunk];
-  }
-
-  @Override
-  public long getByteCount() {
-    return file.getByteCount();
   }
 
   @Override
@@ -111,62 +90,86 @@ final class MappedSegment implements Segment {
   }
 
   @Override
-  public void prefetchColumn(int columnId, BitSet chunks) {
-    int column = findColumn(columnId);
-    if (column < 0) {
-      return;
-    }
-    int[] offsets = getChunkOffsets()[column];
-    for (int first = chunks.nextSetBit(0); first >= 0; ) {
-      int end = chunks.nextClearBit(first);
-      file.prefetchRange(offsets[first], offsets[end] - offsets[first]);
-      first = chunks.nextSetBit(end);
-    }
+  public void prefetchColumns(ReadPlan plan) {
+    prefetchColumns(findColumns(plan), plan);
   }
 
   /**
-   * Returns, per column, the approximate offset of each chunk's data and of their end. The file
-   * records only sizes, so they are summed backward from the next known offset.
+   * Turns a miss into reads of whole column chunks, if the thread's {@link ReadPlan} needs them.
    */
-  private int[][] getChunkOffsets() {
-    int[][] offsets = chunkOffsets.get();
-    if (offsets != null) {
-      return offsets;
+  private void widenRead(int offset) {
+    if (!ReadPlan.CURRENT.isBound()) {
+      return;
     }
-    offsets = new int[columnIds.length][getChunkCount() + 1];
-    int position = file.getInt(descriptorOffsetsStart);
-    file.prefetchRange(
-        position,
-        descriptorOffsetsStart - position + getChunkCount() * columnIds.length * Integer.BYTES);
-    for (int column = columnIds.length - 1; column >= 0; column--) {
-      int filterOffset = file.getInt(filterOffsetsStart + column * Integer.BYTES);
-      position = filterOffset == 0 ? position : filterOffset;
-      offsets[column][getChunkCount()] = position;
-      for (int chunk = getChunkCount() - 1; chunk >= 0; chunk--) {
-        position -= getDataLength(chunk, column);
-        offsets[column][chunk] = position;
+    ReadPlan plan = ReadPlan.CURRENT.get().get();
+    if (plan == null) {
+      if (offset < descriptorsStart) {
+        // Keys are spread evenly over a membership filter, so later probes need its other blocks.
+        int start = offset & -DiskPolicy.PROBE_BYTES;
+        file.prefetchRanges(IntList.of(start, start + DiskPolicy.PROBE_BYTES), 0);
+      }
+      return;
+    }
+    if (offset >= descriptorsStart) {
+      prefetchDescriptors();
+      return;
+    }
+    List<ColumnExtents> extents = getExtents();
+    for (int column = 0; column < extents.size(); column++) {
+      if (offset < extents.get(column).ends()[getChunkCount() - 1]) {
+        if (extents.get(column).isInRange(offset, plan.chunks(), plan.getMaxChunkBytes())) {
+          BitSet columns = findColumns(plan);
+          columns.set(column);
+          prefetchColumns(columns, plan);
+        }
+        return;
       }
     }
-    chunkOffsets = new SoftReference<>(offsets);
-    return offsets;
   }
 
-  /** A descriptor begins with the size of the chunk's data and of the rest of the descriptor. */
-  private int getDataLength(int chunk, int column) {
-    long offsets = getDescriptorOffsets(chunk, column);
-    byte[] bytes = file.readBytes((int) offsets, (int) (offsets >>> Integer.SIZE) - (int) offsets);
-    ByteCursor descriptor = new ByteCursor(bytes, 0, bytes.length);
-    return descriptor.readVarInt() - descriptor.getRemaining();
+  private void prefetchDescriptors() {
+    int end = descriptorOffsetsStart + (getChunkCount() * columnIds.length + 1) * Integer.BYTES;
+    file.prefetchRanges(IntList.of(descriptorsStart, end), 0);
   }
 
-  @Override
-  public <T> T readGuarded(Supplier<T> reader) {
-    return file.readGuarded(reader);
+  private BitSet findColumns(ReadPlan plan) {
+    BitSet columns = new BitSet();
+    Arrays.stream(plan.columnIds()).map(this::findColumn).filter(i -> i >= 0).forEach(columns::set);
+    return columns;
   }
 
-  @Override
-  public void close() {
-    file.close();
+  private void prefetchColumns(BitSet columns, ReadPlan plan) {
+    List<ColumnExtents> extents = getExtents();
+    IntList bounds = new IntArrayList();
+    columns.stream()
+        .forEach(column ->
+            extents.get(column).addRanges(plan.chunks(), plan.getMaxChunkBytes(), bounds));
+    file.prefetchRanges(bounds, plan.getMaxGapBytes());
+  }
+
+  /** The file records only sizes, so they are summed backward from the next known offset. */
+  private List<ColumnExtents> getExtents() {
+    List<ColumnExtents> extents = cachedExtents.get();
+    if (extents != null) {
+      return extents;
+    }
+    prefetchDescriptors();
+    ColumnExtents[] columns = new ColumnExtents[columnIds.length];
+    int position = descriptorsStart;
+    for (int column = columnIds.length - 1; column >= 0; column--) {
+      int filterOffset = file.getInt(filterOffsetsStart + column * Integer.BYTES);
+      List<ChunkDecoder.Placement> chunks = new ArrayList<>();
+      for (int chunk = 0; chunk < getChunkCount(); chunk++) {
+        long offsets = getDescriptorOffsets(chunk, column);
+        int length = (int) (offsets >>> Integer.SIZE) - (int) offsets;
+        chunks.add(ChunkDecoder.readPlacement(file, (int) offsets, length, chunkRowCounts[chunk]));
+      }
+      columns[column] = ColumnExtents.create(chunks, filterOffset == 0 ? position : filterOffset);
+      position = columns[column].dictionaryStarts()[0];
+    }
+    extents = List.of(columns);
+    cachedExtents = new SoftReference<>(extents);
+    return extents;
   }
 
   private int findColumn(int columnId) {
@@ -176,13 +179,5 @@ final class MappedSegment implements Segment {
       return expected;
     }
     return Ints.indexOf(columnIds, columnId);
-  }
-
-  private int[] readInts(int offset, int count) {
-    Corruption.check(
-        count >= 0 && count < file.getByteCount() / Integer.BYTES, "directory exceeds the file");
-    int[] values = new int[count];
-    Arrays.setAll(values, i -> file.getInt(offset + i * Integer.BYTES));
-    return values;
   }
 }

@@ -9,7 +9,6 @@ import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.synopsis.Synopses;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,21 +24,53 @@ record MembershipFilter(ChecksummedFile file, int offset, int chunk, int rowCoun
   /** With more keys, probing takes as long as scanning the chunk. */
   private static final int MAX_KEYS = 1024;
 
+  /** Probing ends once this many keys predict this many hits in each page. */
+  private static final int MIN_PROJECTED_KEYS = 16;
+
+  private static final int SATURATING_HITS_PER_PAGE = 3;
+
   static int getSlotWidth(int rowCount) {
     return BitPacker.getWidth(ColumnChunk.getAllPages(rowCount));
   }
 
   @Override
   public long findPossibleMatches(Domain domain, int first, long candidates) {
+    return findCandidatePages(selectSegmentKeys(domain), candidates << first) >>> first;
+  }
+
+  /**
+   * Returns the keys of {@code domain} that filter 0 passes, which are the same for every chunk, or
+   * null if the filters cannot test the domain.
+   */
+  long @Nullable [] selectSegmentKeys(Domain domain) {
     LongArrayList keys = domain.includesNull() ? null : listKeys(domain);
-    if (keys == null || getLength(chunk + 1) == 0) {
+    if (keys == null) {
+      return null;
+    }
+    int start = getStart(0);
+    int wordCount = getLength(0);
+    keys.removeIf((long key) -> !mayBeInSegment(key, start, wordCount));
+    return keys.toLongArray();
+  }
+
+  /** Returns the pages among {@code candidates} that may hold one of {@link #selectSegmentKeys}. */
+  long findCandidatePages(long @Nullable [] keys, long candidates) {
+    int slotCount = getLength(chunk + 1);
+    if (keys == null || slotCount == 0) {
       return candidates;
     }
+    int start = getStart(chunk + 1);
     long pages = 0;
-    for (int i = 0; i < keys.size(); i++) {
-      pages |= mayBeInSegment(keys.getLong(i)) ? findPages(keys.getLong(i)) : 0;
+    for (int index = 0; index < keys.length; index++) {
+      pages |= findPages(keys[index], start, slotCount) & candidates;
+      // At this rate the remaining keys would leave no page out.
+      if (index >= MIN_PROJECTED_KEYS
+          && (long) Long.bitCount(pages) * keys.length
+              > (long) SATURATING_HITS_PER_PAGE * index * Long.bitCount(candidates)) {
+        return candidates;
+      }
     }
-    return candidates & (pages >>> first);
+    return pages;
   }
 
   @Override
@@ -57,20 +88,18 @@ record MembershipFilter(ChecksummedFile file, int offset, int chunk, int rowCoun
     return null;
   }
 
-  private boolean mayBeInSegment(long key) {
+  private boolean mayBeInSegment(long key, int start, int wordCount) {
     long hash = MembershipHash.hashKey(key, 0);
-    long word =
-        file.getLong(getStart(0) + MembershipHash.getWordIndex(hash, getLength(0)) * Long.BYTES);
+    long word = file.getLong(start + MembershipHash.getWordIndex(hash, wordCount) * Long.BYTES);
     return (MembershipHash.getBits(hash) & ~word) == 0;
   }
 
-  private long findPages(long key) {
+  private long findPages(long key, int start, int slotCount) {
     long hash = MembershipHash.hashKey(key, chunk + 1);
-    int start = getStart(chunk + 1);
-    int slotCount = getLength(chunk + 1);
+    int slotWidth = getSlotWidth(rowCount);
     long pages = ColumnChunk.getAllPages(rowCount);
     for (int probe = 0; probe < MembershipHash.PAGE_PROBE_COUNT; probe++) {
-      int bit = MembershipHash.getSlot(hash, probe, slotCount) * getSlotWidth(rowCount);
+      int bit = MembershipHash.getSlot(hash, probe, slotCount) * slotWidth;
       pages &= file.getLong(start + (bit >>> 3)) >>> (bit & 7);
     }
     return pages;
@@ -88,7 +117,7 @@ record MembershipFilter(ChecksummedFile file, int offset, int chunk, int rowCoun
   private static @Nullable LongArrayList listKeys(Domain domain) {
     return switch (domain) {
       case LongDomain numbers -> listIntegerKeys(numbers.bounds());
-      case TextDomain text -> listTextKeys(text.bounds());
+      case TextDomain text -> listTextKeys(text);
     };
   }
 
@@ -109,17 +138,15 @@ record MembershipFilter(ChecksummedFile file, int offset, int chunk, int rowCoun
     return keys;
   }
 
-  private static @Nullable LongArrayList listTextKeys(byte[][] bounds) {
+  private static @Nullable LongArrayList listTextKeys(TextDomain domain) {
+    byte[][] bounds = domain.bounds();
     if (bounds.length > 2 * MAX_KEYS || bounds.length % 2 != 0) {
       return null;
     }
     LongArrayList keys = new LongArrayList(bounds.length / 2);
     for (int i = 0; i < bounds.length; i += 2) {
       byte[] low = bounds[i];
-      byte[] high = bounds[i + 1];
-      if (high.length != low.length + 1
-          || high[low.length] != 0
-          || Arrays.mismatch(low, high) != low.length) {
+      if (!domain.isSingleValue(i / 2)) {
         return null;
       }
       keys.add(MembershipHash.getTextKey(low, 0, low.length));

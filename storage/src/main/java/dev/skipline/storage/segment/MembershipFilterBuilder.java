@@ -1,6 +1,7 @@
 package dev.skipline.storage.segment;
 
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
@@ -52,7 +53,7 @@ final class MembershipFilterBuilder {
   private boolean isText;
 
   static boolean supportsType(DataType type) {
-    return type.kind() == TypeKind.TEXT
+    return type.getRepresentation() == Representation.TEXT
         || type.kind() == TypeKind.BIGINT
         || type.kind() == TypeKind.INTEGER;
   }

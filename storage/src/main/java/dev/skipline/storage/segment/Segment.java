@@ -6,7 +6,6 @@ import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.synopsis.Synopses;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.BitSet;
 import java.util.function.Supplier;
 
 /** An open, immutable segment file. Thread-safe. Read it inside {@link #readGuarded}. */
@@ -37,10 +36,10 @@ public interface Segment extends AutoCloseable {
   Synopses getMembershipFilter(int chunk, int columnId);
 
   /**
-   * Brings a column of some chunks into the page cache with large, concurrent reads, and waits for
-   * them. A dictionary that they share with earlier chunks may be left out.
+   * Brings those column chunks of {@code plan} into the page cache that are cheaper to read whole
+   * than page by page, and waits for them.
    */
-  void prefetchColumn(int columnId, BitSet chunks);
+  void prefetchColumns(ReadPlan plan);
 
   /**
    * Runs {@code reader}, then checks with one {@code stat} call that the file is unchanged.

@@ -2,6 +2,7 @@ package dev.skipline.storage.synopsis;
 
 import dev.skipline.core.filter.Filter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,30 +25,41 @@ public final class Pruner {
   /** The units, as a mask, in which a filter reduces to {@code residual}, which is never NONE. */
   private record Outcome(long units, Filter residual) {}
 
+  /** Returns the {@code candidates} in which {@code leaf} may match. */
+  public interface LeafTest {
+    long findPossibleMatches(Filter.InDomain leaf, long candidates);
+  }
+
   private Pruner() {}
 
   /** Returns the {@code candidates} (bit {@code i} is unit {@code first + i}) that may match. */
   public static long findPossibleMatches(
       Filter filter, IntFunction<Synopses> columns, int first, long candidates) {
+    return findPossibleMatches(
+        filter,
+        (leaf, units) ->
+            columns.apply(leaf.column().column()).findPossibleMatches(leaf.domain(), first, units),
+        candidates);
+  }
+
+  /** Does the same with any test of the filter's leaves. */
+  public static long findPossibleMatches(Filter filter, LeafTest test, long candidates) {
     if (candidates == 0) {
       return 0;
     }
     return switch (filter) {
-      case Filter.InDomain leaf ->
-          columns
-              .apply(leaf.column().column())
-              .findPossibleMatches(leaf.domain(), first, candidates);
+      case Filter.InDomain leaf -> test.findPossibleMatches(leaf, candidates);
       case Filter.And and -> {
         long possible = candidates;
         for (Filter operand : and.operands()) {
-          possible = findPossibleMatches(operand, columns, first, possible);
+          possible = findPossibleMatches(operand, test, possible);
         }
         yield possible;
       }
       case Filter.Or or -> {
         long possible = 0;
         for (Filter operand : or.operands()) {
-          possible |= findPossibleMatches(operand, columns, first, candidates & ~possible);
+          possible |= findPossibleMatches(operand, test, candidates & ~possible);
         }
         yield possible;
       }
@@ -71,6 +83,23 @@ public final class Pruner {
     for (int first = from; first < to; first += Long.SIZE) {
       long candidates = -1L >>> -Math.min(Long.SIZE, to - first);
       for (Outcome outcome : evaluateFilter(filter, columns, first, candidates)) {
+        addToGroup(groups, outcome, first - from);
+      }
+    }
+    return groups;
+  }
+
+  /** Does the same for only the {@code candidates}, which ascend and are not relative. */
+  public static List<Group> pruneCandidates(
+      Filter filter, IntFunction<Synopses> columns, int from, IntList candidates) {
+    List<Group> groups = new ArrayList<>(2);
+    for (int index = 0; index < candidates.size(); ) {
+      int first = candidates.getInt(index);
+      long mask = 0;
+      while (index < candidates.size() && candidates.getInt(index) - first < Long.SIZE) {
+        mask |= 1L << (candidates.getInt(index++) - first);
+      }
+      for (Outcome outcome : evaluateFilter(filter, columns, first, mask)) {
         addToGroup(groups, outcome, first - from);
       }
     }

@@ -133,7 +133,7 @@ public record Synopsis(Kind kind, List<byte[]> values, long nullCount) {
   }
 
   /** Returns {@code sortKey} in big-endian order with its sign bit flipped. */
-  private static byte[] encodeKey(long sortKey) {
+  static byte[] encodeKey(long sortKey) {
     byte[] bytes = new byte[Long.BYTES];
     LittleEndian.putLong(bytes, 0, Long.reverseBytes(sortKey ^ Long.MIN_VALUE));
     return bytes;

@@ -1,5 +1,7 @@
 package dev.skipline.storage.synopsis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.filter.TextDomain;
@@ -12,7 +14,10 @@ import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.Corruption;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +109,14 @@ public final class SynopsisTable implements Synopses {
     return nullCounts.get(unit);
   }
 
+  /**
+   * Returns the distinct values of {@code unit} but NULL, or {@link Integer#MAX_VALUE} if unknown.
+   */
+  public int countValues(int unit) {
+    int set = states.getInt(unit) - FIRST_SET;
+    return set < 0 ? Integer.MAX_VALUE : setOffsets.getInt(set + 1) - setOffsets.getInt(set);
+  }
+
   @Override
   public @Nullable Vector getExtremes(int unit) {
     int state = states.getInt(unit);
@@ -130,6 +143,89 @@ public final class SynopsisTable implements Synopses {
       }
       default -> new LongVector(2, new long[] {minKey, maxKey}, nulls);
     };
+  }
+
+  /**
+   * Returns every distinct value of {@code unit}, boxed and with NULL if it occurs; null if they
+   * are unknown or floating-point.
+   */
+  public @Nullable List<@Nullable Object> findValueSet(int unit) {
+    int state = states.getInt(unit);
+    if (state == BOUNDS || state == EXTREMES || representation == Representation.DOUBLE) {
+      return null;
+    }
+    List<@Nullable Object> values = new ArrayList<>();
+    if (state >= FIRST_SET) {
+      int set = state - FIRST_SET;
+      for (int i = setOffsets.getInt(set), end = setOffsets.getInt(set + 1); i < end; i++) {
+        long key = setKeys.get(i);
+        values.add(representation == Representation.TEXT ? decodeString(key) : (Object) key);
+      }
+    }
+    if (nullCounts.get(unit) > 0) {
+      values.add(null);
+    }
+    return values;
+  }
+
+  /** Returns the synopsis of {@code unit} in the form from which a table is written. */
+  public Synopsis readSynopsis(int unit) {
+    int state = states.getInt(unit);
+    long nullCount = nullCounts.get(unit);
+    if (state == ONLY_NULLS) {
+      return Synopsis.ofNulls(nullCount);
+    }
+    List<byte[]> values = new ArrayList<>();
+    if (state >= FIRST_SET) {
+      int set = state - FIRST_SET;
+      for (int i = setOffsets.getInt(set), end = setOffsets.getInt(set + 1); i < end; i++) {
+        values.add(readValue(setKeys.get(i)));
+      }
+      return new Synopsis(Synopsis.Kind.VALUE_SET, values, nullCount);
+    }
+    values.add(readValue(minKeys.get(unit)));
+    if (state == EXTREMES && minKeys.get(unit) == maxKeys.get(unit)) {
+      return new Synopsis(Synopsis.Kind.VALUE_SET, values, nullCount);
+    }
+    values.add(readValue(maxKeys.get(unit)));
+    return new Synopsis(
+        state == BOUNDS ? Synopsis.Kind.BOUNDS : Synopsis.Kind.EXTREMES, values, nullCount);
+  }
+
+  private byte[] readValue(long key) {
+    return representation == Representation.TEXT
+        ? Arrays.copyOfRange(bytes, getStringStart(key), getStringStart(key + 1))
+        : Synopsis.encodeKey(key);
+  }
+
+  private String decodeString(long key) {
+    return new String(
+        bytes, getStringStart(key), getStringStart(key + 1) - getStringStart(key), UTF_8);
+  }
+
+  /**
+   * Passes each unit of {@code [from, to)} that may have a value in {@code domain}, in ascending
+   * order. The rows of these units must be sorted by the column, with NULLs last.
+   */
+  public void searchSortedUnits(Domain domain, int from, int to, IntConsumer consumer) {
+    for (int unit = from; unit < to && states.get(unit) != ONLY_NULLS; unit++) {
+      int position = findPosition(domain, minKeys.get(unit));
+      if (position >= 2 * domain.getRangeCount()) {
+        return;
+      }
+      for (int end = DomainSearch.isInside(position) ? unit : to; unit < end; ) {
+        int middle = (unit + end) >>> 1;
+        if (states.get(middle) == ONLY_NULLS
+            || reachesNextBoundary(domain, position, maxKeys.get(middle))) {
+          end = middle;
+        } else {
+          unit = middle + 1;
+        }
+      }
+      if (unit < to) {
+        consumer.accept(unit);
+      }
+    }
   }
 
   /** Drops candidates by binary search if the column is sorted, as a part's cluster key is. */

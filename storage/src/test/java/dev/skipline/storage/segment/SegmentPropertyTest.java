@@ -22,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +92,46 @@ class SegmentPropertyTest {
                   .getPageSynopses()
                   .findPossibleMatches(domain, 0, -1L))
           .isEqualTo(1L << 4);
+    }
+  }
+
+  @Test
+  void chunkMajorSegmentsAgreeWithTheirInput() throws IOException {
+    List<Column> columns =
+        IntStream.range(0, RandomColumns.TYPES.size())
+            .mapToObj(id -> new Column(2 * id, "c" + id, RandomColumns.TYPES.get(id)))
+            .toList();
+    for (int seed = 0; seed < SEED_COUNT / 30; seed++) {
+      RandomColumns generator = new RandomColumns(seed);
+      List<IntFunction<Vector>> sources =
+          columns.stream().map(column -> generator.createSource(column.type())).toList();
+      List<Batch> chunks =
+          IntStream.generate(generator::drawRowCount)
+              .limit(3)
+              .mapToObj(rowCount ->
+                  new Batch(
+                      rowCount, sources.stream().map(source -> source.apply(rowCount)).toList()))
+              .toList();
+      Path path = directory.resolve("segment-" + seed);
+      try (ChunkMajorWriter writer = new ChunkMajorWriter(path, columns, ColumnChunk.MAX_ROWS)) {
+        for (Batch chunk : chunks) {
+          writer.writeChunk(chunk);
+        }
+        assertThat(writer.finish().chunkCount()).isEqualTo(chunks.size());
+      }
+      try (Segment segment = Segment.open(path)) {
+        for (int index = 0; index < chunks.size() * columns.size(); index++) {
+          int chunk = index / columns.size();
+          Column column = columns.get(index % columns.size());
+          new ColumnChunkChecker(
+                  () -> segment.openColumn(chunk, column.id(), column.type()),
+                  chunks.get(chunk).getColumn(index % columns.size()),
+                  generator)
+              .checkAllOperations();
+        }
+        assertThat(segment.openColumn(0, 1, DataType.TEXT).getNullCount())
+            .isEqualTo(segment.getRowCount(0));
+      }
     }
   }
 

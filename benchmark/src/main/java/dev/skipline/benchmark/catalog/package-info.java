@@ -1,0 +1,2 @@
+/** Measures real catalog processes with simulated storage nodes. */
+package dev.skipline.benchmark.catalog;

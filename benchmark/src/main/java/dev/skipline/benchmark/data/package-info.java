@@ -1,0 +1,2 @@
+/** Seeded synthetic call records, and their Parquet and CSV files. */
+package dev.skipline.benchmark.data;

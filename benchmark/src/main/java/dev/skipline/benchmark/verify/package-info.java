@@ -1,0 +1,2 @@
+/** Recomputes answers from regenerated rows, with no code of the server. */
+package dev.skipline.benchmark.verify;

@@ -1,0 +1,29 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.skipline</groupId>
+    <artifactId>skipline</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>skipline-broker</artifactId>
+  <dependencies>
+    <dependency>
+      <groupId>dev.skipline</groupId>
+      <artifactId>skipline-ingest</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.skipline</groupId>
+      <artifactId>skipline-rpc</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

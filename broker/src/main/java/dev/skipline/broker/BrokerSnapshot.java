@@ -1,0 +1,114 @@
+package dev.skipline.broker;
+
+import dev.skipline.broker.routing.RemotePartStorage;
+import dev.skipline.broker.routing.StageBuilder;
+import dev.skipline.catalog.CatalogLease;
+import dev.skipline.core.access.AccessCatalog;
+import dev.skipline.core.schema.User;
+import dev.skipline.core.task.WorkloadGroup;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.planner.access.JoinInputCache;
+import dev.skipline.planner.access.PlanResults;
+import dev.skipline.planner.access.ResultCache;
+import dev.skipline.planner.access.SynopsisStatistics;
+import dev.skipline.planner.access.TableReader;
+import dev.skipline.planner.access.WorkloadLog;
+import dev.skipline.planner.database.BrokerPlans;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.Snapshot;
+import dev.skipline.planner.database.TableQuery;
+import dev.skipline.planner.database.TableStatistics;
+import dev.skipline.planner.fragment.FragmentedPlan;
+import dev.skipline.storage.part.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A leased catalog state, and the means to query its tables. */
+record BrokerSnapshot(
+    CatalogLease lease,
+    RemotePartStorage storage,
+    ResultCache cache,
+    JoinInputCache joinInputs,
+    WorkloadLog workload)
+    implements Snapshot {
+  @Override
+  public long getLoadVersion() {
+    return lease.getState().loadVersion();
+  }
+
+  @Override
+  public Map<String, Table> getTables() {
+    return lease.getState().tables();
+  }
+
+  @Override
+  public Map<String, User> getUsers() {
+    return lease.getState().users();
+  }
+
+  @Override
+  public AccessCatalog getAccess() {
+    return lease.getState().access();
+  }
+
+  @Override
+  public BatchCursor executeQuery(TableQuery query, QueryContext context) {
+    return createReader(query, context).executeQuery();
+  }
+
+  private TableReader createReader(TableQuery query, QueryContext context) {
+    TableReader reader = new TableReader(query, storage, cache, context);
+    // A warm-up repeats queries from which the cluster has already learned.
+    return context.getAccount().getGroup().equals(WorkloadGroup.BACKGROUND)
+        ? reader
+        : reader.logScansTo(workload, lease.getState().learning());
+  }
+
+  @Override
+  public boolean runsFragments() {
+    return true;
+  }
+
+  @Override
+  public BatchCursor executeGather(
+      FragmentedPlan.Gather gather, BrokerPlans plans, QueryContext context) {
+    return new StageBuilder(
+            storage.getRouter(), context, plans, query -> createReader(query, context))
+        .openGather(gather);
+  }
+
+  @Override
+  public @Nullable Batch readJoinInput(
+      TableQuery query, QueryContext context, Supplier<@Nullable Batch> reader) {
+    return joinInputs.readThrough(query, context, reader);
+  }
+
+  @Override
+  public BatchCursor readPlanResult(
+      Plan plan,
+      Function<String, Table> tables,
+      QueryContext context,
+      Supplier<BatchCursor> source) {
+    return new PlanResults(tables, storage, cache, context).readThrough(plan, source);
+  }
+
+  @Override
+  public List<String> explainQuery(TableQuery query, QueryContext context) {
+    return new TableReader(query, storage, cache, context).explainQuery();
+  }
+
+  @Override
+  public TableStatistics getStatistics(QueryContext context) {
+    return new SynopsisStatistics(storage, joinInputs, context);
+  }
+
+  @Override
+  public void close() {
+    lease.close();
+  }
+}

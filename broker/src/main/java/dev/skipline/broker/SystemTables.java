@@ -1,0 +1,478 @@
+package dev.skipline.broker;
+
+import com.google.common.base.Ascii;
+import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.NodeMetrics;
+import dev.skipline.catalog.NodeReport;
+import dev.skipline.catalog.ReplicationStatus;
+import dev.skipline.catalog.files.FileClient;
+import dev.skipline.catalog.files.MissingFile;
+import dev.skipline.catalog.maintenance.CompactionPolicy;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Erasure;
+import dev.skipline.catalog.state.LoadOrigin;
+import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.PartSets;
+import dev.skipline.catalog.state.Removal;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.DataType;
+import dev.skipline.planner.database.VirtualTable;
+import dev.skipline.storage.part.BucketLayout;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of schema {@code system} that describe the cluster. */
+record SystemTables(CatalogClient catalog, FileClient files) {
+  private record NodeRow(NodeReport node, @Nullable Long storedBytes) {
+    @Nullable Object readMetric(Function<NodeMetrics, Object> metric) {
+      return node.metrics() == null ? null : metric.apply(node.metrics());
+    }
+  }
+
+  private record LoadRow(String tableName, LoadRecord load) {
+    @Nullable Object readOrigin(Function<LoadOrigin, @Nullable Object> getValue) {
+      return load.origin() == null ? null : getValue.apply(load.origin());
+    }
+  }
+
+  private record RemovalRow(Removal removal, List<Part> parts, List<LoadRecord> successors) {}
+
+  private record RetainedFileRow(long removalId, StoredFile file) {}
+
+  private record PartRow(String tableName, @Nullable String projectionName, Part part) {}
+
+  private record MissingRow(
+      PartRow owner, MissingFile missing, List<String> loadIds, @Nullable Long removalId) {}
+
+  private record SegmentRow(PartRow owner, int index) {
+    StoredFile getFile() {
+      return owner.part().segments().get(index);
+    }
+
+    @Nullable Long findBucket() {
+      BucketLayout buckets = owner.part().buckets();
+      return buckets == null ? null : Long.valueOf(buckets.getBucket(index));
+    }
+  }
+
+  /** Declares each column together with the function that computes it from a row of type R. */
+  static final class TableBuilder<R> {
+    private final List<Column> columns = new ArrayList<>();
+    private final List<Function<R, @Nullable Object>> accessors = new ArrayList<>();
+
+    TableBuilder<R> addColumn(String name, DataType type, Function<R, @Nullable Object> accessor) {
+      columns.add(new Column(columns.size() + 1, name, type));
+      accessors.add(accessor);
+      return this;
+    }
+
+    private TableBuilder<R> addPartColumns(Function<R, PartRow> owner) {
+      return addColumn("table_name", DataType.TEXT, row -> owner.apply(row).tableName())
+          .addColumn("projection_name", DataType.TEXT, row -> owner.apply(row).projectionName())
+          .addColumn("part_id", DataType.TEXT, row -> owner.apply(row).part().getId().toString())
+          .addColumn(
+              "day",
+              DataType.DATE,
+              row ->
+                  !hasCalendarDay(owner.apply(row).part())
+                      ? null
+                      : (long) owner.apply(row).part().day());
+    }
+
+    TableBuilder<R> addFileColumns(Function<R, StoredFile> file) {
+      return addColumn("byte_count", DataType.BIGINT, row -> file.apply(row).byteCount())
+          .addColumn(
+              "replicas",
+              DataType.ofArray(DataType.INTEGER),
+              row -> file.apply(row).replicas().stream().map(Integer::longValue).toList());
+    }
+
+    VirtualTable buildTable(String name, Function<CatalogState, Stream<R>> rows) {
+      return new VirtualTable(
+          "system",
+          name,
+          columns,
+          (snapshot, _) ->
+              rows.apply(((BrokerSnapshot) snapshot).lease().getState())
+                  .map(this::boxRow)
+                  .toList());
+    }
+
+    private List<@Nullable Object> boxRow(R row) {
+      List<@Nullable Object> values = new ArrayList<>(accessors.size());
+      accessors.forEach(accessor -> values.add(accessor.apply(row)));
+      return values;
+    }
+  }
+
+  List<VirtualTable> listTables() {
+    return List.of(
+        defineNodes(),
+        defineReplication(),
+        defineMissingFiles(),
+        defineLoads(),
+        defineLoadFiles(),
+        defineRemovals(),
+        defineRetainedFiles(),
+        defineErasures(),
+        defineGracePeriod(),
+        defineParts(),
+        defineSegments(),
+        defineCompaction());
+  }
+
+  private record ErasureRow(
+      Erasure erasure, List<Part> pendingParts, List<Integer> pendingNodeIds) {}
+
+  private static VirtualTable defineErasures() {
+    return new TableBuilder<ErasureRow>()
+        .addColumn("erasure_id", DataType.BIGINT, row -> row.erasure.id())
+        .addColumn("table_name", DataType.TEXT, row -> row.erasure.tableName())
+        .addColumn(
+            "state",
+            DataType.TEXT,
+            row ->
+                row.erasure.clearingPosition() == 0
+                    ? (row.pendingParts.isEmpty() ? "deleting_files" : "purging")
+                    : row.erasure.isClearing() ? "clearing_brokers" : "complete")
+        .addColumn("commit_time", DataType.TIMESTAMPTZ, row -> 1000 * row.erasure.timeMillis())
+        .addColumn(
+            "completion_time",
+            DataType.TIMESTAMPTZ,
+            row ->
+                row.erasure.completionMillis() == null
+                    ? null
+                    : 1000 * row.erasure.completionMillis())
+        .addColumn(
+            "pending_days",
+            DataType.BIGINT,
+            row -> row.pendingParts.stream().map(Part::day).distinct().count())
+        .addColumn(
+            "pending_rows",
+            DataType.BIGINT,
+            row ->
+                row.pendingParts.stream()
+                    .filter(part -> part.projectionId() == Projection.BASE_ID)
+                    .mapToLong(Part::getDeletedRowCount)
+                    .sum())
+        .addColumn(
+            "pending_bytes", DataType.BIGINT, row -> CatalogState.countBytes(row.pendingParts))
+        .addColumn(
+            "pending_nodes",
+            DataType.ofArray(DataType.INTEGER),
+            row -> row.pendingNodeIds.stream().map(Integer::longValue).toList())
+        .buildTable(
+            "erasures",
+            state ->
+                state.retained().erasures().stream()
+                    .map(erasure ->
+                        new ErasureRow(
+                            erasure,
+                            erasure.listPendingParts(state),
+                            erasure.listPendingNodes(state))));
+  }
+
+  private static VirtualTable defineCompaction() {
+    return new TableBuilder<Table>()
+        .addColumn("table_name", DataType.TEXT, table -> table.schema().name())
+        .addColumn(
+            "pending_merges", DataType.BIGINT, table -> CompactionPolicy.countPendingMerges(table))
+        .buildTable("compaction", state -> state.tables().values().stream());
+  }
+
+  private VirtualTable defineNodes() {
+    return new TableBuilder<NodeRow>()
+        .addColumn("id", DataType.TEXT, row -> row.node().role() + "@" + row.node().address())
+        .addColumn("role", DataType.TEXT, row -> row.node().role())
+        .addColumn(
+            "storage_node_id",
+            DataType.INTEGER,
+            row ->
+                row.node().storageNodeId() == null ? null : row.node().storageNodeId().longValue())
+        .addColumn("address", DataType.TEXT, row -> row.node().address().toString())
+        .addColumn("zone", DataType.TEXT, row -> row.node().zone())
+        .addColumn("state", DataType.TEXT, row -> row.node().state())
+        .addColumn(
+            "cpu_seconds",
+            DataType.DOUBLE,
+            row -> row.readMetric(metrics -> metrics.cpuNanos() / 1e9))
+        .addColumn(
+            "cpu_utilization",
+            DataType.DOUBLE,
+            row -> row.readMetric(metrics -> metrics.cpuCores() / metrics.processorCount()))
+        .addColumn("stored_bytes", DataType.BIGINT, NodeRow::storedBytes)
+        .addColumn("usable_bytes", DataType.BIGINT, row -> row.readMetric(NodeMetrics::usableBytes))
+        .buildTable(
+            "nodes",
+            state ->
+                catalog.fetchClusterHealth().nodes().stream()
+                    .map(node ->
+                        new NodeRow(
+                            node,
+                            node.storageNodeId() == null
+                                ? null
+                                : state.getNodeFiles(node.storageNodeId()).storedBytes())));
+  }
+
+  private VirtualTable defineReplication() {
+    return new TableBuilder<ReplicationStatus>()
+        .addColumn("file_count", DataType.BIGINT, ReplicationStatus::fileCount)
+        .addColumn(
+            "under_replicated_file_count",
+            DataType.BIGINT,
+            ReplicationStatus::underReplicatedFileCount)
+        .addColumn(
+            "unavailable_file_count", DataType.BIGINT, ReplicationStatus::unavailableFileCount)
+        .addColumn(
+            "unverified_node_count",
+            DataType.INTEGER,
+            status -> (long) status.unverifiedNodeCount())
+        .addColumn(
+            "running_copy_count", DataType.INTEGER, status -> (long) status.runningCopyCount())
+        .addColumn("copied_bytes", DataType.BIGINT, ReplicationStatus::copiedBytes)
+        .buildTable("replication", _ -> Stream.of(catalog.fetchClusterHealth().replication()));
+  }
+
+  private static VirtualTable defineLoads() {
+    return new TableBuilder<LoadRow>()
+        .addColumn("table_name", DataType.TEXT, LoadRow::tableName)
+        .addColumn("load_id", DataType.TEXT, row -> row.load().loadId())
+        .addColumn("load_version", DataType.BIGINT, row -> row.load().loadVersion())
+        .addColumn(
+            "committed_at",
+            DataType.TIMESTAMPTZ,
+            row -> TimeUnit.MILLISECONDS.toMicros(row.load().commitTimeMillis()))
+        .addColumn("row_count", DataType.BIGINT, row -> row.load().rowCount())
+        .addColumn("byte_count", DataType.BIGINT, row -> row.load().byteCount())
+        .addColumn("removed", DataType.BOOLEAN, row -> row.load().removed() ? 1L : 0L)
+        .addColumn("incomplete", DataType.BOOLEAN, row -> row.load().incomplete() ? 1L : 0L)
+        .addColumn(
+            "first_event_time", DataType.TIMESTAMPTZ, row -> row.readOrigin(LoadOrigin::firstTime))
+        .addColumn(
+            "last_event_time", DataType.TIMESTAMPTZ, row -> row.readOrigin(LoadOrigin::lastTime))
+        .addColumn("user_name", DataType.TEXT, row -> row.readOrigin(LoadOrigin::userName))
+        .addColumn(
+            "file_count",
+            DataType.BIGINT,
+            row -> row.readOrigin(origin -> (long) origin.fileCount()))
+        .buildTable("loads", SystemTables::streamLoads);
+  }
+
+  /** A table of its own, so that a query of the loads does not unpack every name. */
+  private static VirtualTable defineLoadFiles() {
+    record FileRow(LoadRow owner, String name) {}
+    return new TableBuilder<FileRow>()
+        .addColumn("table_name", DataType.TEXT, row -> row.owner().tableName())
+        .addColumn("load_id", DataType.TEXT, row -> row.owner().load().loadId())
+        .addColumn("file_name", DataType.TEXT, FileRow::name)
+        .buildTable(
+            "load_files",
+            state ->
+                streamLoads(state)
+                    .filter(row -> !row.load().removed())
+                    .flatMap(row ->
+                        Stream.ofNullable(row.load().origin())
+                            .flatMap(origin -> origin.listFileNames().stream())
+                            .map(name -> new FileRow(row, name))));
+  }
+
+  private static Stream<LoadRow> streamLoads(CatalogState state) {
+    return state.tables().values().stream()
+        .map(Table::schema)
+        .flatMap(table ->
+            state.getLoads(table.id()).values().stream()
+                .map(load -> new LoadRow(table.name(), load)));
+  }
+
+  private static VirtualTable defineRemovals() {
+    DataType textArray = DataType.ofArray(DataType.TEXT);
+    return new TableBuilder<RemovalRow>()
+        .addColumn("removal_id", DataType.BIGINT, row -> row.removal().id())
+        .addColumn("table_name", DataType.TEXT, row -> row.removal().schema().name())
+        .addColumn("cause", DataType.TEXT, row -> Ascii.toLowerCase(row.removal().kind().name()))
+        .addColumn("load_ids", textArray, row -> listLiveLoadIds(row.removal().loads()))
+        .addColumn("replaced_by", textArray, row -> listLiveLoadIds(row.successors()))
+        .addColumn(
+            "first_day",
+            DataType.DATE,
+            row -> streamDays(row.parts()).min(Long::compare).orElse(null))
+        .addColumn(
+            "last_day",
+            DataType.DATE,
+            row -> streamDays(row.parts()).max(Long::compare).orElse(null))
+        .addColumn("row_count", DataType.BIGINT, row -> PartSets.countBaseRows(row.parts()))
+        .addColumn("byte_count", DataType.BIGINT, row -> CatalogState.countBytes(row.parts()))
+        .addColumn("load_version", DataType.BIGINT, row -> row.removal().loadVersion())
+        .addColumn(
+            "removed_at",
+            DataType.TIMESTAMPTZ,
+            row -> TimeUnit.MILLISECONDS.toMicros(row.removal().timeMillis()))
+        .addColumn(
+            "remaining_seconds", DataType.DOUBLE, row -> row.removal().remainingMillis() / 1e3)
+        .buildTable(
+            "removals",
+            state ->
+                state.retained().removals().values().stream()
+                    .map(removal ->
+                        new RemovalRow(
+                            removal,
+                            state.retained().listParts(removal),
+                            removal.listSuccessors(state))));
+  }
+
+  private static List<String> listLiveLoadIds(List<LoadRecord> loads) {
+    return loads.stream().filter(load -> !load.removed()).map(LoadRecord::loadId).toList();
+  }
+
+  private static boolean hasCalendarDay(Part part) {
+    return part.day() != Part.NO_DAY && !part.isStray();
+  }
+
+  private static Stream<Long> streamDays(List<Part> parts) {
+    return parts.stream().filter(SystemTables::hasCalendarDay).map(part -> (long) part.day());
+  }
+
+  private static VirtualTable defineRetainedFiles() {
+    return new TableBuilder<RetainedFileRow>()
+        .addColumn("removal_id", DataType.BIGINT, RetainedFileRow::removalId)
+        .addColumn("file_id", DataType.TEXT, row -> row.file().id().toString())
+        .addFileColumns(RetainedFileRow::file)
+        .buildTable(
+            "retained_files",
+            state ->
+                state.retained().removals().values().stream()
+                    .flatMap(removal ->
+                        state.retained().listParts(removal).stream()
+                            .flatMap(part -> CatalogState.listFiles(part).stream())
+                            .map(file -> new RetainedFileRow(removal.id(), file))));
+  }
+
+  private static VirtualTable defineGracePeriod() {
+    return new TableBuilder<CatalogState>()
+        .addColumn("seconds", DataType.DOUBLE, state -> state.retained().gracePeriodMillis() / 1e3)
+        .buildTable("grace_period", Stream::of);
+  }
+
+  private static VirtualTable defineParts() {
+    return new TableBuilder<PartRow>()
+        .addPartColumns(row -> row)
+        .addColumn("row_count", DataType.BIGINT, row -> row.part().rowCount())
+        .addColumn("chunk_count", DataType.INTEGER, row -> (long) row.part().chunkCount())
+        .addColumn("segment_count", DataType.INTEGER, row -> (long) row.part().segments().size())
+        .addColumn("load_count", DataType.INTEGER, row -> (long) row.part().loadNumbers().size())
+        .addColumn(
+            "byte_count", DataType.BIGINT, row -> CatalogState.countBytes(List.of(row.part())))
+        .addColumn(
+            "bucket_count",
+            DataType.INTEGER,
+            row -> row.part().buckets() == null ? null : Long.valueOf(row.part().getBucketCount()))
+        .addColumn("deleted_row_count", DataType.BIGINT, row -> row.part().getDeletedRowCount())
+        .buildTable("parts", SystemTables::streamParts);
+  }
+
+  private static VirtualTable defineSegments() {
+    return new TableBuilder<SegmentRow>()
+        .addPartColumns(SegmentRow::owner)
+        .addColumn("segment_id", DataType.TEXT, row -> row.getFile().id().toString())
+        .addFileColumns(SegmentRow::getFile)
+        .addColumn("bucket", DataType.INTEGER, SegmentRow::findBucket)
+        .buildTable(
+            "segments",
+            state ->
+                streamParts(state)
+                    .flatMap(owner ->
+                        IntStream.range(0, owner.part().segments().size())
+                            .mapToObj(index -> new SegmentRow(owner, index))));
+  }
+
+  private VirtualTable defineMissingFiles() {
+    return new TableBuilder<MissingRow>()
+        .addPartColumns(MissingRow::owner)
+        .addColumn("file_id", DataType.TEXT, row -> row.missing().file().id().toString())
+        .addColumn("state", DataType.TEXT, row -> row.missing().isLost() ? "lost" : "unreachable")
+        .addColumn("holds_rows", DataType.BOOLEAN, row -> row.missing().holdsBaseRows() ? 1L : 0L)
+        .addColumn("load_ids", DataType.ofArray(DataType.TEXT), MissingRow::loadIds)
+        .addColumn(
+            "replicas",
+            DataType.ofArray(DataType.INTEGER),
+            row -> row.missing().file().replicas().stream().map(Integer::longValue).toList())
+        .addColumn("removal_id", DataType.BIGINT, MissingRow::removalId)
+        .buildTable(
+            "missing_files",
+            state ->
+                Stream.concat(
+                    state.tables().values().stream()
+                        .flatMap(table ->
+                            streamMissingFiles(
+                                state,
+                                table.schema(),
+                                table.streamDeclaredParts().flatMap(PartSet::streamParts).toList(),
+                                null)),
+                    state.retained().removals().values().stream()
+                        .flatMap(removal ->
+                            streamMissingFiles(
+                                state,
+                                removal.schema(),
+                                state.retained().listParts(removal),
+                                removal))));
+  }
+
+  private Stream<MissingRow> streamMissingFiles(
+      CatalogState state, TableSchema schema, List<Part> parts, @Nullable Removal removal) {
+    List<MissingFile> missingFiles = MissingFile.findMissingFiles(files, state, parts);
+    if (missingFiles.isEmpty()) {
+      return Stream.empty();
+    }
+    Map<Long, String> loadIds = new HashMap<>();
+    state
+        .getLoads(schema.id())
+        .values()
+        .forEach(load -> loadIds.put(load.loadNumber(), load.loadId()));
+    if (removal != null) {
+      removal.loads().forEach(load -> loadIds.put(load.loadNumber(), load.loadId()));
+    }
+    Map<Integer, String> names = mapProjectionNames(schema);
+    return missingFiles.stream()
+        .map(missing ->
+            new MissingRow(
+                new PartRow(
+                    schema.name(), names.get(missing.part().projectionId()), missing.part()),
+                missing,
+                missing.part().loadNumbers().stream()
+                    .map(loadIds::get)
+                    .filter(Objects::nonNull)
+                    .toList(),
+                removal == null ? null : removal.id()));
+  }
+
+  private static Map<Integer, String> mapProjectionNames(TableSchema schema) {
+    return schema.projections().stream()
+        .collect(Collectors.toMap(Projection::id, Projection::name));
+  }
+
+  private static Stream<PartRow> streamParts(CatalogState state) {
+    return state.tables().values().stream()
+        .flatMap(table -> {
+          Map<Integer, String> names = mapProjectionNames(table.createBuildSchema(_ -> true));
+          return table.partsByProjection().values().stream()
+              .flatMap(PartSet::streamParts)
+              .map(
+                  part -> new PartRow(table.schema().name(), names.get(part.projectionId()), part));
+        });
+  }
+}

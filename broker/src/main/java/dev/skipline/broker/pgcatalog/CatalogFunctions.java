@@ -1,0 +1,229 @@
+package dev.skipline.broker.pgcatalog;
+
+import static dev.skipline.core.type.DataType.BIGINT;
+import static dev.skipline.core.type.DataType.BOOLEAN;
+import static dev.skipline.core.type.DataType.INTEGER;
+import static dev.skipline.core.type.DataType.TEXT;
+import static dev.skipline.core.type.DataType.UNKNOWN;
+
+import com.google.common.primitives.Longs;
+import dev.skipline.core.access.ObjectProperties;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.PostgresType;
+import dev.skipline.engine.plan.BrokerFunction;
+import dev.skipline.sql.Identifiers;
+import dev.skipline.sql.RelationKind;
+import dev.skipline.sql.RelationName;
+import dev.skipline.sql.SqlErrors;
+import dev.skipline.sql.SqlParser;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** PostgreSQL's functions that describe catalog objects. */
+public final class CatalogFunctions {
+  private static final long UTF8_ENCODING_ID = 6;
+
+  private final CatalogSession session;
+
+  public CatalogFunctions(CatalogSession session) {
+    this.session = session;
+  }
+
+  public @Nullable BrokerFunction findFunction(String name) {
+    return switch (name) {
+      case "regclassin" ->
+          BrokerFunction.of(BIGINT, arguments -> resolveOid(arguments.getText(0)), TEXT);
+      case "to_regclass" ->
+          BrokerFunction.of(BIGINT, arguments -> findOid(arguments.getText(0)), TEXT);
+      case "regclassout" ->
+          defineRelationFunction(
+              TEXT,
+              relation ->
+                  isVisible(relation)
+                      ? Identifiers.quoteIdentifier(relation.name())
+                      : relation.getFullName().toSql());
+      case "regtypein", "to_regtype" ->
+          BrokerFunction.of(
+              BIGINT,
+              arguments -> findTypeOid(arguments.getText(0), name.equals("regtypein")),
+              TEXT);
+      case "regtypeout", "format_type" ->
+          BrokerFunction.of(
+                  TEXT,
+                  arguments ->
+                      arguments.hasValue(0)
+                          ? CatalogTypes.formatType(
+                              arguments.getLong(0),
+                              arguments.hasValue(1) ? arguments.getLong(1) : -1)
+                          : null,
+                  BIGINT,
+                  INTEGER)
+              .withRequiredCount(1)
+              .asNonStrict();
+      case "regnamespacein" ->
+          BrokerFunction.of(
+              BIGINT,
+              arguments -> session.getCatalog().getNamespaceOids().get(arguments.getText(0)),
+              TEXT);
+      case "regnamespaceout" ->
+          BrokerFunction.of(
+              TEXT,
+              arguments ->
+                  session.getCatalog().getNamespaceOids().inverse().get(arguments.getLong(0)),
+              BIGINT);
+      // Functions have no OIDs; pg_type.typinput holds names.
+      case "regprocin" ->
+          BrokerFunction.of(
+              TEXT, arguments -> SqlParser.parseRelationName(arguments.getText(0)).name(), TEXT);
+      case "pg_table_is_visible" -> defineRelationFunction(BOOLEAN, this::isVisible);
+      case "pg_type_is_visible" ->
+          BrokerFunction.of(
+              BOOLEAN, arguments -> CatalogTypes.findType(arguments.getLong(0)) != null, BIGINT);
+      case "pg_relation_is_publishable" -> defineRelationFunction(BOOLEAN, _ -> false);
+      case "pg_relation_size", "pg_table_size" ->
+          defineRelationFunction(BIGINT, CatalogRelation::getByteCount);
+      case "pg_indexes_size" -> defineRelationFunction(BIGINT, this::sumIndexBytes);
+      case "pg_total_relation_size" ->
+          defineRelationFunction(
+              BIGINT, relation -> relation.getByteCount() + sumIndexBytes(relation));
+      case "pg_database_size" ->
+          BrokerFunction.of(
+              BIGINT,
+              _ ->
+                  session
+                      .getCatalog()
+                      .streamRelations()
+                      .mapToLong(CatalogRelation::getByteCount)
+                      .sum(),
+              UNKNOWN);
+      case "pg_get_viewdef" ->
+          BrokerFunction.of(
+                  TEXT, arguments -> applyToRelation(arguments, this::formatView), UNKNOWN, BOOLEAN)
+              .withRequiredCount(1);
+      case "pg_get_indexdef" ->
+          BrokerFunction.of(TEXT, this::formatIndex, BIGINT, INTEGER, BOOLEAN).withRequiredCount(1);
+      case "pg_encoding_to_char" ->
+          BrokerFunction.of(
+              TEXT, arguments -> arguments.getLong(0) == UTF8_ENCODING_ID ? "UTF8" : "", INTEGER);
+      case "obj_description" ->
+          BrokerFunction.of(TEXT, this::findComment, UNKNOWN, TEXT).withRequiredCount(1);
+      case "col_description" ->
+          BrokerFunction.of(
+              TEXT,
+              arguments ->
+                  applyToRelation(
+                      arguments, relation -> relation.findComment(arguments.getLong(1))),
+              UNKNOWN,
+              BIGINT);
+      // These describe kinds of objects that do not exist here, and give NULL for a missing object.
+      case "shobj_description",
+          "pg_get_expr",
+          "pg_get_constraintdef",
+          "pg_get_serial_sequence",
+          "pg_get_statisticsobjdef_columns",
+          "pg_get_partkeydef",
+          "pg_get_triggerdef",
+          "pg_get_ruledef",
+          "pg_get_function_result",
+          "pg_get_function_arguments" ->
+          BrokerFunction.of(TEXT, _ -> null, UNKNOWN, UNKNOWN, UNKNOWN).withRequiredCount(1);
+      case "pg_function_is_visible", "pg_collation_is_visible" ->
+          BrokerFunction.of(BOOLEAN, _ -> null, BIGINT);
+      default ->
+          new PrivilegeFunctions(
+                  session, text -> session.getCatalog().findRelation(resolveOid(text)))
+              .findFunction(name);
+    };
+  }
+
+  /** Defines a function of a relation's OID or name. */
+  private BrokerFunction defineRelationFunction(
+      DataType resultType, Function<CatalogRelation, @Nullable Object> body) {
+    return BrokerFunction.of(resultType, arguments -> applyToRelation(arguments, body), UNKNOWN);
+  }
+
+  private @Nullable Object applyToRelation(
+      BrokerFunction.Arguments arguments, Function<CatalogRelation, @Nullable Object> body) {
+    CatalogRelation relation =
+        session
+            .getCatalog()
+            .findRelation(resolveOid(String.valueOf(arguments.values().getFirst())));
+    return relation == null ? null : body.apply(relation);
+  }
+
+  private @Nullable String formatView(CatalogRelation relation) {
+    return ViewFormatter.formatQuery(relation, session.getCatalog());
+  }
+
+  private @Nullable Object findComment(BrokerFunction.Arguments arguments) {
+    Long oid = Longs.tryParse(String.valueOf(arguments.values().getFirst()));
+    String schema = session.getCatalog().getNamespaceOids().inverse().get(oid);
+    return schema != null
+        ? session
+            .getCatalog()
+            .getSchemaProperties(schema)
+            .comments()
+            .get(ObjectProperties.OBJECT_COMMENT_KEY)
+        : applyToRelation(arguments, relation -> relation.findComment(0));
+  }
+
+  private long resolveOid(String oidOrName) {
+    Long oid = findOid(oidOrName);
+    if (oid == null) {
+      throw SqlErrors.createUndefinedRelationError(oidOrName);
+    }
+    return oid;
+  }
+
+  private @Nullable Long findOid(String oidOrName) {
+    Long oid = Longs.tryParse(oidOrName);
+    if (oid != null) {
+      return oid;
+    }
+    CatalogRelation relation =
+        session.getCatalog().findRelation(SqlParser.parseRelationName(oidOrName));
+    return relation == null ? null : relation.oid();
+  }
+
+  private static @Nullable Integer findTypeOid(String name, boolean mustExist) {
+    try {
+      return PostgresType.getOid(SqlParser.parseType(name).type());
+    } catch (SqlException unknownType) {
+      if (mustExist) {
+        throw unknownType;
+      }
+      return null;
+    }
+  }
+
+  private boolean isVisible(CatalogRelation relation) {
+    return session.getCatalog().denotesRelation(new RelationName(null, relation.name()), relation);
+  }
+
+  private long sumIndexBytes(CatalogRelation table) {
+    CatalogObjects catalog = session.getCatalog();
+    return catalog
+        .streamRelations(RelationKind.INDEX)
+        .filter(index -> catalog.getBaseTable(index).oid() == table.oid())
+        .mapToLong(CatalogRelation::getByteCount)
+        .sum();
+  }
+
+  private @Nullable Object formatIndex(BrokerFunction.Arguments arguments) {
+    CatalogRelation index = session.getCatalog().findRelation(arguments.getLong(0));
+    if (index == null || index.kind() != RelationKind.INDEX) {
+      return null;
+    }
+    int columnNumber = arguments.hasValue(1) ? (int) arguments.getLong(1) : 0;
+    if (columnNumber == 0) {
+      return index.formatIndex(session.getCatalog().getBaseTable(index));
+    }
+    List<Column> columns = index.columns().get();
+    return columnNumber < 0 || columnNumber > columns.size()
+        ? ""
+        : Identifiers.quoteIdentifier(columns.get(columnNumber - 1).name());
+  }
+}

@@ -1,0 +1,25 @@
+package dev.skipline.broker.pgcatalog;
+
+import dev.skipline.core.schema.User;
+import dev.skipline.core.schema.WorkloadSettings;
+import dev.skipline.planner.database.Snapshot;
+import dev.skipline.sql.SearchPath;
+
+/** What catalog tables and session functions read from the running statement. */
+public interface CatalogSession {
+  Snapshot getSnapshot();
+
+  CatalogObjects getCatalog();
+
+  /** Returns the current role, with the privileges and roles that it inherits. */
+  User getUser();
+
+  /** Like {@link #getUser}, whatever SET ROLE says. */
+  User getLoginUser();
+
+  WorkloadSettings getWorkloadSettings();
+
+  SearchPath getSearchPath();
+
+  String getSetting(String name);
+}

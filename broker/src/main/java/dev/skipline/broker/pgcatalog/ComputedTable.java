@@ -1,0 +1,105 @@
+package dev.skipline.broker.pgcatalog;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import dev.skipline.core.access.AccessCatalog;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.User;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TextFormat;
+import dev.skipline.engine.plan.BrokerFunction;
+import dev.skipline.engine.plan.PlanExpressions;
+import dev.skipline.planner.database.VirtualTable;
+import dev.skipline.sql.RelationName;
+import dev.skipline.sql.SqlParser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A table whose rows the broker computes for each statement. */
+public record ComputedTable(
+    String schema,
+    String name,
+    List<Column> columns,
+    Function<CatalogSession, List<List<@Nullable Object>>> source) {
+  private static final Pattern COLUMN = Pattern.compile("(\\w+) ([^=]+?)(?: = ?(.*))?");
+
+  /**
+   * A user without READ, LOAD or ADMIN gets only the rows whose {@code table_name} is that of a
+   * table on which it has a privilege, and none of a table without that column.
+   */
+  public static ComputedTable of(VirtualTable table) {
+    int nameIndex = Lists.transform(table.columns(), Column::name).indexOf("table_name");
+    return new ComputedTable(
+        table.schemaName(),
+        table.name(),
+        table.columns(),
+        session -> {
+          User user = session.getUser();
+          if (!user.privileges().isEmpty()) {
+            return table.source().listRows(session.getSnapshot(), user);
+          }
+          AccessCatalog access = session.getSnapshot().getAccess();
+          return nameIndex < 0
+              ? List.of()
+              : table.source().listRows(session.getSnapshot(), user).stream()
+                  .filter(row ->
+                      row.get(nameIndex) instanceof String name
+                          && access.maySeeStatistics(user, name))
+                  .toList();
+        });
+  }
+
+  /**
+   * Defines a table.
+   *
+   * @param columnList items {@code name type [= constant]}, separated by commas
+   * @param source gives the leading columns of each row; the others hold their constant or NULL
+   */
+  public static ComputedTable define(
+      String schema,
+      String name,
+      String columnList,
+      Function<CatalogSession, Stream<List<@Nullable Object>>> source) {
+    TextFormat format = TextFormat.UTC;
+    List<Column> columns = new ArrayList<>();
+    List<@Nullable Object> constants = new ArrayList<>();
+    for (String item : Splitter.on(',').trimResults().split(columnList)) {
+      Matcher matcher = COLUMN.matcher(item);
+      checkArgument(matcher.matches(), "malformed column definition: %s", item);
+      DataType type = SqlParser.parseType(matcher.group(2)).type();
+      columns.add(new Column(columns.size() + 1, matcher.group(1), type));
+      constants.add(matcher.group(3) == null ? null : format.parseValue(type, matcher.group(3)));
+    }
+    return new ComputedTable(
+        schema,
+        name,
+        columns,
+        session ->
+            source
+                .apply(session)
+                .map(row ->
+                    PlanExpressions.concatenate(
+                        row, constants.subList(row.size(), constants.size())))
+                .toList());
+  }
+
+  /** Returns a row of boxed values, converting each {@link Boolean} and {@link Integer}. */
+  public static List<@Nullable Object> createRow(@Nullable Object... values) {
+    List<@Nullable Object> row = new ArrayList<>(values.length);
+    for (Object value : values) {
+      row.add(BrokerFunction.boxValue(value));
+    }
+    return row;
+  }
+
+  public RelationName getFullName() {
+    return new RelationName(schema, name);
+  }
+}

@@ -1,0 +1,377 @@
+package dev.skipline.broker.routing;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics.Counter;
+import dev.skipline.rpc.TaskRequest;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.worker.read.ReadProtocol;
+import dev.skipline.worker.read.ReadProtocol.Reply;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one query's tasks on replicas, with one request per node, retries and hedges. A reply merges
+ * the results of its tasks, so it is accepted only if none of them is done yet. Every task is thus
+ * in exactly one accepted reply, or the query fails. Only the query's thread uses a dispatcher.
+ */
+final class Dispatcher<T> implements AutoCloseable {
+  /** Bounds nothing in practice: statement timeouts and pings end requests sooner. */
+  static final Duration REQUEST_TIMEOUT = Duration.ofDays(1);
+
+  private static final long MIN_CHARGED_REQUEST_BYTES = 4 << 10;
+
+  /** How tasks become requests. */
+  interface Protocol<T> {
+    /** Returns the file that the task reads, from the part as {@code locator} returns it. */
+    StoredFile getFile(T task, UnaryOperator<Part> locator);
+
+    long getRowCount(T task);
+
+    /** Whether to accept the reference to a held result instead of fetching the result. */
+    default boolean acceptsReference(List<T> tasks, ReadProtocol.RetainedResult held) {
+      return false;
+    }
+
+    /** Returns the bytes being fetched at which no further fetch starts. */
+    default long getMaxFetchBytes() {
+      return 64 << 20;
+    }
+
+    TaskRequest<Reply> createRequest(List<T> tasks);
+  }
+
+  /** An accepted reply, with its tasks in request order. */
+  record Accepted<T>(RoutedNode node, List<T> tasks, ReadProtocol.Body body) {}
+
+  private final Router router;
+  private final Protocol<T> protocol;
+  private final QueryContext context;
+  private final Hedger<T> hedger;
+  private final StageRecorder recorder;
+
+  private final Set<Attempt<T>> running = new LinkedHashSet<>();
+  private final Deque<Attempt<T>> unsent = new ArrayDeque<>();
+  private final Deque<Attempt<T>> unfetched = new ArrayDeque<>();
+  private final BlockingQueue<Attempt<T>> replied = new LinkedBlockingQueue<>();
+  private final Multiset<Integer> avoidedNodeIds = HashMultiset.create();
+  private int maxRequestCount;
+  private long remainingTaskCount;
+  private long fetchBytes;
+  private ReadProtocol.Usage usage = ReadProtocol.Usage.NONE;
+
+  /** Creates a dispatcher that has at most {@code maxRequestCount} first attempts running. */
+  Dispatcher(Router router, Protocol<T> protocol, int maxRequestCount, QueryContext context) {
+    this.router = router;
+    this.protocol = protocol;
+    this.maxRequestCount = maxRequestCount;
+    this.context = context;
+    hedger = new Hedger<>(router);
+    recorder = new StageRecorder(context.getStatistics());
+  }
+
+  /** Assigns tasks to nodes; {@link #awaitReply} sends them. */
+  void addTasks(List<T> values) {
+    List<DispatchedTask<T>> tasks = new ArrayList<>(values.size());
+    values.forEach(value ->
+        tasks.add(new DispatchedTask<>(value, protocol.getFile(value, UnaryOperator.identity()))));
+    remainingTaskCount += tasks.size();
+    unsent.addAll(assignTasks(tasks));
+  }
+
+  /** Gives the node only those later tasks whose other replicas have failed at least as often. */
+  void avoidNode(int nodeId) {
+    avoidedNodeIds.add(nodeId);
+  }
+
+  /** Returns what the nodes have spent on the answered requests. */
+  ReadProtocol.Usage getUsage() {
+    return usage;
+  }
+
+  int getRunningCount() {
+    return running.size();
+  }
+
+  /** Returns the next accepted reply, or null once every task has been in one. */
+  @Nullable Accepted<T> awaitReply() {
+    while (remainingTaskCount > 0) {
+      context.checkCancellation();
+      while (running.size() < maxRequestCount && !unsent.isEmpty()) {
+        sendAttempt(unsent.removeFirst());
+      }
+      while (fetchBytes < protocol.getMaxFetchBytes() && !unfetched.isEmpty()) {
+        fetchResult(unfetched.removeFirst());
+      }
+      checkState(!running.isEmpty(), "%s tasks have no request", remainingTaskCount);
+      Attempt<T> attempt = pollReply();
+      Accepted<T> accepted =
+          attempt != null && running.contains(attempt) ? handleReply(attempt) : null;
+      if (accepted != null) {
+        return accepted;
+      }
+      hedger.hedgeAttempts(running, tasks -> resendTasks(tasks, Counter.HEDGES));
+    }
+    return null;
+  }
+
+  private @Nullable Attempt<T> pollReply() {
+    try {
+      return replied.poll(RoutingPolicy.HEDGE_CHECK_NANOS, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException failure) {
+      Thread.currentThread().interrupt();
+      throw new SqlException(SqlState.QUERY_CANCELED, "query was interrupted", failure);
+    }
+  }
+
+  /** Groups tasks by chosen replica. Throws if a task has neither a replica nor a request left. */
+  private List<Attempt<T>> assignTasks(List<DispatchedTask<T>> tasks) {
+    ReplicaChooser chooser = new ReplicaChooser(router, avoidedNodeIds);
+    List<Attempt<T>> attempts = new ArrayList<>();
+    Map<RoutedNode, Attempt<T>> latestAttempts = new HashMap<>();
+    for (DispatchedTask<T> task : tasks) {
+      RoutedNode node = chooseReplica(chooser, task);
+      if (node == null && task.activeNodeIds.isEmpty() && !task.isRelocated) {
+        // One more round covers a replica added by repair and a connection that was merely stale.
+        task.isRelocated = true;
+        task.file = protocol.getFile(task.value, router::findCurrentPart);
+        task.failedNodeIds.clear();
+        node = chooseReplica(chooser, task);
+      }
+      if (node != null) {
+        task.activeNodeIds.add(node.id);
+        Attempt<T> attempt = latestAttempts.get(node);
+        if (attempt == null) {
+          attempt = new Attempt<>(node);
+          attempts.add(attempt);
+          latestAttempts.put(node, attempt);
+        }
+        attempt.tasks.add(task);
+        attempt.rowCount += protocol.getRowCount(task.value);
+      } else if (task.activeNodeIds.isEmpty()) {
+        throw createUnavailableError(task);
+      }
+    }
+    return attempts;
+  }
+
+  private @Nullable RoutedNode chooseReplica(ReplicaChooser chooser, DispatchedTask<T> task) {
+    RoutedNode node =
+        chooser.chooseReplica(
+            task.file,
+            protocol.getRowCount(task.value),
+            nodeId -> task.failedNodeIds.contains(nodeId) || task.activeNodeIds.contains(nodeId));
+    // Asking a lost node would only delay the error. It is chosen only if all replicas are lost.
+    return node != null && node.isLost() ? null : node;
+  }
+
+  private SqlException createUnavailableError(DispatchedTask<T> task) {
+    SqlException failure = task.failure;
+    if (failure != null
+        && (failure.getState() == SqlState.INSUFFICIENT_RESOURCES
+            || failure.getState() == SqlState.QUERY_CANCELED)) {
+      return failure;
+    }
+    return SqlException.of(
+        SqlState.CLUSTER_UNAVAILABLE,
+        "no replica of file %s is readable on storage nodes %s%s",
+        task.file.id(),
+        task.file.replicas(),
+        failure == null ? "" : ": " + failure.getMessage());
+  }
+
+  private void sendAttempt(Attempt<T> attempt) {
+    RoutedNode node = attempt.node;
+    long startNanos = System.nanoTime();
+    attempt.startNanos = startNanos;
+    TaskRequest<Reply> request = protocol.createRequest(attempt.getValues());
+    if (request.ownBytes() >= MIN_CHARGED_REQUEST_BYTES) {
+      context.getMemory().reserveBytes(request.ownBytes());
+      attempt.requestBytes = request.ownBytes();
+    }
+    CompletableFuture<Reply> reply =
+        router
+            .getClient()
+            .callTask(node.address, request, context.createTaskContext(), REQUEST_TIMEOUT);
+    running.add(attempt);
+    node.beginRequest();
+    attempt.reply = reply;
+    var _ =
+        recorder.recordRequest(node, request, reply).whenComplete((_, _) -> replied.add(attempt));
+    var _ =
+        reply.whenComplete((result, _) -> {
+          node.endRequest();
+          if (result != null) {
+            node.recordLoad(result.load());
+            // Another replica would wait for its disk as well, and then cache a second copy.
+            router.recordLatency(
+                node,
+                startNanos
+                    + Math.min(
+                        result.usage().diskWaitNanos(), RoutingPolicy.MAX_NORMAL_DISK_WAIT_NANOS));
+          }
+        });
+  }
+
+  private void fetchResult(Attempt<T> attempt) {
+    ReadProtocol.RetainedResult held = requireNonNull(attempt.held);
+    long byteCount = held.sumBytes();
+    // The encoded reply is a second copy until it is decoded.
+    context.getMemory().reserveBytes(2 * byteCount);
+    attempt.fetchBytes = byteCount;
+    fetchBytes += byteCount;
+    attempt.held = null;
+
+    CompletableFuture<Reply> reply =
+        router
+            .getClient()
+            .call(
+                attempt.node.address, ReadProtocol.FETCH_RESULT, held.resultId(), REQUEST_TIMEOUT);
+    attempt.reply = reply;
+    var _ = reply.whenComplete((_, _) -> replied.add(attempt));
+    var _ = reply.whenComplete((_, _) -> context.getMemory().releaseBytes(byteCount));
+  }
+
+  private @Nullable Accepted<T> handleReply(Attempt<T> attempt) {
+    ReadProtocol.Body body;
+    try {
+      Reply reply = requireNonNull(attempt.reply).join();
+      usage = usage.plus(reply.usage());
+      context.getStatistics().addCount(Counter.STORAGE_CPU_NANOS, reply.usage().cpuNanos());
+      body = reply.body();
+    } catch (CompletionException failure) {
+      SqlException error = SqlException.from(failure);
+      if (error.getState() == SqlState.CLUSTER_UNAVAILABLE) {
+        attempt.node.markUnreachable();
+      } else if (error.getState() != SqlState.INSUFFICIENT_RESOURCES
+          && error.getState() != SqlState.QUERY_CANCELED) {
+        throw error;
+      }
+      retryAttempt(attempt, _ -> true, error);
+      return null;
+    }
+    switch (body) {
+      case ReadProtocol.RetainedResult held
+          when !protocol.acceptsReference(attempt.getValues(), held) -> {
+        attempt.held = held;
+        unfetched.add(attempt);
+      }
+      case ReadProtocol.Expired _ -> requeueAttempt(attempt);
+      case ReadProtocol.Unreadable unreadable ->
+          retryAttempt(
+              attempt,
+              unreadable.file()::equals,
+              new SqlException(SqlState.DATA_CORRUPTED, unreadable.reason()));
+      default -> {
+        acceptAttempt(attempt);
+        return new Accepted<>(attempt.node, attempt.getValues(), body);
+      }
+    }
+    return null;
+  }
+
+  private void acceptAttempt(Attempt<T> attempt) {
+    attempt.isAccepted = true;
+    endAttempt(attempt);
+    hedger.recordAcceptance(attempt);
+    boolean duplicated = false;
+    for (DispatchedTask<T> task : attempt.tasks) {
+      checkState(!task.isDone, "a task of file %s has two accepted replies", task.file.id());
+      task.isDone = true;
+      duplicated |= !task.activeNodeIds.isEmpty();
+    }
+    remainingTaskCount -= attempt.tasks.size();
+    if (duplicated) {
+      for (Attempt<T> other : List.copyOf(running)) {
+        if (other.tasks.stream().anyMatch(task -> task.isDone)) {
+          if (other.isHedged) {
+            router.recordLatency(other.node, other.startNanos);
+          }
+          retryAttempt(other, _ -> false, null);
+        }
+      }
+    }
+  }
+
+  /** Ends an attempt without a result, and resends its tasks that have no other request. */
+  private void retryAttempt(
+      Attempt<T> attempt, Predicate<FileId> failedFiles, @Nullable SqlException failure) {
+    endAttempt(attempt);
+    avoidedNodeIds.add(attempt.node.id);
+    List<DispatchedTask<T>> orphaned = new ArrayList<>();
+    for (DispatchedTask<T> task : attempt.tasks) {
+      if (failedFiles.test(task.file.id())) {
+        task.failedNodeIds.add(attempt.node.id);
+        task.failure = failure;
+      }
+      if (task.needsRequest()) {
+        orphaned.add(task);
+      }
+    }
+    resendTasks(orphaned, Counter.RETRIES);
+  }
+
+  /**
+   * A result expires if the client reads slowly. With as many requests running, the next would too.
+   */
+  private void requeueAttempt(Attempt<T> attempt) {
+    endAttempt(attempt);
+    maxRequestCount = Math.clamp(running.size() / 2, 1, maxRequestCount);
+    context.getStatistics().addCount(Counter.RETRIES, 1);
+    unsent.addAll(
+        assignTasks(attempt.tasks.stream().filter(DispatchedTask::needsRequest).toList()));
+  }
+
+  private void resendTasks(List<DispatchedTask<T>> tasks, Counter counter) {
+    for (Attempt<T> attempt : assignTasks(tasks)) {
+      context.getStatistics().addCount(counter, 1);
+      sendAttempt(attempt);
+    }
+  }
+
+  private void endAttempt(Attempt<T> attempt) {
+    running.remove(attempt);
+    CompletableFuture<Reply> reply = requireNonNull(attempt.reply);
+    reply.cancel(false);
+    if (!attempt.isAccepted
+        && !reply.isCompletedExceptionally()
+        && reply.join().body() instanceof ReadProtocol.RetainedResult held) {
+      attempt.held = held;
+    }
+    attempt.tasks.forEach(task -> task.activeNodeIds.rem(attempt.node.id));
+    if (attempt.held != null) {
+      unfetched.remove(attempt);
+      router.discardResult(attempt.node.address, attempt.held.resultId());
+    }
+    fetchBytes -= attempt.fetchBytes;
+    context.getMemory().releaseBytes(attempt.requestBytes + attempt.fetchBytes);
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(running).forEach(this::endAttempt);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.skipline.broker.routing;
+
+import dev.skipline.broker.admission.Admission;
+import dev.skipline.broker.admission.ClusterLoad;
+import dev.skipline.worker.read.ReadProtocol.NodeLoad;
+import java.util.Collection;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Sums the storage nodes' reports for admission. Thread-safe. */
+final class LoadMonitor implements Admission.LoadSource {
+  private static final long SUMMARY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_REPORT_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private record Summary(ClusterLoad load, long nanos) {}
+
+  private final Supplier<Collection<RoutedNode>> nodes;
+  private volatile Summary summary;
+  private volatile long refreshNanos = System.nanoTime() - MAX_REPORT_AGE_NANOS;
+
+  LoadMonitor(Supplier<Collection<RoutedNode>> nodes) {
+    this.nodes = nodes;
+    summary = new Summary(sumReports(), System.nanoTime() - SUMMARY_INTERVAL_NANOS);
+  }
+
+  @Override
+  public ClusterLoad getLoad() {
+    long nowNanos = System.nanoTime();
+    Summary latest = summary;
+    if (nowNanos - latest.nanos >= SUMMARY_INTERVAL_NANOS) {
+      latest = new Summary(sumReports(), nowNanos);
+      summary = latest;
+    }
+    return latest.load;
+  }
+
+  /** Weighs each node's load by the requests on it, so that a few hot nodes count as saturation. */
+  private ClusterLoad sumReports() {
+    int nodeCount = 0;
+    int coreCount = 0;
+    long memoryBytes = 0;
+    double requestCount = 0;
+    double cpuLoad = 0;
+    double diskLoad = 0;
+    double utilization = 0;
+    for (RoutedNode node : nodes.get()) {
+      if (node.isReachable()) {
+        NodeLoad load = node.getLoad();
+        int weight = node.getRequestCount();
+        nodeCount++;
+        coreCount += load.coreCount();
+        memoryBytes += load.memoryBytes();
+        requestCount += weight;
+        cpuLoad += weight * load.cpuLoad();
+        diskLoad += weight * load.diskLoad();
+        utilization += weight * load.utilization();
+      }
+    }
+    return new ClusterLoad(
+        Math.max(1, nodeCount),
+        Math.max(1, coreCount),
+        Math.max(NodeLoad.UNKNOWN.memoryBytes() / 16, memoryBytes),
+        cpuLoad / Math.max(1, requestCount),
+        diskLoad / Math.max(1, requestCount),
+        utilization / Math.max(1, requestCount));
+  }
+
+  /** A node that works on long requests sends no replies, which would carry its load. */
+  @Override
+  public void refreshLoad() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - refreshNanos < MAX_REPORT_AGE_NANOS / 2) {
+      return;
+    }
+    refreshNanos = nowNanos;
+    for (RoutedNode node : nodes.get()) {
+      if (node.getRequestCount() > 0 && node.getLoadAgeNanos(nowNanos) > MAX_REPORT_AGE_NANOS) {
+        node.sendProbe();
+      }
+    }
+  }
+}

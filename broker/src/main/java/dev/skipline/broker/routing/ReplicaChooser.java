@@ -1,0 +1,126 @@
+package dev.skipline.broker.routing;
+
+import com.google.common.collect.Multiset;
+import dev.skipline.storage.part.StoredFile;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses replicas for one query. It prefers a file's home replica, whose page cache holds it, and
+ * nodes that the query already uses, as long as their load is close to the lowest.
+ */
+final class ReplicaChooser {
+  private static final double AWAY_FROM_HOME_FACTOR = 1.1;
+  private static final double NEW_NODE_FACTOR = 1.8;
+
+  /** A large task loses more by a page cache miss than by a request; see journal/routing.md. */
+  private static final double LARGE_TASK_ROWS = 200_000;
+
+  static final double LARGE_AWAY_FROM_HOME_FACTOR = 1.5;
+  private static final double LARGE_NEW_NODE_FACTOR = 1.2;
+
+  /**
+   * While a replica's disk is this busy, the data does not fit in memory, and a read away from home
+   * costs a miss now and evicts other data. The home replica is then preferred by this factor more.
+   */
+  private static final double COLD_DISK_UTILIZATION = 0.05;
+
+  private static final double COLD_AWAY_FROM_HOME_FACTOR = 50;
+  private static final double AVOIDED_NODE_FACTOR = 1e4;
+
+  /** Keeps a cost finite. */
+  private static final int MAX_AVOIDANCE_COUNT = 32;
+
+  /** Rows per core that one query can assign to a node before the node's cost has doubled. */
+  private static final double DOUBLING_ROWS = 1 << 23;
+
+  private static final class Candidate {
+    final RoutedNode node;
+    final double cost;
+    final double diskUtilization;
+    long assignedRows;
+
+    Candidate(RoutedNode node, double cost, double diskUtilization) {
+      this.diskUtilization = diskUtilization;
+      this.node = node;
+      this.cost = cost;
+    }
+  }
+
+  private final Router router;
+  private final Multiset<Integer> avoidedNodeIds;
+  private final Map<Integer, Candidate> candidates = new HashMap<>();
+  private final long nowNanos = System.nanoTime();
+
+  /**
+   * Creates a chooser that prefers the replicas that occur least often in {@code avoidedNodeIds}.
+   */
+  ReplicaChooser(Router router, Multiset<Integer> avoidedNodeIds) {
+    this.router = router;
+    this.avoidedNodeIds = avoidedNodeIds;
+  }
+
+  /**
+   * Returns the node that should read {@code rowCount} rows of {@code file}, or null if none is
+   * left.
+   */
+  @Nullable RoutedNode chooseReplica(StoredFile file, long rowCount, IntPredicate excluded) {
+    double size = Math.min(1, rowCount / LARGE_TASK_ROWS);
+    double awayFactor = AWAY_FROM_HOME_FACTOR * (1 - size) + LARGE_AWAY_FROM_HOME_FACTOR * size;
+    awayFactor *= computeColdFactor(file);
+    double newNodeFactor = NEW_NODE_FACTOR * (1 - size) + LARGE_NEW_NODE_FACTOR * size;
+    Candidate best = null;
+    double bestCost = Double.POSITIVE_INFINITY;
+    int homeIndex = file.getHomeIndex();
+    for (int i = 0; i < file.replicas().size(); i++) {
+      Integer nodeId = file.replicas().get(i);
+      Candidate candidate =
+          excluded.test(nodeId) ? null : candidates.computeIfAbsent(nodeId, this::createCandidate);
+      if (candidate == null) {
+        continue;
+      }
+      double cost =
+          candidate.cost
+              * (i == homeIndex ? 1 : awayFactor)
+              * (candidate.assignedRows == 0
+                  ? newNodeFactor
+                  : 1 + candidate.assignedRows / DOUBLING_ROWS / candidate.node.getCoreCount());
+
+      if (best == null || cost < bestCost) {
+        best = candidate;
+        bestCost = cost;
+      }
+    }
+    if (best == null) {
+      return null;
+    }
+    best.assignedRows += Math.max(1, rowCount);
+    return best.node;
+  }
+
+  private double computeColdFactor(StoredFile file) {
+    double utilization = 0;
+    for (Integer nodeId : file.replicas()) {
+      Candidate candidate = candidates.computeIfAbsent(nodeId, this::createCandidate);
+      utilization = Math.max(utilization, candidate == null ? 0 : candidate.diskUtilization);
+    }
+    return 1 + (COLD_AWAY_FROM_HOME_FACTOR - 1) * Math.min(1, utilization / COLD_DISK_UTILIZATION);
+  }
+
+  private @Nullable Candidate createCandidate(int nodeId) {
+    RoutedNode node = router.findNode(nodeId);
+    return node == null
+        ? null
+        : new Candidate(
+            node,
+            node.estimateCost(nowNanos) * getAvoidanceFactor(nodeId),
+            node.getDiskUtilization(nowNanos));
+  }
+
+  private double getAvoidanceFactor(int nodeId) {
+    int count = avoidedNodeIds.count(nodeId);
+    return count == 0 ? 1 : Math.pow(AVOIDED_NODE_FACTOR, Math.min(count, MAX_AVOIDANCE_COUNT));
+  }
+}

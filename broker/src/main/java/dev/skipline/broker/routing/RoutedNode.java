@@ -1,0 +1,201 @@
+package dev.skipline.broker.routing;
+
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.worker.read.ReadProtocol;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** What one broker knows about a storage node's health and load. Thread-safe. */
+final class RoutedNode {
+  private static final double UNHEALTHY_COST = 1e9;
+
+  /** Exceeds the cost of every other node, however often a query has avoided that one. */
+  private static final double LOST_COST = 1e150;
+
+  final int id;
+  final NodeAddress address;
+
+  /** The address as text. */
+  final String name;
+
+  private final RpcClient client;
+  private final AtomicInteger requestsInFlight = new AtomicInteger();
+  private volatile ReadProtocol.NodeLoad load = ReadProtocol.NodeLoad.UNKNOWN;
+  private volatile long loadNanos = System.nanoTime();
+  private volatile long failureNanos;
+  private volatile long reportNanos = System.nanoTime();
+  private volatile long probeNanos = System.nanoTime();
+  private volatile boolean unreachable;
+  private volatile boolean down;
+
+  /** The moving average of the logarithm of a reply's latency over the typical latency. */
+  private double logSlowdown;
+
+  private volatile double slowdownPenalty;
+  private volatile double sustainedUtilization;
+  private volatile double excessPenalty = 1;
+  private volatile double meanWarmth;
+
+  RoutedNode(int id, NodeAddress address, RpcClient client) {
+    this.id = id;
+    this.address = address;
+    name = address.toString();
+    this.client = client;
+  }
+
+  void setDown(boolean down) {
+    this.down = down;
+  }
+
+  int getCoreCount() {
+    return load.coreCount();
+  }
+
+  ReadProtocol.NodeLoad getLoad() {
+    return load;
+  }
+
+  double getDiskUtilization(long nowNanos) {
+    return load.diskUtilization() * getFreshness(nowNanos);
+  }
+
+  long getLoadAgeNanos(long nowNanos) {
+    return nowNanos - loadNanos;
+  }
+
+  int getRequestCount() {
+    return requestsInFlight.get();
+  }
+
+  /** Returns whether the catalog considers the node down and this broker has just failed too. */
+  boolean isLost() {
+    return down
+        && unreachable
+        && System.nanoTime() - failureNanos < RoutingPolicy.PROBE_VALIDITY_NANOS;
+  }
+
+  boolean isHealthy() {
+    return estimateCost(System.nanoTime()) < UNHEALTHY_COST;
+  }
+
+  boolean isDown() {
+    return down;
+  }
+
+  /** Unlike {@link #isHealthy}, tolerates a short pause. */
+  boolean isReachable() {
+    return !unreachable && !isUnresponsive();
+  }
+
+  boolean isSilent() {
+    return client.getSilenceNanos(address) > RoutingPolicy.SUSPECT_SILENCE_NANOS;
+  }
+
+  boolean isUnresponsive() {
+    return client.getSilenceNanos(address) > RoutingPolicy.UNRESPONSIVE_SILENCE_NANOS;
+  }
+
+  /** Returns the relative cost of sending the node more work. Probes it if it seems unhealthy. */
+  double estimateCost(long nowNanos) {
+    if (unreachable || isSilent()) {
+      if (nowNanos - probeNanos > RoutingPolicy.PROBE_INTERVAL_NANOS) {
+        probeNanos = nowNanos;
+        sendProbe();
+      }
+      return isLost() ? LOST_COST : 2 * UNHEALTHY_COST;
+    }
+    return down ? UNHEALTHY_COST : estimateLoadCost(nowNanos) * drawSlowStartPenalty();
+  }
+
+  /** Keeps most queries from a node that is colder than the others, and lets the rest warm it. */
+  double drawSlowStartPenalty() {
+    double mean = meanWarmth;
+    double share = RoutingPolicy.MIN_SLOW_START_SHARE + load.warmth() / mean;
+    return mean >= RoutingPolicy.MIN_MEAN_WARMTH && ThreadLocalRandom.current().nextDouble() > share
+        ? RoutingPolicy.SLOW_START_PENALTY
+        : 1;
+  }
+
+  void setMeanWarmth(double warmth) {
+    meanWarmth = warmth;
+  }
+
+  /** Returns the cost of a healthy node. */
+  double estimateLoadCost(long nowNanos) {
+    ReadProtocol.NodeLoad reported = load;
+    double freshness = getFreshness(nowNanos);
+    return (RoutingPolicy.IDLE_UTILIZATION + reported.utilization() * freshness)
+        * (1 + 0.5 * requestsInFlight.get() / reported.coreCount())
+        * (1 + slowdownPenalty * freshness)
+        * excessPenalty;
+  }
+
+  private double getFreshness(long nowNanos) {
+    return Math.exp((reportNanos - nowNanos) / RoutingPolicy.REPORT_DECAY_NANOS);
+  }
+
+  /** Advances the long moving average of the CPU use by {@code elapsedNanos} and returns it. */
+  double updateSustainedUtilization(long nowNanos, long elapsedNanos) {
+    double current = load.utilization() * getFreshness(nowNanos);
+    double average =
+        current
+            + (sustainedUtilization - current)
+                * Math.exp(-elapsedNanos / RoutingPolicy.SUSTAINED_LOAD_NANOS);
+    sustainedUtilization = average;
+    return average;
+  }
+
+  /**
+   * Penalizes lasting CPU use above the cluster's mean: 1.8x at 10% above it. A cost proportional
+   * to the CPU use would let a node exceed its peers by the whole preference for a home replica.
+   */
+  void updateExcessPenalty(double meanUtilization) {
+    double ratio =
+        (RoutingPolicy.IDLE_UTILIZATION + sustainedUtilization)
+            / (RoutingPolicy.IDLE_UTILIZATION + meanUtilization);
+    excessPenalty = Math.clamp(Math.pow(ratio, 6), 1, RoutingPolicy.MAX_EXCESS_PENALTY);
+  }
+
+  /** Opens the connection if necessary, and records whether the node answers, and its load. */
+  void sendProbe() {
+    var _ =
+        client
+            .call(address, ReadProtocol.GET_LOAD, Empty.INSTANCE, RoutingPolicy.PROBE_TIMEOUT)
+            .whenComplete((reported, _) -> {
+              if (reported == null) {
+                markUnreachable();
+              } else {
+                recordLoad(reported);
+              }
+            });
+  }
+
+  void beginRequest() {
+    requestsInFlight.incrementAndGet();
+  }
+
+  void endRequest() {
+    requestsInFlight.decrementAndGet();
+  }
+
+  void markUnreachable() {
+    failureNanos = System.nanoTime();
+    unreachable = true;
+  }
+
+  void recordLoad(ReadProtocol.NodeLoad reported) {
+    load = reported;
+    loadNanos = System.nanoTime();
+    unreachable = false;
+  }
+
+  /** Records a latency, as the logarithm of its ratio to the typical latency. */
+  synchronized void recordSlowdown(double logRatio, long nowNanos) {
+    reportNanos = nowNanos;
+    logSlowdown += RoutingPolicy.NODE_LATENCY_SMOOTHING * (logRatio - logSlowdown);
+    // Requests differ in size, so a slowdown below 2 is noise.
+    slowdownPenalty = Math.max(0, Math.exp(2 * logSlowdown) - 4);
+  }
+}

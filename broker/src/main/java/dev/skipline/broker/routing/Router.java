@@ -1,0 +1,203 @@
+package dev.skipline.broker.routing;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.skipline.broker.admission.Admission;
+import dev.skipline.broker.admission.WorkCost;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.task.CpuScheduler;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.GroupQuery;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.storage.part.Part;
+import dev.skipline.worker.read.ReadProtocol;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** One broker's view of the storage nodes, shared by its queries. Thread-safe. */
+public final class Router {
+  static final long MIN_WIDE_SCAN_ROWS = 1 << 23;
+
+  /** A grouping with too many groups for a broker is expected to need this share of memory. */
+  private static final int WIDE_GROUPING_MEMORY_DIVISOR = 18;
+
+  private final RpcClient client;
+  private final ScanCostModel costModel = new ScanCostModel();
+
+  private record Grouping(long tableId, List<Expression> values) {
+    static Grouping of(long tableId, ScanOutput.Groups groups) {
+      return new Grouping(tableId, GroupQuery.listGroupingValues(groups));
+    }
+  }
+
+  /** The groupings that have had too many groups for a broker. Memory limits their concurrency. */
+  private final Cache<Grouping, Boolean> wideGroupings =
+      Caffeine.newBuilder().maximumSize(1000).expireAfterWrite(Duration.ofMinutes(10)).build();
+
+  private volatile CatalogState state = CatalogState.EMPTY;
+  private volatile Map<Integer, RoutedNode> nodes = Map.of();
+  private final LoadMonitor loadMonitor = new LoadMonitor(() -> nodes.values());
+  private final Admission admission = new Admission(loadMonitor, CpuScheduler.getShared());
+  private double logTypicalLatencyNanos = Math.log(1e6);
+  private double hedgeTokens;
+  private long balanceNanos = System.nanoTime();
+
+  public Router(RpcClient client) {
+    this.client = client;
+  }
+
+  /** Follows the catalog; one thread calls it, in position order. */
+  public void updateState(CatalogState newState) {
+    if (!newState.nodes().equals(state.nodes())) {
+      updateNodes(newState.nodes().values());
+    }
+    state = newState;
+  }
+
+  void updateNodes(Collection<StorageNodeInfo> members) {
+    Map<Integer, RoutedNode> newNodes = new HashMap<>();
+    for (StorageNodeInfo info : members) {
+      RoutedNode node = nodes.get(info.id());
+      if (node == null || !node.address.equals(info.address())) {
+        node = new RoutedNode(info.id(), info.address(), client);
+        node.sendProbe();
+      }
+      node.setDown(!info.isLive());
+      newNodes.put(info.id(), node);
+    }
+    nodes = newNodes;
+  }
+
+  Admission getAdmission() {
+    return admission;
+  }
+
+  /** Returns the cost of a merge of more groups than a broker holds. */
+  WorkCost estimateWideGroupingCost() {
+    return new WorkCost(0, 0, loadMonitor.getLoad().memoryBytes() / WIDE_GROUPING_MEMORY_DIVISOR);
+  }
+
+  int getNodeCount() {
+    return nodes.size();
+  }
+
+  boolean isWideGrouping(long tableId, ScanOutput.Groups groups) {
+    return wideGroupings.getIfPresent(Grouping.of(tableId, groups)) != null;
+  }
+
+  void recordWideGrouping(long tableId, ScanOutput.Groups groups) {
+    wideGroupings.put(Grouping.of(tableId, groups), true);
+  }
+
+  ScanCostModel getCostModel() {
+    return costModel;
+  }
+
+  RpcClient getClient() {
+    return client;
+  }
+
+  /** Returns the nodes that seem healthy; all nodes if none does. */
+  List<Integer> listHealthyNodeIds() {
+    List<Integer> healthy =
+        nodes.values().stream().filter(RoutedNode::isHealthy).map(node -> node.id).toList();
+    return new ArrayList<>(healthy.isEmpty() ? nodes.keySet() : healthy);
+  }
+
+  /**
+   * Returns the node of a shared cache partition, by rendezvous hashing; null if it is unreachable.
+   */
+  @Nullable RoutedNode findCacheNode(int partition) {
+    RoutedNode best = null;
+    long bestWeight = Long.MIN_VALUE;
+    for (RoutedNode node : nodes.values()) {
+      long weight = HashCommon.murmurHash3((long) partition << Integer.SIZE | node.id);
+      if (weight > bestWeight && !node.isDown()) {
+        best = node;
+        bestWeight = weight;
+      }
+    }
+    return best != null && best.isReachable() ? best : null;
+  }
+
+  /** Returns null for a node that has left the cluster. */
+  @Nullable RoutedNode findNode(int nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  /** Returns {@code part} with the replicas that repair has given it since a query's snapshot. */
+  Part findCurrentPart(Part part) {
+    return state.tables().values().stream()
+        .flatMap(table ->
+            table
+                .getParts(part.projectionId())
+                .getPartsByDay()
+                .getOrDefault(part.day(), List.of())
+                .stream())
+        .filter(current -> current.getId().equals(part.getId()))
+        .findAny()
+        .orElse(part);
+  }
+
+  /** Frees a held result early; it would expire anyway. */
+  void discardResult(NodeAddress address, UUID resultId) {
+    var _ = client.call(address, ReadProtocol.DISCARD_RESULT, resultId, Duration.ofSeconds(1));
+  }
+
+  /** Returns the moving geometric mean of the latency of all requests. */
+  synchronized long getTypicalLatencyNanos() {
+    return (long) Math.exp(logTypicalLatencyNanos);
+  }
+
+  void recordLatency(RoutedNode node, long startNanos) {
+    long nowNanos = System.nanoTime();
+    double logRatio =
+        Math.log((double) Math.max(RoutingPolicy.MIN_LATENCY_NANOS, nowNanos - startNanos));
+    synchronized (this) {
+      logRatio -= logTypicalLatencyNanos;
+      logTypicalLatencyNanos += RoutingPolicy.CLUSTER_LATENCY_SMOOTHING * logRatio;
+      hedgeTokens =
+          Math.min(RoutingPolicy.MAX_HEDGE_BURST, hedgeTokens + RoutingPolicy.HEDGE_RATIO);
+    }
+    node.recordSlowdown(logRatio, nowNanos);
+    updateExcessPenalties(nowNanos);
+  }
+
+  /** Compares each node's sustained CPU use with the mean, at most once per interval. */
+  synchronized void updateExcessPenalties(long nowNanos) {
+    long elapsedNanos = nowNanos - balanceNanos;
+    if (elapsedNanos < RoutingPolicy.BALANCE_INTERVAL_NANOS) {
+      return;
+    }
+    balanceNanos = nowNanos;
+    List<RoutedNode> liveNodes = nodes.values().stream().filter(node -> !node.isDown()).toList();
+    double utilizationSum = 0;
+    double warmthSum = 0;
+    for (RoutedNode node : liveNodes) {
+      utilizationSum += node.updateSustainedUtilization(nowNanos, elapsedNanos);
+      warmthSum += node.getLoad().warmth();
+    }
+    for (RoutedNode node : liveNodes) {
+      node.updateExcessPenalty(utilizationSum / liveNodes.size());
+      node.setMeanWarmth(warmthSum / liveNodes.size());
+    }
+  }
+
+  synchronized boolean tryAcquireHedge() {
+    if (hedgeTokens < 1) {
+      return false;
+    }
+    hedgeTokens--;
+    return true;
+  }
+}

@@ -1,0 +1,73 @@
+package dev.skipline.broker.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.time.Duration;
+
+/**
+ * The tuning constants of failure detection, hedging and load balancing; see journal/routing.md.
+ */
+final class RoutingPolicy {
+  /** A node whose ping has gone unanswered this long gets no new requests if there is a choice. */
+  static final long SUSPECT_SILENCE_NANOS = MILLISECONDS.toNanos(70);
+
+  /** After this long, its running requests are hedged regardless of the hedge budget. */
+  static final long UNRESPONSIVE_SILENCE_NANOS = MILLISECONDS.toNanos(200);
+
+  static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+  /** For this long, a failed probe of a node that the catalog considers down is conclusive. */
+  static final long PROBE_VALIDITY_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** The interval at which a query examines its running requests. */
+  static final long HEDGE_CHECK_NANOS = MILLISECONDS.toNanos(15);
+
+  static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(30);
+  static final long REHEDGE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Hedges allowed per request sent, and in one burst. */
+  static final double HEDGE_RATIO = 0.03;
+
+  static final double MAX_HEDGE_BURST = 100;
+
+  /** A request that waits for a busy disk is not hedged, which would fill a second cache. */
+  static final double MAX_HEDGED_DISK_UTILIZATION = 0.5;
+
+  /** A generous cost of scanning one row; a request within it is not slow. */
+  static final long EXPECTED_NANOS_PER_ROW = 30;
+
+  /** A request's disk wait up to this long does not count as slowness of its node. */
+  static final long MAX_NORMAL_DISK_WAIT_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** A shorter latency counts as this, since their logarithms are averaged. */
+  static final long MIN_LATENCY_NANOS = 100_000;
+
+  /** The weight of one reply in the typical latency of the cluster, and in that of a node. */
+  static final double CLUSTER_LATENCY_SMOOTHING = 0.002;
+
+  static final double NODE_LATENCY_SMOOTHING = 0.05;
+
+  /** Reports fade at this time constant, so that a node that gets no requests is tried again. */
+  static final double REPORT_DECAY_NANOS = 4e9;
+
+  /** Added to a node's CPU use, so that nearly idle nodes cost about the same. */
+  static final double IDLE_UTILIZATION = 0.02;
+
+  static final long BALANCE_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+  static final double SUSTAINED_LOAD_NANOS = 10e9;
+
+  /** Exceeds every preference of {@link ReplicaChooser}, but not the penalty of a slow node. */
+  static final double MAX_EXCESS_PENALTY = 3;
+
+  /** A node that has just started gets this share of the queries that would choose it. */
+  static final double MIN_SLOW_START_SHARE = 0.1;
+
+  /** Slow start applies only while the others are this warm on average. */
+  static final double MIN_MEAN_WARMTH = 0.5;
+
+  /** Exceeds every difference in load, but not the avoidance of a node that has failed. */
+  static final double SLOW_START_PENALTY = 1000;
+
+  private RoutingPolicy() {}
+}

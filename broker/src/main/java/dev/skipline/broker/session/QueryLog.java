@@ -1,0 +1,225 @@
+package dev.skipline.broker.session;
+
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.sql.SqlParser;
+import java.io.BufferedOutputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The record on disk of who ran what: a JSON object per line in {@code queries.jsonl}, which is
+ * rotated into a {@link QueryLogArchive} daily or when it is full. Statements keep running while
+ * the log cannot be written.
+ */
+final class QueryLog implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryLog.class);
+  private static final long MAX_FILE_BYTES = 256 << 20;
+  private static final Duration ROTATION_INTERVAL = Duration.ofDays(1);
+  private static final long MAX_PENDING_BYTES = 8 << 20;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final QueryLogArchive archive;
+  private final Path path;
+  private final long maxFileBytes;
+
+  /** Lines that wait for the next sync, so that a stalled file system delays no statement. */
+  private final Queue<byte[]> pendingLines = new ConcurrentLinkedQueue<>();
+
+  private final AtomicLong pendingBytes = new AtomicLong();
+  private @Nullable OutputStream output;
+  private Instant rotationTime;
+  private long fileBytes;
+  private boolean hasUnsyncedLines;
+  private @Nullable IOException unreportedFailure;
+
+  QueryLog(QueryLogArchive archive) {
+    this.archive = archive;
+    path = archive.directory().resolve("queries.jsonl");
+    rotationTime = Files.exists(path) ? Instant.EPOCH : Instant.now();
+    maxFileBytes = Math.min(MAX_FILE_BYTES, archive.maxBytes() / 16);
+  }
+
+  void appendRecord(QueryRecord record) {
+    Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+    fields.put("start_time", record.startTime().toString());
+    fields.put("query_id", record.statistics().getQueryId());
+    fields.put("user_name", record.user().name());
+    fields.put("client_addr", record.clientHost());
+    fields.put("workload_group", record.workloadGroup());
+    fields.put("application_name", record.applicationName());
+    fields.put("pid", record.processId());
+    fields.put("query", record.text());
+    fields.put("parameters", record.parameters());
+    fields.put("sqlstate", record.sqlState());
+    fields.put("duration_ms", record.getElapsedMillis());
+    fields.put("load_version", record.loadVersion());
+    fields.put("row_count", record.rowCount());
+    fields.put("rows_read", record.statistics().getCount(QueryStatistics.Counter.ROWS_READ));
+    if (record.isSlow()) {
+      fields.put("times", record.statistics().listTimes());
+    }
+    byte[] line = JsonMapper.shared().writeValueAsBytes(fields);
+    pendingLines.add(line);
+    if (pendingBytes.addAndGet(line.length) > MAX_PENDING_BYTES) {
+      writePendingLines();
+    }
+  }
+
+  private synchronized void writePendingLines() {
+    for (byte[] line = pendingLines.poll(); line != null; line = pendingLines.poll()) {
+      appendLine(line);
+      pendingBytes.addAndGet(-line.length);
+    }
+  }
+
+  private void appendLine(byte[] line) {
+    try {
+      if (output != null && fileBytes + line.length >= maxFileBytes) {
+        rotateFile(Instant.now());
+      }
+      if (output == null) {
+        output = openFile();
+      }
+      output.write(line);
+      output.write('\n');
+      fileBytes += line.length + 1;
+      hasUnsyncedLines = true;
+    } catch (IOException failure) {
+      unreportedFailure = failure;
+    }
+  }
+
+  private OutputStream openFile() throws IOException {
+    Files.createDirectories(
+        archive.directory(),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    // Unlike a channel, this stream survives the interruption of a thread that writes to it.
+    OutputStream file =
+        new BufferedOutputStream(new FileOutputStream(path.toFile(), true), BUFFER_BYTES);
+    fileBytes = Files.size(path);
+    if (fileBytes > 0) {
+      // A crash may have left the last line incomplete.
+      file.write('\n');
+    }
+    return file;
+  }
+
+  private void closeFile() throws IOException {
+    OutputStream closing = output;
+    output = null;
+    if (closing != null) {
+      closing.close();
+      forceFile();
+    }
+  }
+
+  private void rotateFile(Instant now) throws IOException {
+    closeFile();
+    if (path.toFile().length() > 0) {
+      archive.addFile(path, now);
+    }
+    rotationTime = now;
+  }
+
+  /** Rotates a file of an earlier day or process, and then compresses and expires rotated files. */
+  void archiveFiles(Instant now) {
+    try {
+      synchronized (this) {
+        writePendingLines();
+        if (now.isAfter(rotationTime.plus(ROTATION_INTERVAL))) {
+          rotateFile(now);
+        }
+      }
+      synchronized (archive) {
+        archive.compactFiles(now);
+      }
+    } catch (IOException failure) {
+      LOGGER.warn("cannot archive the query log {}: {}", path, failure.toString());
+    }
+  }
+
+  /** Removes the literals and parameters from every line so far. */
+  void redactLines(Instant now) throws IOException {
+    synchronized (archive) {
+      synchronized (this) {
+        rotateFile(now);
+      }
+      archive.rewriteFiles(now, QueryLog::redactLine);
+    }
+  }
+
+  /** Returns null for a line that a crash left incomplete. */
+  private static @Nullable String redactLine(String line) {
+    try {
+      if (!(JsonMapper.shared().readTree(line) instanceof ObjectNode fields)) {
+        return null;
+      }
+      fields.put("query", SqlParser.redactLiterals(fields.path("query").asString("")));
+      fields.putArray("parameters");
+      return fields.toString();
+    } catch (JacksonException _) {
+      return null;
+    }
+  }
+
+  /** Makes the appended lines durable, without blocking appends while the disk works. */
+  void syncLines() {
+    try {
+      if (flushLines()) {
+        forceFile();
+      }
+    } catch (IOException failure) {
+      LOGGER.warn("cannot write the query log {}: {}", path, failure.toString());
+    }
+  }
+
+  /** Returns whether there were lines to flush. */
+  private synchronized boolean flushLines() throws IOException {
+    writePendingLines();
+    IOException failure = unreportedFailure;
+    unreportedFailure = null;
+    if (failure != null) {
+      throw failure;
+    }
+    if (output == null || !hasUnsyncedLines) {
+      return false;
+    }
+    output.flush();
+    hasUnsyncedLines = false;
+    return true;
+  }
+
+  private void forceFile() throws IOException {
+    try (FileOutputStream file = new FileOutputStream(path.toFile(), true)) {
+      file.getFD().sync();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    writePendingLines();
+    try {
+      closeFile();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

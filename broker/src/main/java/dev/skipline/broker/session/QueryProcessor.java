@@ -1,0 +1,349 @@
+package dev.skipline.broker.session;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import dev.skipline.broker.pgcatalog.CatalogFunctions;
+import dev.skipline.broker.pgcatalog.CatalogObjects;
+import dev.skipline.broker.pgcatalog.CatalogSession;
+import dev.skipline.broker.pgcatalog.ColumnOrigin;
+import dev.skipline.broker.pgcatalog.ComputedTable;
+import dev.skipline.broker.pgcatalog.UtilityFunctions;
+import dev.skipline.core.access.AccessCatalog;
+import dev.skipline.core.access.Grant;
+import dev.skipline.core.access.ViewDefinition;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.ExpressionFactory;
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
+import dev.skipline.core.schema.WorkloadSettings;
+import dev.skipline.core.task.TaskMemory;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.operator.RowCollector;
+import dev.skipline.engine.plan.BrokerFunction;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.planner.binder.BindContext;
+import dev.skipline.planner.binder.BindingEnvironment;
+import dev.skipline.planner.binder.BoundQuery;
+import dev.skipline.planner.binder.NamedRelation;
+import dev.skipline.planner.binder.Parameters;
+import dev.skipline.planner.binder.RollupBinder;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.Snapshot;
+import dev.skipline.planner.database.TableStatistics;
+import dev.skipline.planner.optimizer.StagedPlan;
+import dev.skipline.planner.plan.PlanContext;
+import dev.skipline.sql.Query;
+import dev.skipline.sql.RelationName;
+import dev.skipline.sql.SearchPath;
+import dev.skipline.storage.part.Table;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Binds, optimizes and runs the queries of one statement on its snapshot. */
+final class QueryProcessor implements BindingEnvironment, CatalogSession {
+  private final RunningStatement statement;
+  private final Snapshot snapshot;
+  private final AccessCatalog access;
+  private final Rights rights;
+  private final SearchPath searchPath;
+  private final StageScheduler scheduler;
+  private final boolean executes;
+  private final boolean explains;
+  private final ExpressionFactory factory;
+  private final Map<String, BrokerFunction> functions = new HashMap<>();
+  private final Instant statementTime;
+  private @Nullable CatalogObjects catalog;
+
+  QueryProcessor(RunningStatement statement, Instant transactionTime) {
+    this(statement, transactionTime, StageScheduler.Mode.EXECUTE);
+  }
+
+  QueryProcessor(RunningStatement statement, Instant transactionTime, StageScheduler.Mode mode) {
+    this.statement = statement;
+    snapshot = statement.getSnapshot();
+    access = snapshot.getAccess();
+    rights = statement.getRights();
+    searchPath =
+        statement.settings.getSearchPath().resolveSchemas(rights.user().name(), this::isUsable);
+    explains = mode != StageScheduler.Mode.EXECUTE;
+    executes = mode != StageScheduler.Mode.EXPLAIN;
+    scheduler =
+        new StageScheduler(
+            snapshot,
+            statement.context,
+            statement.session.manager.spillSpace,
+            statement.settings.getExchangePolicy(),
+            mode);
+    // The first statement of a transaction starts with it.
+    statementTime = Comparators.max(statement.startTime, transactionTime);
+    factory =
+        new ExpressionFactory(
+            statement.settings.getTimeZone(),
+            ChronoUnit.MICROS.between(Instant.EPOCH, transactionTime));
+  }
+
+  /** A query that is ready to run. */
+  record PlannedQuery(
+      StageScheduler.ExecutablePlan plan,
+      List<Column> columns,
+      List<ColumnOrigin> origins,
+      StageScheduler scheduler,
+      MemoryBudget memory) {
+    BatchCursor openCursor() {
+      return scheduler.openPlan(plan, memory);
+    }
+  }
+
+  PlannedQuery planQuery(Query query, List<Constant> parameters) {
+    return planQuery(pass -> pass.bindQuery(query), parameters);
+  }
+
+  PlannedQuery planQuery(Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
+    QueryStatistics statistics = statement.context.getStatistics();
+    long startNanos =
+        System.nanoTime() - statistics.getCount(QueryStatistics.Counter.PLANNING_NANOS);
+    PlannedQuery query = buildPlan(binder, parameters);
+    // The elapsed time already includes the pruning for subqueries and small join inputs.
+    statistics.addCount(
+        QueryStatistics.Counter.PLANNING_NANOS,
+        System.nanoTime()
+            - startNanos
+            - statistics.getCount(QueryStatistics.Counter.PLANNING_NANOS));
+    return query;
+  }
+
+  private PlannedQuery buildPlan(
+      Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
+    StageScheduler.Binding<BoundQuery> binding =
+        scheduler.bindQuery(
+            new BindContext(this, Parameters.ofValues(parameters)), binder, executes);
+    Plan bound = binding.query().plan();
+    PlanContext context = binding.pass().getPlanContext();
+    return new PlannedQuery(
+        executes
+            ? scheduler.prepareQuery(
+                new StageScheduler.Binding<>(bound, binding.pass()),
+                pass -> binder.apply(pass).plan())
+            : new StageScheduler.ExecutablePlan(
+                new StagedPlan(bound, context).buildFinalPlan(), context),
+        binding.query().listColumns(),
+        ColumnOrigin.listOrigins(bound),
+        scheduler,
+        getMemory());
+  }
+
+  BoundQuery describeQuery(Query query, Parameters parameters) {
+    return describeQuery(pass -> pass.bindQuery(query), parameters);
+  }
+
+  BoundQuery describeQuery(Function<BindContext, BoundQuery> binder, Parameters parameters) {
+    boolean infersTypes = parameters.hasUnknownTypes();
+    BoundQuery bound = binder.apply(new BindContext(this, parameters));
+    // A parameter's first use may precede the one that decides its type.
+    return infersTypes
+        ? describeQuery(binder, Parameters.ofTypes(parameters.listTypes(), 0))
+        : bound;
+  }
+
+  @Override
+  public Batch runPlan(Plan plan, PlanContext context) {
+    return scheduler.runSubquery(plan, context);
+  }
+
+  @Override
+  public Batch runQuery(BindContext firstPass, Function<BindContext, Plan> binder) {
+    return scheduler.runQuery(firstPass, binder);
+  }
+
+  @Override
+  public TableStatistics getStatistics() {
+    return snapshot.getStatistics(statement.context);
+  }
+
+  @Override
+  public ExpressionFactory getFactory() {
+    return factory;
+  }
+
+  @Override
+  public @Nullable NamedRelation findRelation(RelationName name) {
+    checkSchemaUsage(name);
+    for (RelationName candidate : searchPath.listCandidates(name)) {
+      NamedRelation relation = findInSchema(candidate);
+      if (relation != null) {
+        return relation;
+      }
+    }
+    return null;
+  }
+
+  /** Throws if {@code name} is qualified by a schema that the user may not use. */
+  void checkSchemaUsage(RelationName name) {
+    String schema = name.schema();
+    if (schema != null && access.schemas().containsKey(schema) && !isUsable(schema)) {
+      throw Rights.createDenial("for schema \"%s\": it needs the USAGE privilege", schema);
+    }
+  }
+
+  private boolean isUsable(String schema) {
+    return AccessCatalog.SYSTEM_SCHEMAS.contains(schema)
+        || (access.schemas().containsKey(schema)
+            && rights.access().hasSchemaPrivilege(rights.user(), schema, Grant.Privilege.USAGE));
+  }
+
+  @Override
+  public @Nullable NamedRelation findStoredRelation(String storedName) {
+    return findInSchema(RelationName.ofStoredName(storedName, access));
+  }
+
+  private @Nullable NamedRelation findInSchema(RelationName name) {
+    ComputedTable computed = statement.session.manager.computedTables.get(name);
+    if (computed != null) {
+      return new NamedRelation.Computed(
+          name, computed.columns(), () -> readComputedTable(computed));
+    }
+    String storedName = name.toStoredName();
+    String schema = access.getSchemaName(storedName);
+    if (!schema.equals(name.schema())) {
+      return null;
+    }
+    Table table = snapshot.getTables().get(storedName);
+    if (table != null) {
+      return new NamedRelation.Stored(name, table);
+    }
+    ViewDefinition view = access.views().get(storedName);
+    if (view != null) {
+      return new NamedRelation.View(name, view);
+    }
+    return access.schemas().containsKey(schema) ? findMaterializedView(name, storedName) : null;
+  }
+
+  private @Nullable NamedRelation findMaterializedView(RelationName name, String storedName) {
+    for (Table table : snapshot.getTables().values()) {
+      for (Projection projection : table.schema().projections()) {
+        if (projection instanceof Projection.Rollup rollup && rollup.name().equals(storedName)) {
+          return new NamedRelation.MaterializedView(name, table, rollup);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns the definition of a table, or throws. */
+  TableSchema getTable(RelationName name) {
+    return switch (findRelation(name)) {
+      case NamedRelation.Stored stored -> stored.table().schema();
+      case NamedRelation.View _ ->
+          throw SqlException.of(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a view, not a table", name);
+      case null, default ->
+          throw SqlException.of(SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist", name);
+    };
+  }
+
+  @Override
+  public Predicate<String> authorizeRead(NamedRelation relation, @Nullable RelationName viewName) {
+    Predicate<String> isReadable =
+        statement.reads.authorizeRead(relation, viewName, rights, access);
+    if (explains && statement.context.getStatistics().isRestricted()) {
+      throw Rights.createDenial(
+          "to explain a query that reads \"%s\" through a view: it needs SELECT on all that the view reads",
+          relation.name());
+    }
+    return isReadable;
+  }
+
+  private Batch readComputedTable(ComputedTable table) {
+    Batch rows =
+        RowCollector.buildBatch(
+            Lists.transform(table.columns(), Column::type), table.source().apply(this));
+    TaskMemory.retainBytes(rows.estimateBytes());
+    return rows;
+  }
+
+  @Override
+  public @Nullable BrokerFunction findFunction(String name) {
+    return functions.computeIfAbsent(name, this::createFunction);
+  }
+
+  private @Nullable BrokerFunction createFunction(String name) {
+    BrokerFunction function =
+        SessionFunctions.findFunction(name, statement, searchPath, statementTime);
+    if (function == null) {
+      function = new CatalogFunctions(this).findFunction(name);
+    }
+    return function == null ? UtilityFunctions.findFunction(name) : function;
+  }
+
+  @Override
+  public MemoryBudget getMemory() {
+    return statement.context.getMemory();
+  }
+
+  @Override
+  public Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  @Override
+  public CatalogObjects getCatalog() {
+    if (catalog == null) {
+      catalog =
+          new CatalogObjects(
+              snapshot,
+              rights.user(),
+              searchPath,
+              statement.session.manager.computedTables.values(),
+              this::describeView);
+    }
+    return catalog;
+  }
+
+  /** A view whose text only an earlier release accepted has no columns, so others can be listed. */
+  private List<Column> describeView(Table table, Projection.Rollup rollup) {
+    try {
+      return RollupBinder.listColumns(table, rollup, this);
+    } catch (SqlException failure) {
+      if (!failure.getState().isValueError()) {
+        throw failure;
+      }
+      return List.of();
+    }
+  }
+
+  @Override
+  public SearchPath getSearchPath() {
+    return searchPath;
+  }
+
+  @Override
+  public WorkloadSettings getWorkloadSettings() {
+    return statement.session.manager.database.getWorkloadSettings();
+  }
+
+  @Override
+  public User getUser() {
+    return rights.user();
+  }
+
+  @Override
+  public User getLoginUser() {
+    return rights.loginUser();
+  }
+
+  @Override
+  public String getSetting(String name) {
+    return statement.settings.getValue(Setting.getByName(name));
+  }
+}

@@ -1,0 +1,534 @@
+package dev.skipline.broker.session;
+
+import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
+import dev.skipline.broker.pgcatalog.ColumnOrigin;
+import dev.skipline.broker.pgcatalog.ComputedTable;
+import dev.skipline.broker.session.Session.TransactionStatus;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.ZoneOffsets;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.operator.RowCollector;
+import dev.skipline.planner.binder.BoundQuery;
+import dev.skipline.planner.binder.Parameters;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.SessionDatabase;
+import dev.skipline.planner.database.Snapshot;
+import dev.skipline.sql.Query;
+import dev.skipline.sql.SqlStatement;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Dispatches one client's statements. */
+final class SqlSession implements Session {
+  private static final Pattern COPY_KEYWORD = Pattern.compile("(?i)\\bCOPY\\b");
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  final SessionManager manager;
+
+  /** The user as of the login. {@link RunningStatement#getRights} has the current privileges. */
+  final User loginUser;
+
+  final SessionDatabase database;
+  final SessionControl control;
+  final SessionActivity activity;
+
+  private final int processId;
+  private final int secretKey = RANDOM.nextInt();
+  private final SessionCursors cursors;
+  private final Transaction transaction;
+  private @Nullable RunningStatement lastStatement;
+
+  SqlSession(SessionManager manager, int processId, User loginUser, Settings settings) {
+    this.manager = manager;
+    this.processId = processId;
+    this.loginUser = loginUser;
+    control = new SessionControl(manager);
+    activity = new SessionActivity(settings);
+    cursors = new SessionCursors(control);
+    database = manager.database.openSession();
+    this.transaction = new Transaction(settings, cursors, database);
+  }
+
+  @Override
+  public List<ParsedStatement> parseStatements(String sql) {
+    try {
+      return control.parseStatements(sql, transaction.getSettings().getTimeoutMillis());
+    } catch (SqlException failure) {
+      if (COPY_KEYWORD.matcher(sql).find()) {
+        transaction.recordUnparsedLoad();
+      }
+      throw failure;
+    }
+  }
+
+  @Override
+  public StatementDescription describeStatement(
+      ParsedStatement parsed, List<DataType> declaredTypes) {
+    checkRunnable(parsed.statement());
+    Parameters parameters = Parameters.ofTypes(declaredTypes, parsed.parameterCount());
+    List<Column> columns = null;
+    List<ColumnOrigin> origins = List.of();
+    switch (parsed.statement()) {
+      case Query query -> {
+        BoundQuery bound = describeQuery(parsed, query, parameters);
+        columns = bound.listColumns();
+        origins = ColumnOrigin.listOrigins(bound.plan());
+      }
+      case SqlStatement.DeclareCursor declare -> describeQuery(parsed, declare.query(), parameters);
+      case SqlStatement.FetchRows fetch when !fetch.discardsRows() ->
+          columns = cursors.getRows(fetch.name()).columns();
+      case SqlStatement.CopyTo copy -> describeQuery(parsed, copy.query(), parameters);
+      case SqlStatement.ChangeRows change ->
+          describeBinding(
+              parsed,
+              processor -> new ChangeExecutor(change, processor).describeChange(parameters));
+      case SqlStatement.CreateTableAs create -> describeQuery(parsed, create.query(), parameters);
+      case SqlStatement.Insert insert ->
+          describeBinding(
+              parsed,
+              processor ->
+                  processor.describeQuery(
+                      InsertExecutor.createBinder(insert, processor.getTable(insert.table())),
+                      parameters));
+      case SqlStatement.Explain explain -> {
+        describeQuery(parsed, explain.query(), parameters);
+        columns = ExplainCommand.COLUMNS;
+      }
+      case SqlStatement.Show show -> columns = showSettings(show).columns();
+      default -> {}
+    }
+    return new StatementDescription(parameters.listTypes(), columns, origins);
+  }
+
+  @Override
+  public @Nullable StatementDescription describeCursor(String name) {
+    if (!cursors.hasCursor(name)) {
+      return null;
+    }
+    StatementResult.Rows rows = cursors.getRows(name);
+    return new StatementDescription(List.of(), rows.columns(), rows.origins());
+  }
+
+  @Override
+  public boolean holdsSnapshot() {
+    return !cursors.isEmpty() || transaction.hasSnapshot();
+  }
+
+  SharedSnapshot chooseSnapshot(SharedSnapshot latest) {
+    return transaction.chooseSnapshot(latest);
+  }
+
+  /** Implements {@code set_config}, which takes effect with the next statement. */
+  String changeSetting(String name, String value, boolean isLocal) {
+    Setting setting = Setting.getByName(name);
+    transaction.setValue(setting, value, isLocal);
+    return transaction.getSettings().getValue(setting);
+  }
+
+  private BoundQuery describeQuery(ParsedStatement parsed, Query query, Parameters parameters) {
+    return describeBinding(parsed, processor -> processor.describeQuery(query, parameters));
+  }
+
+  private BoundQuery describeBinding(
+      ParsedStatement parsed, Function<QueryProcessor, BoundQuery> describer) {
+    try (RunningStatement statement = startStatement(parsed.text(), List.of(), 0)) {
+      statement.logOnlyFailure();
+      return statement.runStep(() -> {
+        transaction.stageDefinition(statement.context);
+        reuseDefinitions(parsed.statement(), statement);
+        return describer.apply(createProcessor(statement));
+      });
+    }
+  }
+
+  @Override
+  public StatementResult executeStatement(ParsedStatement parsed, List<Constant> parameters) {
+    long parseMillis = control.takeParseMillis();
+    activity.beginStatement(parsed.text());
+    checkRunnable(parsed.statement());
+    if (parsed.statement() instanceof SqlStatement.SessionCommand command) {
+      return command instanceof SqlStatement.Show show
+          ? showSettings(show)
+          : new StatementResult.Command(executeCommand(command));
+    }
+    if (parsed.statement() instanceof SqlStatement.FetchRows fetch) {
+      return cursors.fetchRows(fetch);
+    }
+    RunningStatement statement = startStatement(parsed.text(), parameters, parseMillis);
+    return statement.runStep(() -> startExecution(parsed.statement(), parameters, statement));
+  }
+
+  @Override
+  public void checkTransactionAccepts(ParsedStatement parsed) {
+    if (transaction.getStatus() == TransactionStatus.FAILED) {
+      checkRunnable(parsed.statement());
+    }
+  }
+
+  private void checkRunnable(SqlStatement tree) {
+    if (!(tree instanceof SqlStatement.Commit
+        || tree instanceof SqlStatement.Rollback
+        || tree instanceof SqlStatement.RollbackToSavepoint)) {
+      transaction.checkAcceptsStatements();
+    }
+  }
+
+  /** Spares each INSERT of a batch but the first its round trip to the catalog. */
+  private void reuseDefinitions(SqlStatement tree, RunningStatement statement) {
+    if (tree instanceof SqlStatement.Insert insert && !insert.readsRelations()) {
+      Snapshot definitions = transaction.findDefinitions(insert.table());
+      if (definitions != null) {
+        statement.reuseSnapshot(definitions);
+      }
+    }
+  }
+
+  /** Stages the pending changes that {@code tree} must see or follow. */
+  private void stagePrecedingChanges(SqlStatement tree, QueryContext context) {
+    transaction.stageDefinition(context);
+    switch (tree) {
+      case SqlStatement.CopyFrom _ -> {}
+      case SqlStatement.Insert insert when !insert.readsRelations() -> {}
+      case SqlStatement.Definition _, SqlStatement.ChangeRows _, SqlStatement.CreateTableAs _ ->
+          transaction.stageLoads(context);
+      default -> transaction.stageAnonymousLoads(context);
+    }
+  }
+
+  private static StatementResult finishCommand(String tag, RunningStatement statement) {
+    statement.close();
+    return new StatementResult.Command(tag);
+  }
+
+  private StatementResult startExecution(
+      SqlStatement tree, List<Constant> parameters, RunningStatement statement) {
+    stagePrecedingChanges(tree, statement.context);
+    reuseDefinitions(tree, statement);
+    QueryProcessor processor = createProcessor(statement);
+    new StatementAuthorizer(statement, processor).authorizeStatement(tree);
+    return switch (tree) {
+      case Query query -> openRows(processor.planQuery(query, parameters), statement);
+      case SqlStatement.Explain(Query query, var options) -> {
+        ExplainCommand command = ExplainCommand.ofOptions(options);
+        QueryProcessor explainer =
+            new QueryProcessor(statement, transaction.getStartTime(), command.getMode());
+        Batch lines = command.explainQuery(() -> explainer.planQuery(query, parameters), statement);
+        yield new StatementResult.Rows(
+            "EXPLAIN",
+            ExplainCommand.COLUMNS,
+            statement.attachCursor(BatchCursor.of(List.of(lines))));
+      }
+      case SqlStatement.CopyTo(Query query, var options) ->
+          startCopyOut(processor.planQuery(query, parameters), options, statement);
+      case SqlStatement.CopyFrom copy ->
+          transaction.runLoadStep(
+              () -> new CopyFromResult(copy, statement, processor, transaction));
+      case SqlStatement.Insert insert ->
+          finishCommand(
+              transaction.runLoadStep(() ->
+                  new InsertExecutor(statement, processor, transaction)
+                      .insertRows(insert, parameters)),
+              statement);
+      case SqlStatement.ChangeRows change -> {
+        transaction.checkWritable();
+        TableSchema table = processor.getTable(change.table());
+        statement.releaseSnapshot();
+        database.lockTable(table, statement.context);
+        QueryProcessor locked = createProcessor(statement);
+        if (locked.getTable(change.table()).id() != table.id()) {
+          throw SqlException.of(
+              SqlState.SERIALIZATION_FAILURE,
+              "table \"%s\" was replaced concurrently",
+              change.table());
+        }
+        yield finishCommand(
+            new ChangeExecutor(change, locked).changeRows(parameters, statement), statement);
+      }
+      case SqlStatement.CreateTableAs create ->
+          finishCommand(
+              new InsertExecutor(statement, processor, transaction).createTable(create, parameters),
+              statement);
+      case SqlStatement.Definition definition -> {
+        transaction.checkWritable();
+        DefinitionExecutor executor = new DefinitionExecutor(statement, processor);
+        String tag = executor.resolveDefinition(definition);
+        statement.releaseSnapshot();
+        if (definition instanceof SqlStatement.Truncate) {
+          // Like DELETE, it commits together with the other statements of its request.
+          database.stageChanges(() -> executor.commitChanges(statement.context));
+        } else {
+          transaction.addDefinition(executor::commitChanges, statement.context);
+        }
+        yield finishCommand(tag, statement);
+      }
+      case SqlStatement.DeclareCursor declare -> {
+        if (!declare.isHoldable() && transaction.getStatus() == TransactionStatus.IDLE) {
+          throw new SqlException(
+              SqlState.NO_ACTIVE_SQL_TRANSACTION,
+              "DECLARE CURSOR can only be used in transaction blocks");
+        }
+        cursors.declareCursor(
+            declare, () -> openRows(processor.planQuery(declare.query(), parameters), statement));
+        yield new StatementResult.Command("DECLARE CURSOR");
+      }
+      case SqlStatement.SessionCommand _, SqlStatement.FetchRows _ ->
+          throw new IllegalArgumentException("a session command needs no snapshot");
+    };
+  }
+
+  private static StatementResult.Rows openRows(
+      QueryProcessor.PlannedQuery query, RunningStatement statement) {
+    return new StatementResult.Rows(
+        "SELECT", query.columns(), query.origins(), statement.attachCursor(query.openCursor()));
+  }
+
+  private StatementResult startCopyOut(
+      QueryProcessor.PlannedQuery query, Map<String, String> options, RunningStatement statement) {
+    // Text and CSV refuse these formats, and thus any other option beside them.
+    return switch (options.size() == 1
+        ? Ascii.toLowerCase(options.getOrDefault("format", ""))
+        : "") {
+      case "binary" -> new StatementResult.BinaryCopyOut(openRows(query, statement));
+      case "parquet" ->
+          new ParquetCopyResult(
+              openRows(query, statement), new MemoryReservation(control.getMemory()));
+      default -> new CopyToResult(query, options, statement);
+    };
+  }
+
+  /** Returns the command tag. */
+  private String executeCommand(SqlStatement.SessionCommand command) {
+    switch (command) {
+      case SqlStatement.SetSetting set -> {
+        Setting setting = Setting.getByName(set.name());
+        transaction.setValue(setting, set.value(), set.local());
+        if (setting == Setting.ROLE && set.value() != null) {
+          try (RunningStatement statement = startStatement("SET ROLE", List.of(), 0)) {
+            var _ = statement.runStep(statement::getRights);
+          }
+        }
+      }
+      case SqlStatement.SetTransaction set -> setValues(set.settings(), set.local());
+      case SqlStatement.ResetAll _ -> transaction.resetSettings();
+      case SqlStatement.DiscardAll _ -> {
+        transaction.checkOutsideBlock();
+        database.close();
+        cursors.closeCursor(null);
+        transaction.resetSettings();
+      }
+
+      case SqlStatement.Begin begin -> {
+        setValues(begin.settings(), true);
+        transaction.beginBlock();
+      }
+      case SqlStatement.Commit _ -> {
+        if (transaction.getStatus() == TransactionStatus.FAILED) {
+          return executeCommand(new SqlStatement.Rollback());
+        }
+        commitTransaction();
+      }
+      case SqlStatement.Rollback _ -> transaction.end(false);
+      case SqlStatement.CreateSavepoint(String name) -> {
+        if (transaction.getStatus() != TransactionStatus.IDLE && transaction.hasPendingChange()) {
+          try (RunningStatement statement = startStatement("SAVEPOINT", List.of(), 0)) {
+            statement.runStep(() -> {
+              transaction.stageDefinition(statement.context);
+              transaction.stageAnonymousLoads(statement.context);
+              return name;
+            });
+          }
+        }
+        transaction.createSavepoint(name);
+      }
+      case SqlStatement.ReleaseSavepoint(String name) -> transaction.releaseSavepoint(name);
+      case SqlStatement.RollbackToSavepoint(String name) -> transaction.rollBackToSavepoint(name);
+      case SqlStatement.CloseCursor(String name) -> cursors.closeCursor(name);
+      case SqlStatement.NoOperation _ -> {}
+      // The protocol layer holds the prepared statements and drops them itself.
+      case SqlStatement.Deallocate _, SqlStatement.Show _ -> {}
+    }
+    return command.getTag();
+  }
+
+  private void setValues(Map<String, String> values, boolean local) {
+    values.forEach((name, value) -> transaction.setValue(Setting.getByName(name), value, local));
+  }
+
+  private StatementResult.Rows showSettings(SqlStatement.Show show) {
+    Settings settings = transaction.getSettings();
+    List<Column> columns;
+    List<List<@Nullable Object>> rows;
+    if (show.name() == null) {
+      columns =
+          List.of(new Column(1, "name", DataType.TEXT), new Column(2, "setting", DataType.TEXT));
+      rows =
+          Arrays.stream(Setting.values())
+              .map(setting -> ComputedTable.createRow(setting.sqlName, settings.getValue(setting)))
+              .toList();
+    } else {
+      Setting setting = Setting.getByName(show.name());
+      columns = List.of(new Column(1, setting.sqlName, DataType.TEXT));
+      rows = List.of(ComputedTable.createRow(settings.getValue(setting)));
+    }
+    return new StatementResult.Rows(
+        show.getTag(),
+        columns,
+        BatchCursor.of(
+            List.of(RowCollector.buildBatch(Lists.transform(columns, Column::type), rows))));
+  }
+
+  @Override
+  public void commitImplicitTransaction() {
+    if (transaction.getStatus() == TransactionStatus.IDLE) {
+      commitTransaction();
+    }
+  }
+
+  private void commitTransaction() {
+    boolean succeeded = false;
+    try {
+      if (transaction.hasPendingChange()) {
+        try (RunningStatement statement = startStatement("COMMIT", List.of(), 0)) {
+          if (transaction.getStatus() == TransactionStatus.IN_BLOCK) {
+            // A block may stay open past the removal of its user.
+            var _ = statement.runStep(statement::getRights);
+            statement.releaseSnapshot();
+          }
+          statement
+              .runStep(() -> transaction.commitChange(statement.context))
+              .ifPresent(statement::setLoadVersion);
+        }
+      }
+      succeeded = true;
+    } finally {
+      transaction.end(succeeded);
+    }
+  }
+
+  private RunningStatement startStatement(
+      String text, List<Constant> parameters, long parseMillis) {
+    RunningStatement statement =
+        new RunningStatement(this, transaction.getSettings(), text, parameters, parseMillis);
+    lastStatement = statement;
+    control.addStatement(statement);
+    if (!isWarmUp()) {
+      manager.history.addRunning(statement);
+    }
+    return statement;
+  }
+
+  boolean isWarmUp() {
+    return loginUser.hasSameIdentity(QueryWarmUp.USER);
+  }
+
+  private QueryProcessor createProcessor(RunningStatement statement) {
+    return new QueryProcessor(statement, transaction.getStartTime());
+  }
+
+  @Override
+  public void failTransaction() {
+    control.clearCancelRequest();
+    transaction.fail();
+  }
+
+  @Override
+  public int getProcessId() {
+    return processId;
+  }
+
+  @Override
+  public int getSecretKey() {
+    return secretKey;
+  }
+
+  @Override
+  public void setClientAddress(InetSocketAddress address) {
+    activity.setClientAddress(address);
+  }
+
+  @Override
+  public TransactionStatus getTransactionStatus() {
+    return transaction.getStatus();
+  }
+
+  @Override
+  public Map<String, String> getReportedSettings() {
+    return transaction.getSettings().getReported();
+  }
+
+  @Override
+  public ZoneOffsets getTimeZone() {
+    return transaction.getSettings().getTimeZone();
+  }
+
+  @Override
+  public long getLastLoadVersion() {
+    return lastStatement == null ? 0 : lastStatement.getLoadVersion();
+  }
+
+  @Override
+  public QueryStatistics getLastStatistics() {
+    return lastStatement == null || lastStatement.context.getStatistics().isRestricted()
+        ? new QueryStatistics()
+        : lastStatement.context.getStatistics();
+  }
+
+  @Override
+  public int getSavepointCount() {
+    return transaction.getSavepointCount();
+  }
+
+  @Override
+  public void suspendResults() {
+    control.suspendResults();
+  }
+
+  @Override
+  public void cancelStatement() {
+    control.cancelStatements(false);
+  }
+
+  @Override
+  public SessionControl getControl() {
+    return control;
+  }
+
+  @Override
+  public void beginIdlePeriod() {
+    activity.beginIdlePeriod(transaction.getStatus(), transaction.getSettings());
+    var _ = control.takeParseMillis();
+    if (transaction.getStatus() != TransactionStatus.IDLE) {
+      long millis =
+          SettingValues.parseMillis(
+              transaction.getSettings().getValue(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT));
+      if (millis > 0) {
+        control.startIdleTimeout(millis);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    manager.removeSession(this);
+    cursors.closeCursor(null);
+    control.close();
+    transaction.end(false);
+    database.close();
+  }
+}

@@ -1,0 +1,252 @@
+package dev.skipline.broker.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skipline.catalog.state.NodeHealth;
+import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.ScanResult;
+import dev.skipline.engine.plan.ScanStatistics;
+import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.engine.vector.Vectors;
+import dev.skipline.planner.access.ScanStream;
+import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.rpc.ClusterSecret;
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcServer;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.worker.read.ReadProtocol;
+import dev.skipline.worker.read.ReadProtocol.Reply;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Runs scans against RPC servers that return one row per chunk and misbehave at random. */
+class DistributedScanTest {
+  private static final int SERVER_COUNT = 6;
+  private static final int CHUNKS_PER_SEGMENT = 3;
+  private static final ScanOutput OUTPUT =
+      new ScanOutput.Rows(List.of(), List.of(), ScanOutput.NO_LIMIT);
+
+  private enum Behavior {
+    HEALTHY,
+    PAGED,
+    HELD,
+    DELAYED,
+    MISSING_FILES,
+    OVERLOADED,
+    LOSES_HELD_RESULT
+  }
+
+  private final ClusterSecret secret = new ClusterSecret("0123456789abcdef0123456789abcdef");
+  private final RpcClient client = new RpcClient(secret);
+  private final Router router = new Router(client);
+  private final Map<Integer, Behavior> behaviors = new ConcurrentHashMap<>();
+  private final Map<UUID, ScanResult> heldResults = new ConcurrentHashMap<>();
+  private final List<RpcServer> servers = new ArrayList<>();
+  private final List<NodeAddress> addresses = new ArrayList<>();
+  private final QueryContext context =
+      new QueryContext(true, false, new MemoryBudget("query", 1 << 20, null));
+
+  @BeforeEach
+  void startNodes() {
+    for (int i = 0; i < SERVER_COUNT; i++) {
+      int nodeId = i;
+      RpcServer server = new RpcServer(secret);
+      server.registerBlocking(
+          ReadProtocol.SCAN,
+          request ->
+              createReply(answerScan(behaviors.getOrDefault(nodeId, Behavior.HEALTHY), request)));
+      server.registerBlocking(
+          ReadProtocol.FETCH_RESULT,
+          resultId -> {
+            if (!heldResults.containsKey(resultId)) {
+              throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "connection closed");
+            }
+            return createReply(new ReadProtocol.Scanned(heldResults.remove(resultId)));
+          });
+      server.registerBlocking(ReadProtocol.GET_LOAD, _ -> ReadProtocol.NodeLoad.UNKNOWN);
+      server.registerBlocking(ReadProtocol.DISCARD_RESULT, _ -> Empty.INSTANCE);
+      servers.add(server);
+      addresses.add(new NodeAddress("127.0.0.1", server.listen("127.0.0.1", 0)));
+    }
+    publishNodes();
+  }
+
+  private void publishNodes() {
+    router.updateNodes(
+        IntStream.range(0, SERVER_COUNT)
+            .mapToObj(
+                id -> new StorageNodeInfo(id, addresses.get(id), "zone", NodeHealth.UP, false))
+            .toList());
+  }
+
+  @AfterEach
+  void stopNodes() {
+    client.close();
+    servers.forEach(RpcServer::close);
+  }
+
+  private static Reply createReply(ReadProtocol.Body body) {
+    return new Reply(ReadProtocol.NodeLoad.UNKNOWN, ReadProtocol.Usage.NONE, body);
+  }
+
+  private ReadProtocol.Body answerScan(Behavior behavior, ReadProtocol.ScanRequest request)
+      throws InterruptedException {
+    List<SegmentScan> scans = request.resultGroups().getFirst();
+    long[] chunkIds =
+        scans.stream()
+            .flatMapToLong(scan ->
+                Arrays.stream(scan.chunks())
+                    .mapToLong(chunk -> (long) CHUNKS_PER_SEGMENT * scan.segment().index() + chunk))
+            .limit(behavior == Behavior.PAGED ? 2 : Long.MAX_VALUE)
+            .toArray();
+    ScanResult result =
+        new ScanResult(
+            List.of(List.of(new Batch(chunkIds.length, List.of(LongVector.of(chunkIds))))),
+            chunkIds.length,
+            ScanStatistics.ZERO);
+    ReadProtocol.RetainedResult held =
+        new ReadProtocol.RetainedResult(
+            UUID.randomUUID(), new long[] {1000}, false, ScanStatistics.ZERO);
+    if (behavior == Behavior.DELAYED) {
+      Thread.sleep(48);
+    }
+    if (behavior == Behavior.HELD) {
+      heldResults.put(held.resultId(), result);
+    }
+    return switch (behavior) {
+      case HEALTHY, PAGED, DELAYED -> new ReadProtocol.Scanned(result);
+      case HELD, LOSES_HELD_RESULT -> held;
+      case MISSING_FILES ->
+          new ReadProtocol.Unreadable(scans.getLast().segment(), "file is missing");
+      case OVERLOADED -> throw new SqlException(SqlState.INSUFFICIENT_RESOURCES, "queue is full");
+    };
+  }
+
+  private List<Object> scanSegments(List<List<Integer>> replicaSets) {
+    List<StoredFile> segments =
+        IntStream.range(0, replicaSets.size())
+            .mapToObj(i -> new StoredFile(new FileId(1, i), 1, 0, replicaSets.get(i)))
+            .toList();
+    Part part = new Part(0, 0, 0, 0, 1, 1, List.of(1L), segments.getFirst(), segments);
+    List<ScanTask> tasks =
+        IntStream.range(0, segments.size())
+            .mapToObj(i ->
+                new ScanTask(
+                    1, part, i, IntStream.range(0, CHUNKS_PER_SEGMENT).toArray(), Filter.ALL, 1, 0))
+            .toList();
+    List<Object> chunkIds = new ArrayList<>();
+    try (ScanStream stream = new DistributedScan(router, tasks, OUTPUT, context)) {
+      for (var partial = stream.readPartial(); partial != null; partial = stream.readPartial()) {
+        chunkIds.addAll(Vectors.boxValues(partial.batch().getColumn(0)));
+      }
+    }
+    return chunkIds;
+  }
+
+  private void assertEachChunkIsReadOnce(List<List<Integer>> replicaSets) {
+    assertThat(scanSegments(replicaSets))
+        .containsExactlyInAnyOrderElementsOf(
+            LongStream.range(0, (long) CHUNKS_PER_SEGMENT * replicaSets.size()).boxed().toList());
+  }
+
+  @Test
+  void readsEachChunkOnceAcrossRetriesAndHedges() {
+    Random random = new Random(7);
+    List<Integer> nodeIds = new ArrayList<>(IntStream.range(0, SERVER_COUNT).boxed().toList());
+    for (int round = 0; round < 150; round++) {
+      // At most two nodes fail, so every segment keeps a working replica.
+      for (int i = 0; i < SERVER_COUNT; i++) {
+        behaviors.put(nodeIds.get(i), Behavior.values()[random.nextInt(i < 2 ? 7 : 4)]);
+      }
+      List<List<Integer>> replicaSets = new ArrayList<>();
+      for (int segment = 0; segment < 12; segment++) {
+        Collections.shuffle(nodeIds, random);
+        replicaSets.add(List.copyOf(nodeIds.subList(0, 3)));
+      }
+      assertEachChunkIsReadOnce(replicaSets);
+    }
+    assertThat(context.getStatistics().getCount(QueryStatistics.Counter.RETRIES)).isPositive();
+  }
+
+  @Test
+  void hedgesAroundSilentNode() throws IOException {
+    try (ServerSocket silentNode = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      behaviors.put(1, Behavior.MISSING_FILES);
+      addresses.set(0, new NodeAddress("127.0.0.1", silentNode.getLocalPort()));
+      publishNodes();
+      long startNanos = System.nanoTime();
+      assertEachChunkIsReadOnce(
+          List.of(List.of(0, 1, 2), List.of(3, 0, 1), List.of(1, 4, 0), List.of(0, 5, 1)));
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(8));
+    }
+  }
+
+  @Test
+  void retriesOverloadedReplicaWhileOthersAreSilent() throws IOException {
+    try (ServerSocket silentNode = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      behaviors.put(1, Behavior.OVERLOADED);
+      addresses.set(0, new NodeAddress("127.0.0.1", silentNode.getLocalPort()));
+      publishNodes();
+      CompletableFuture.delayedExecutor(1500, TimeUnit.MILLISECONDS).execute(behaviors::clear);
+      long startNanos = System.nanoTime();
+      assertEachChunkIsReadOnce(List.of(List.of(0, 1)));
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(8));
+    }
+  }
+
+  @Test
+  void failsWithoutARequestWhenEveryReplicaIsLost() throws Exception {
+    try (ServerSocket silentNode = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      NodeAddress address = new NodeAddress("127.0.0.1", silentNode.getLocalPort());
+      router.updateNodes(List.of(new StorageNodeInfo(0, address, "zone", NodeHealth.DOWN, false)));
+      while (!router.findNode(0).isLost()) {
+        Thread.sleep(5);
+      }
+      assertThatThrownBy(() -> scanSegments(List.of(List.of(0))))
+          .hasMessageContaining("no replica of file 1-0");
+      assertThat(context.getStatistics().getContactedNodeCount()).isZero();
+    }
+  }
+
+  @Test
+  void failsWhenNoReplicaIsReadable() {
+    behaviors.put(0, Behavior.MISSING_FILES);
+    behaviors.put(1, Behavior.LOSES_HELD_RESULT);
+    servers.get(2).close();
+    assertThatThrownBy(() -> scanSegments(List.of(List.of(3, 4, 5), List.of(0, 1, 2))))
+        .hasMessageContaining("no replica of file 1-1");
+  }
+}

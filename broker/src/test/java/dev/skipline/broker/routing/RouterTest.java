@@ -1,0 +1,81 @@
+package dev.skipline.broker.routing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.worker.read.ReadProtocol.NodeLoad;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.DoubleStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RouterTest {
+  private ReadCluster cluster;
+  private List<RoutedNode> nodes;
+  private long nowNanos;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws IOException {
+    cluster = new ReadCluster(directory, 1, 10, Duration.ofMinutes(1));
+    nodes = cluster.router.listHealthyNodeIds().stream().map(cluster.router::findNode).toList();
+    nowNanos = System.nanoTime();
+    reportLoads(60, 0.3, 0);
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  /** Reports these values for the first node once a second, and 30% CPU use for the others. */
+  private void reportLoads(int seconds, double utilization, double logSlowdown) {
+    for (int second = 0; second < seconds; second++) {
+      nowNanos += Duration.ofSeconds(1).toNanos();
+      for (RoutedNode node : nodes) {
+        boolean isFirst = node == nodes.getFirst();
+        node.recordLoad(new NodeLoad(isFirst ? utilization : 0.3, 1, 1 << 30, 0, 0, 0, 1));
+        node.recordSlowdown(isFirst ? logSlowdown : 0, nowNanos);
+      }
+      cluster.router.updateExcessPenalties(nowNanos);
+    }
+  }
+
+  private double getCostRatio() {
+    return nodes.getFirst().estimateLoadCost(nowNanos) / nodes.getLast().estimateLoadCost(nowNanos);
+  }
+
+  @Test
+  void onlyLastingExcessOutweighsTheHomeReplica() {
+    reportLoads(1, 0.36, 0);
+    assertThat(getCostRatio()).isBetween(1.0, ReplicaChooser.LARGE_AWAY_FROM_HOME_FACTOR);
+    reportLoads(30, 0.36, 0);
+    assertThat(getCostRatio()).isGreaterThan(ReplicaChooser.LARGE_AWAY_FROM_HOME_FACTOR);
+    reportLoads(30, 0.3, 0);
+    assertThat(getCostRatio()).isLessThan(1.1);
+  }
+
+  @Test
+  void restartedNodeGetsAGrowingShareOfQueries() {
+    assertThat(countUnpenalizedQueries(0)).isBetween(700L, 1300L);
+    assertThat(countUnpenalizedQueries(0.4)).isBetween(4500L, 5500L);
+    assertThat(countUnpenalizedQueries(1)).isEqualTo(10_000);
+  }
+
+  private long countUnpenalizedQueries(double warmth) {
+    nodes.getFirst().recordLoad(new NodeLoad(0, 1, 1 << 30, 0, 0, 0, warmth));
+    return DoubleStream.generate(nodes.getFirst()::drawSlowStartPenalty)
+        .limit(10_000)
+        .filter(penalty -> penalty == 1)
+        .count();
+  }
+
+  @Test
+  void starvedNodeDoesNotAttractWorkByItsLowCpuUse() {
+    reportLoads(120, 0.03, Math.log(10));
+    assertThat(getCostRatio()).isGreaterThan(5);
+  }
+}

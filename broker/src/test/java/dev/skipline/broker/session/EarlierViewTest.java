@@ -1,0 +1,58 @@
+package dev.skipline.broker.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.ExpressionFactory;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TimeZones;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Reads a view as an earlier release stored it: with no time zone, and one scale for a CASE. */
+class EarlierViewTest extends SessionFixture {
+  @Test
+  void viewWhoseTextIsNowInvalidDoesNotHideOtherColumns() {
+    database.declareRollup(
+        "towers",
+        Projection.Rollup.create(
+            "spans",
+            List.of(new ColumnReference(1, DataType.INTEGER)),
+            List.of(),
+            "SELECT tower, interval '1 quarter' FROM towers GROUP BY 1",
+            null));
+
+    assertThat(runSql("SELECT count(*) FROM pg_attribute WHERE attname = 'region'"))
+        .containsExactly("1");
+  }
+
+  @Test
+  void keepsStoredLiteralsAndScaleOfEachValue() {
+    runSql("CREATE TABLE sales (shop int, sold_at timestamptz, price numeric(6, 2))");
+    runSql("COPY sales FROM STDIN", "1,2026-12-31 20:00Z,1.50\n2,2026-12-31 10:00Z,2.50");
+    DataType priceType = DataType.ofDecimal(6, 2);
+    ExpressionFactory factory = new ExpressionFactory(TimeZones.parseName("Asia/Kolkata"), 0);
+    Expression term =
+        factory.createCall(
+            "case",
+            factory.createCall(
+                ">",
+                new ColumnReference(2, DataType.TIMESTAMPTZ),
+                new Constant("2027-01-01", DataType.UNKNOWN)),
+            new ColumnReference(3, priceType),
+            new Constant(0L, priceType));
+    database.declareRollup(
+        "sales",
+        Projection.Rollup.create(
+            "totals",
+            List.of(new ColumnReference(1, DataType.INTEGER)),
+            List.of(factory.createAggregate("sum", List.of(term), false, Expression.TRUE)),
+            "SELECT shop, sum(CASE WHEN sold_at > '2027-01-01' THEN price ELSE 0 END) FROM sales GROUP BY 1",
+            null));
+
+    assertThat(runSql("SELECT * FROM totals ORDER BY 1")).containsExactly("1|1.50", "2|0");
+  }
+}

@@ -1,0 +1,349 @@
+package dev.skipline.catalog;
+
+import com.google.common.collect.SortedMultiset;
+import com.google.common.collect.TreeMultiset;
+import dev.skipline.catalog.CatalogProtocol.ClusterHealth;
+import dev.skipline.catalog.CatalogProtocol.LeaderUpdate;
+import dev.skipline.catalog.CatalogProtocol.ReadRequest;
+import dev.skipline.catalog.placement.PlacementInput;
+import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.CatalogEntry;
+import dev.skipline.catalog.state.CatalogSnapshot;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.CommitSplitter;
+import dev.skipline.core.error.FatalErrors;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.NodeConfig;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a copy of the catalog, advanced by linearizable reads, and commits changes. A background
+ * read renews its leases and open writes. Thread-safe; methods block and throw {@link
+ * SqlException}.
+ */
+public final class CatalogClient implements Catalog, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(CatalogClient.class);
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(2);
+
+  private final CatalogConnection connection;
+  private final @Nullable NodeConfig broker;
+  private final MetricsSampler sampler = new MetricsSampler();
+  private final AtomicReference<@Nullable NodeReport> dueReport = new AtomicReference<>();
+  private final long clientId = ThreadLocalRandom.current().nextLong();
+  private final Set<Long> openWriteIds = ConcurrentHashMap.newKeySet();
+  private final List<Consumer<CatalogState>> stateListeners = new ArrayList<>();
+  private final ScheduledExecutorService renewer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("catalog-renewer").daemon().factory());
+
+  // Guarded by this.
+  private final SortedMultiset<Long> leasedPositions = TreeMultiset.create();
+  private CompletableFuture<Empty> runningRead = CompletableFuture.completedFuture(Empty.INSTANCE);
+  private @Nullable CompletableFuture<Empty> nextRead;
+
+  /** Written only by the running read. */
+  private volatile CatalogState state;
+
+  public CatalogClient(RpcClient rpc, List<NodeAddress> members) {
+    this(rpc, members, CatalogState.EMPTY);
+  }
+
+  /** Starts from a committed state, whose memory the client then shares. */
+  public CatalogClient(RpcClient rpc, List<NodeAddress> members, CatalogState state) {
+    this(rpc, members, state, null);
+  }
+
+  /** Creates the client of a broker, which then appears in the cluster's health. */
+  public CatalogClient(RpcClient rpc, NodeConfig broker) {
+    this(rpc, broker.catalogMembers(), CatalogState.EMPTY, broker);
+  }
+
+  private CatalogClient(
+      RpcClient rpc, List<NodeAddress> members, CatalogState state, @Nullable NodeConfig broker) {
+    this.state = state;
+    this.broker = broker;
+    connection = new CatalogConnection(rpc, members, RETRY_INTERVAL);
+    var _ =
+        renewer.scheduleWithFixedDelay(
+            FatalErrors.guardPeriodicTask(this::renewLeases),
+            0,
+            RENEWAL_INTERVAL.toMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public CatalogLease readState() {
+    awaitFreshRead();
+    synchronized (this) {
+      CatalogState leased = state;
+      leasedPositions.add(leased.position());
+      return new CatalogLease(leased, () -> releasePosition(leased.position()));
+    }
+  }
+
+  @Override
+  public CatalogState getCachedState() {
+    return state;
+  }
+
+  /**
+   * Calls {@code listener} with the current state and each new one. It delays reads, so it must not
+   * block.
+   */
+  public void addStateListener(Consumer<CatalogState> listener) {
+    synchronized (stateListeners) {
+      stateListeners.add(listener);
+      listener.accept(state);
+    }
+  }
+
+  @Override
+  public void changeSchema(SchemaChange change) {
+    submitCommand(new CatalogCommand.ChangeSchema(change));
+  }
+
+  /** Submits a command that opens a write, keeps the write open and returns its ID. */
+  public long openWrite(CatalogCommand command) {
+    long writeId = submitCommand(command);
+    openWriteIds.add(writeId);
+    return writeId;
+  }
+
+  /** Stops renewing a write that has committed. */
+  void forgetWrite(long writeId) {
+    openWriteIds.remove(writeId);
+  }
+
+  @Override
+  public OpenWrite beginWrite(long tableId) {
+    return describeWrite(this, openWrite(new CatalogCommand.BeginWrite(tableId)), tableId);
+  }
+
+  static OpenWrite describeWrite(Catalog catalog, long writeId, long tableId) {
+    try (CatalogLease lease = catalog.readState()) {
+      PlacementInput placement = PlacementInput.of(lease.getState());
+
+      return new OpenWrite(writeId, lease.getState().getTable(tableId).schema(), placement);
+    } catch (SqlException failure) {
+      catalog.abortWrite(writeId);
+      throw failure;
+    }
+  }
+
+  @Override
+  public long commitWrite(Commit commit) {
+    List<CatalogCommand> commands = CommitSplitter.splitCommit(commit);
+    commands.subList(0, commands.size() - 1).forEach(this::prepareWrite);
+    long loadVersion = submitCommand(commands.getLast());
+    forgetWrite(commit.writeId());
+    return loadVersion;
+  }
+
+  @Override
+  public void prepareWrite(CatalogCommand command) {
+    try {
+      submitCommand(command);
+    } catch (SqlException failure) {
+      throw failure.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+          ? new SqlException(SqlState.CLUSTER_UNAVAILABLE, failure.getMessage(), failure)
+          : failure;
+    }
+  }
+
+  @Override
+  public void abortWrite(long writeId) {
+    if (openWriteIds.remove(writeId)) {
+      Thread.startVirtualThread(() -> {
+        try {
+          submitCommand(new CatalogCommand.AbortWrite(writeId));
+        } catch (SqlException failure) {
+          LOGGER.info("Write {} is left to expire: {}", writeId, failure.getMessage());
+        }
+      });
+    }
+  }
+
+  /** Commits {@code command} exactly once and returns its result's value. */
+  public long submitCommand(CatalogCommand command) {
+    return connection.submitCommand(command, WRITE_TIMEOUT);
+  }
+
+  public ClusterHealth fetchClusterHealth() {
+    return callLeader(CatalogProtocol.GET_HEALTH, Empty.INSTANCE);
+  }
+
+  /** Calls {@code method} on the leader, perhaps more than once. */
+  public <Q, R> R callLeader(RpcMethod<Q, R> method, Q request) {
+    return connection.callLeader(method, request, READ_TIMEOUT);
+  }
+
+  /** A shared read ends at its first caller's deadline, so a later caller retries until its own. */
+  private void awaitFreshRead() {
+    long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+    SqlException error = joinNextRead();
+    while (error != null) {
+      if (error.getState() != SqlState.CLUSTER_UNAVAILABLE
+          || Thread.currentThread().isInterrupted()
+          || deadlineNanos - System.nanoTime() <= 0) {
+        throw error;
+      }
+      // The next read may outlast this deadline, so another thread joins it.
+      CompletableFuture<@Nullable SqlException> retry =
+          CompletableFuture.supplyAsync(
+              this::joinNextRead,
+              CompletableFuture.delayedExecutor(
+                  RETRY_INTERVAL.toNanos(), TimeUnit.NANOSECONDS, Thread::startVirtualThread));
+      try {
+        error = retry.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      } catch (TimeoutException _) {
+        throw error;
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+      } catch (ExecutionException failure) {
+        throw SqlException.from(failure);
+      }
+    }
+  }
+
+  /**
+   * Returns the failure of the next read, or null. Its first caller runs it, once the running read
+   * has ended.
+   */
+  private @Nullable SqlException joinNextRead() {
+    CompletableFuture<Empty> read;
+    CompletableFuture<Empty> predecessor = null;
+    synchronized (this) {
+      if (nextRead == null) {
+        nextRead = new CompletableFuture<>();
+        predecessor = runningRead;
+      }
+      read = nextRead;
+    }
+    if (predecessor != null) {
+      runRead(read, predecessor);
+    }
+    try {
+      read.join();
+      return null;
+    } catch (CompletionException failure) {
+      return SqlException.from(failure);
+    }
+  }
+
+  private void runRead(CompletableFuture<Empty> read, CompletableFuture<Empty> predecessor) {
+    long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+    predecessor.exceptionally(_ -> Empty.INSTANCE).join();
+    synchronized (this) {
+      runningRead = read;
+      nextRead = null;
+    }
+    try {
+      advanceState(deadlineNanos);
+      read.complete(Empty.INSTANCE);
+    } catch (RuntimeException | Error failure) {
+      read.completeExceptionally(failure);
+    }
+  }
+
+  private void advanceState(long deadlineNanos) {
+    CatalogState current = state;
+    LeaderUpdate update = connection.readConfirmed(createReadRequest(), deadlineNanos).update();
+    List<CatalogEntry> entries = update.entries();
+    if (entries == null) {
+      publishState(fetchSnapshot(update));
+    } else if (!entries.isEmpty()) {
+      for (CatalogEntry entry : entries) {
+        current = current.applyEntry(entry);
+      }
+      publishState(current);
+    }
+  }
+
+  private CatalogState fetchSnapshot(LeaderUpdate update) {
+    CatalogSnapshot snapshot =
+        connection.callLeader(CatalogProtocol.GET_SNAPSHOT, Empty.INSTANCE, SNAPSHOT_TIMEOUT);
+    CatalogState fetched = snapshot.toState();
+    if (fetched.position() < update.position() || !fetched.mayFollow(state)) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE,
+          "the catalog is at load version %d of incarnation %s, but this node has read version %d of incarnation %s",
+          fetched.loadVersion(),
+          fetched.getLineage().getIncarnationId(),
+          state.loadVersion(),
+          state.getLineage().getIncarnationId());
+    }
+    return fetched;
+  }
+
+  private void publishState(CatalogState newState) {
+    synchronized (stateListeners) {
+      // Listeners go first, so that no statement uses a node that the router does not know.
+      stateListeners.forEach(listener -> listener.accept(newState));
+      state = newState;
+    }
+  }
+
+  private synchronized ReadRequest createReadRequest() {
+    long position = state.position();
+    long oldestPosition =
+        leasedPositions.isEmpty() ? position : leasedPositions.elementSet().first();
+    return new ReadRequest(
+        position,
+        state.getRequestId(position),
+        new CatalogProtocol.ClientLease(
+            clientId, oldestPosition, List.copyOf(openWriteIds), dueReport.getAndSet(null)));
+  }
+
+  private synchronized void releasePosition(long position) {
+    leasedPositions.remove(position);
+  }
+
+  private void renewLeases() {
+    connection.connectToAllMembers();
+    if (broker != null) {
+      NodeMetrics metrics =
+          sampler.sampleMetrics(broker.dataDirectory().toFile().getUsableSpace(), 0);
+      dueReport.set(new NodeReport("broker", null, broker.address(), broker.zone(), "up", metrics));
+    }
+    try {
+      awaitFreshRead();
+    } catch (SqlException failure) {
+      if (!renewer.isShutdown()) {
+        LOGGER.warn("Cannot renew catalog leases: {}", failure.getMessage());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    renewer.shutdownNow();
+  }
+}

@@ -1,0 +1,255 @@
+package dev.skipline.catalog;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.skipline.catalog.CatalogProtocol.LeaderUpdate;
+import dev.skipline.catalog.CatalogProtocol.ReadRequest;
+import dev.skipline.catalog.CatalogProtocol.ReadResponse;
+import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.CommandResult;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds and calls the catalog leader. Thread-safe.
+ *
+ * <p>The caller, not the leader, confirms a read's quorum: it asks the leader and enough followers
+ * at once. If a majority reports the leader's log and no later term, no later leader had been
+ * elected when the read began. That takes one round trip and no clock.
+ */
+public final class CatalogConnection {
+  /** A leader's answer that a quorum has confirmed. */
+  public record ConfirmedRead(NodeAddress leader, LeaderUpdate update) {}
+
+  /** The members that confirmed the last read. The next read asks only these at first. */
+  private record Quorum(NodeAddress leader, Set<NodeAddress> members) {}
+
+  private record Reply(
+      NodeAddress address, @Nullable ReadResponse response, @Nullable Throwable failure) {}
+
+  /** How many retry intervals a call may take before the leader is looked up again. */
+  private static final int LEADER_CHECK_INTERVALS = 8;
+
+  private final RpcClient rpc;
+  private final Duration retryInterval;
+  private final Set<NodeAddress> knownMembers = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Quorum lastQuorum;
+
+  /** While no leader answers, every member is asked once per {@code retryInterval}. */
+  public CatalogConnection(RpcClient rpc, List<NodeAddress> members, Duration retryInterval) {
+    this.rpc = rpc;
+    this.retryInterval = retryInterval;
+    knownMembers.addAll(members);
+  }
+
+  /** Call it periodically, so that a failover does not begin with a handshake from every node. */
+  public void connectToAllMembers() {
+    knownMembers.forEach(rpc::openConnection);
+  }
+
+  public List<NodeAddress> listKnownMembers() {
+    return List.copyOf(knownMembers);
+  }
+
+  public ConfirmedRead findLeader(Duration timeout) {
+    return readConfirmed(ReadRequest.LEADER_ONLY, System.nanoTime() + timeout.toNanos());
+  }
+
+  /**
+   * Commits {@code command} exactly once and returns its result's value, or throws its rejection.
+   */
+  public long submitCommand(CatalogCommand command, Duration timeout) {
+    var request = new CatalogProtocol.SubmitRequest(UUID.randomUUID().toString(), command);
+    CommandResult result;
+    try {
+      result = callLeader(CatalogProtocol.SUBMIT, request, timeout);
+    } catch (SqlException failure) {
+      if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE) {
+        throw failure;
+      }
+      throw new SqlException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the change may or may not have been committed: " + failure.getMessage(),
+          failure);
+    }
+    return result.getValueOrThrow();
+  }
+
+  /** Calls an idempotent method on the leader, following it through failovers. */
+  public <Q, R> R callLeader(RpcMethod<Q, R> method, Q request, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Quorum quorum = lastQuorum;
+    NodeAddress leader = quorum != null ? quorum.leader() : findLeader(timeout).leader();
+    CompletableFuture<R> call = rpc.call(leader, method, request, timeout);
+    try {
+      while (true) {
+        boolean failed = false;
+        try {
+          return requireNonNull(
+              Uninterruptibles.getUninterruptibly(
+                  call, retryInterval.multipliedBy(LEADER_CHECK_INTERVALS)));
+        } catch (ExecutionException failure) {
+          SqlException error = SqlException.from(failure);
+          if (error.getState() != SqlState.CLUSTER_UNAVAILABLE
+              || System.nanoTime() - deadlineNanos > 0) {
+            throw error;
+          }
+          failed = true;
+          Uninterruptibles.sleepUninterruptibly(retryInterval);
+        } catch (TimeoutException _) {
+          // The leader may be slow, paused or cut off; a quorum read tells which.
+        }
+        NodeAddress current = readConfirmed(ReadRequest.LEADER_ONLY, deadlineNanos).leader();
+        if (failed || !current.equals(leader)) {
+          call.cancel(false);
+          leader = current;
+          Duration remaining = Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
+          call = rpc.call(leader, method, request, remaining.plus(retryInterval));
+        }
+      }
+    } finally {
+      call.cancel(false);
+    }
+  }
+
+  ConfirmedRead readConfirmed(ReadRequest request, long deadlineNanos) {
+    QuorumRead read = new QuorumRead(request, deadlineNanos);
+    try {
+      return read.awaitConfirmation();
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new SqlException(
+          SqlState.CLUSTER_UNAVAILABLE, "the catalog read was interrupted", interruption);
+    } finally {
+      read.pendingCalls.values().forEach(call -> call.cancel(false));
+    }
+  }
+
+  /**
+   * One read. Every response was requested after the read began, so any of them may be combined.
+   */
+  private final class QuorumRead {
+    private final ReadRequest request;
+    private final long deadlineNanos;
+    private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+    private final Map<NodeAddress, CompletableFuture<ReadResponse>> pendingCalls = new HashMap<>();
+    private final Map<NodeAddress, ReadResponse> responses = new HashMap<>();
+    private final Map<NodeAddress, String> problems = new LinkedHashMap<>();
+
+    QuorumRead(ReadRequest request, long deadlineNanos) {
+      this.request = request;
+      this.deadlineNanos = deadlineNanos;
+    }
+
+    ConfirmedRead awaitConfirmation() throws InterruptedException {
+      Quorum quorum = lastQuorum;
+      Set<NodeAddress> targets = quorum != null ? quorum.members() : knownMembers;
+      do {
+        targets.forEach(address -> pendingCalls.computeIfAbsent(address, this::sendRequest));
+        long retryNanos = System.nanoTime() + retryInterval.toNanos();
+        Reply reply;
+        while ((reply = replies.poll(retryNanos - System.nanoTime(), TimeUnit.NANOSECONDS))
+            != null) {
+          recordReply(reply);
+          ConfirmedRead confirmed = findConfirmedRead();
+          if (confirmed != null) {
+            return confirmed;
+          }
+        }
+        targets = knownMembers;
+      } while (System.nanoTime() - deadlineNanos < 0);
+      pendingCalls
+          .keySet()
+          .forEach(address -> problems.putIfAbsent(address, address + " does not respond"));
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE,
+          "no catalog leader with a quorum is reachable: %s",
+          String.join("; ", problems.values()));
+    }
+
+    private CompletableFuture<ReadResponse> sendRequest(NodeAddress address) {
+      Duration timeout = retryInterval.plusNanos(Math.max(0, deadlineNanos - System.nanoTime()));
+      CompletableFuture<ReadResponse> call =
+          rpc.call(address, CatalogProtocol.READ, request, timeout);
+      var _ =
+          call.whenComplete(
+              (response, failure) -> replies.add(new Reply(address, response, failure)));
+      return call;
+    }
+
+    private void recordReply(Reply reply) {
+      pendingCalls.remove(reply.address());
+      ReadResponse response = reply.response();
+      if (response != null) {
+        responses.put(reply.address(), response);
+        knownMembers.addAll(response.peers());
+        problems.remove(reply.address());
+      } else {
+        problems.put(
+            reply.address(), SqlException.from(requireNonNull(reply.failure())).getMessage());
+      }
+    }
+
+    private @Nullable ConfirmedRead findConfirmedRead() {
+      for (Map.Entry<NodeAddress, ReadResponse> candidate : responses.entrySet()) {
+        LeaderUpdate update = candidate.getValue().update();
+        if (update == null) {
+          continue;
+        }
+        update.voterSets().forEach(knownMembers::addAll);
+        if (update.voterSets().stream()
+            .allMatch(voters -> hasMajority(voters, candidate.getValue()))) {
+          lastQuorum = new Quorum(candidate.getKey(), selectQuorum(candidate.getKey(), update));
+          return new ConfirmedRead(candidate.getKey(), update);
+        }
+      }
+      return null;
+    }
+
+    private boolean hasMajority(List<NodeAddress> voters, ReadResponse leader) {
+      int confirmationCount = 0;
+      for (NodeAddress voter : voters) {
+        for (ReadResponse response : responses.values()) {
+          if (response.member().equals(voter)
+              && response.logId().equals(leader.logId())
+              && response.term() <= leader.term()) {
+            confirmationCount++;
+            break;
+          }
+        }
+      }
+      return confirmationCount > voters.size() / 2;
+    }
+
+    private Set<NodeAddress> selectQuorum(NodeAddress leader, LeaderUpdate update) {
+      Set<NodeAddress> members = new HashSet<>(Set.of(leader));
+      List<NodeAddress> voters = update.voterSets().getFirst();
+      responses.forEach((address, response) -> {
+        if (members.size() <= voters.size() / 2 && voters.contains(response.member())) {
+          members.add(address);
+        }
+      });
+      return members;
+    }
+  }
+}

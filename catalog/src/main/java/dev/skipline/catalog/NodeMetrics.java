@@ -1,0 +1,52 @@
+package dev.skipline.catalog;
+
+/**
+ * What a node reports about itself.
+ *
+ * @param cpuNanos the CPU time of the process since it started
+ * @param cpuCores the cores that the process used, on average, since its previous report
+ * @param usableBytes the disk space left for new files
+ * @param clockNanos the monotonic clock of the process
+ * @param protocolVersion the latest that the process speaks
+ * @param failedDriveCount the drives that have failed or are read-only
+ */
+public record NodeMetrics(
+    long cpuNanos,
+    double cpuCores,
+    int processorCount,
+    long usableBytes,
+    int damagedFileCount,
+    long clockNanos,
+    int protocolVersion,
+    int failedDriveCount) {
+  public NodeMetrics(
+      long cpuNanos,
+      double cpuCores,
+      int processorCount,
+      long usableBytes,
+      int damagedFileCount,
+      long clockNanos,
+      int protocolVersion) {
+    this(
+        cpuNanos,
+        cpuCores,
+        processorCount,
+        usableBytes,
+        damagedFileCount,
+        clockNanos,
+        protocolVersion,
+        0);
+  }
+
+  public NodeMetrics withFailedDrives(int count) {
+    return new NodeMetrics(
+        cpuNanos,
+        cpuCores,
+        processorCount,
+        usableBytes,
+        damagedFileCount,
+        clockNanos,
+        protocolVersion,
+        count);
+  }
+}

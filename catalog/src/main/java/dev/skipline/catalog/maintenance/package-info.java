@@ -1,0 +1,2 @@
+/** The catalog leader's work: failure detection, repair, rebalancing and file collection. */
+package dev.skipline.catalog.maintenance;

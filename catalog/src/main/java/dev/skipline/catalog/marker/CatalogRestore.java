@@ -1,0 +1,241 @@
+package dev.skipline.catalog.marker;
+
+import com.google.common.collect.Maps;
+import dev.skipline.catalog.CatalogProtocol.RestoreRequest;
+import dev.skipline.catalog.marker.MarkerProtocol.Announcement;
+import dev.skipline.catalog.marker.MarkerProtocol.Target;
+import dev.skipline.catalog.marker.MarkerReader.Reply;
+import dev.skipline.catalog.marker.MarkerReader.RollForward;
+import dev.skipline.catalog.marker.MarkerReader.Source;
+import dev.skipline.catalog.state.CatalogCodec;
+import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.CatalogEntry;
+import dev.skipline.catalog.state.CatalogSnapshot;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Lineage;
+import dev.skipline.catalog.state.NodeHealth;
+import dev.skipline.catalog.state.RecoveryInfo;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.rpc.NodeAddress;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the state of one restore. It calls only storage nodes that have announced themselves, so
+ * a backup restored into a second catalog never touches the nodes of the first.
+ *
+ * @param current the state that the restore would replace
+ * @param findOtherQuorum describes members of a state that may still be serving it
+ */
+record CatalogRestore(
+    MarkerReader reader,
+    CatalogState current,
+    Announcements announcements,
+    RestoreRequest request,
+    Function<CatalogState, @Nullable String> findOtherQuorum) {
+  /** The epochs of one incarnation, so that no marker of an earlier one can be the newest. */
+  private static final long EPOCHS_PER_INCARNATION = 1_000_000_000L;
+
+  /**
+   * Returns the first state of the new incarnation, or null if the current state is to be kept.
+   *
+   * @param isWorking whether the current state is verified and can be changed
+   */
+  @Nullable CatalogState planState(
+      boolean isWorking,
+      String incarnationId,
+      long logGeneration,
+      List<List<NodeAddress>> voterSets) {
+    byte[] content = request.backup();
+    CatalogState backup =
+        content == null
+            ? null
+            : CatalogCodec.decodeRecord(CatalogSnapshot.class, content).toState();
+    String clusterId = backup != null ? backup.clusterId() : chooseClusterId();
+    boolean isSameCluster = clusterId.equals(current.clusterId());
+    if (!isSameCluster && !current.isUnused()) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "cannot restore cluster %s: the catalog holds tables of cluster %s",
+          clusterId,
+          current.clusterId());
+    }
+    if (isSameCluster && isWorking && (backup != null || !current.nodes().isEmpty())) {
+      return null;
+    }
+    String nodeIncarnationId = announcements.findIncarnationId(clusterId);
+    List<Source> sources = listSources(id -> id.equals(nodeIncarnationId));
+    List<Reply> replies = reader.collectPromises(sources, 0);
+    RollForward found = reader.rollForward(CatalogState.EMPTY, replies);
+    for (CatalogState base : new CatalogState[] {backup, isSameCluster ? current : null}) {
+      if (base != null && isUsableBase(base, found.state(), nodeIncarnationId)) {
+        found = reader.rollForward(base, replies);
+      }
+    }
+    if (found.state().nodes().isEmpty() && backup == null) {
+      throw new SqlException(
+          SqlState.IO_ERROR,
+          "found no readable commit markers; start all storage nodes, or name a backup");
+    }
+    Lineage lineage = found.state().getLineage();
+    sources = listSources(id -> id.equals(nodeIncarnationId) || lineage.descendsFrom(id));
+    replies = reader.collectPromises(sources, 0);
+    checkComplete(found, replies);
+    // The promises stop a surviving leader of the old incarnation.
+    long epoch = MarkerReader.chooseEpoch(found.state(), replies);
+    replies = reader.collectPromises(sources, epoch);
+    found = reader.rollForward(found.state(), replies);
+    boolean isComplete = checkComplete(found, replies);
+
+    CatalogState state = found.state();
+    List<List<Integer>> holderSets = MarkerHolders.getHolderSets(state);
+    if (!isComplete) {
+      // The names of unreadable markers still show the generation of an earlier such restore.
+      long lostPosition =
+          replies.stream().mapToLong(reply -> reply.coverage().head().position()).max().orElse(0);
+      state = markAbsentNodesDown(state, replies, incarnationId).beginNewGeneration(lostPosition);
+      List<Integer> holders = MarkerHolders.selectHolders(state);
+      holderSets = holders.isEmpty() ? List.of() : List.of(holders);
+    }
+    Set<String> restoreIds = new LinkedHashSet<>(state.recovery().restoreIds());
+    if (nodeIncarnationId != null && !lineage.descendsFrom(nodeIncarnationId)) {
+      restoreIds.add(nodeIncarnationId);
+    }
+    restoreIds.add(incarnationId);
+    RecoveryInfo recovery =
+        new RecoveryInfo(
+            state.recovery().position(),
+            List.copyOf(restoreIds),
+            isSameCluster ? current.recovery().replacedClusterId() : current.clusterId(),
+            (epoch / EPOCHS_PER_INCARNATION + 1) * EPOCHS_PER_INCARNATION,
+            logGeneration,
+            holderSets,
+            voterSets);
+    return state.applyEntry(
+        new CatalogEntry(incarnationId, 0, new CatalogCommand.SetRecoveryInfo(recovery)));
+  }
+
+  private String chooseClusterId() {
+    String otherId = current.isUnused() ? announcements.findOtherClusterId(current) : null;
+    return otherId != null ? otherId : current.clusterId();
+  }
+
+  /** A state of another history is used only if the markers give none. */
+  private boolean isUsableBase(
+      CatalogState base, CatalogState best, @Nullable String nodeIncarnationId) {
+    boolean isOfSameHistory =
+        nodeIncarnationId == null
+            || base.getLineage().getIncarnationId().equals(nodeIncarnationId)
+            || (base.position() == current.position()
+                && current.getLineage().equals(base.getLineage())
+                && current.getLineage().descendsFrom(nodeIncarnationId));
+    return best.position() == 0 || (isOfSameHistory && !MarkerHead.of(best).supersedes(base));
+  }
+
+  private List<Source> listSources(Predicate<String> acceptsIncarnation) {
+    List<Source> sources = new ArrayList<>();
+    for (Announcement node : announcements.listAnnouncements()) {
+      String incarnationId = node.incarnationId();
+      Integer nodeId = node.nodeId();
+      if (incarnationId != null && nodeId != null && acceptsIncarnation.test(incarnationId)) {
+        sources.add(new Source(node.address(), new Target(incarnationId, nodeId)));
+      }
+    }
+    return sources;
+  }
+
+  /** Throws if a marked entry may be missing, unless the request accepts that. */
+  private boolean checkComplete(RollForward found, List<Reply> replies) {
+    String problem =
+        found.problem() != null ? found.problem() : findMissingNodes(found.state(), replies);
+    if (problem == null && found.state().clusterId().equals(current.clusterId())) {
+      // This catalog was not lost, so it may be a member's old disk beside a working group.
+      problem = findOtherQuorum.apply(found.state());
+    }
+    if (problem != null && !request.acceptDataLoss()) {
+      throw new SqlException(SqlState.IO_ERROR, "cannot restore without data loss: " + problem);
+    }
+    return problem == null;
+  }
+
+  /**
+   * Requires every holder, since one alone may know of its set's successor; nearly all nodes for a
+   * set so small or so emptied that none may know; and a majority of the nodes that are not empty,
+   * so that the few nodes of a trial restore cannot pass for the cluster.
+   */
+  private @Nullable String findMissingNodes(CatalogState state, List<Reply> replies) {
+    Set<Integer> answeredIds = MarkerReader.collectNodeIds(replies, false);
+    for (Announcement node : announcements.listAnnouncements()) {
+      if (node.clusterId() == null
+          || (node.clusterId().equals(current.clusterId())
+              && !current.clusterId().equals(state.clusterId()))) {
+        // An empty disk, which may have joined the empty catalog, replaces the node at its address.
+        state.nodes().values().stream()
+            .filter(known -> known.address().equals(node.address()))
+            .forEach(known -> answeredIds.add(known.id()));
+      }
+    }
+    Set<Integer> intactIds = MarkerReader.collectNodeIds(replies, true);
+    for (List<Integer> holders : MarkerHolders.getHolderSets(state)) {
+      List<Integer> missing =
+          holders.stream()
+              .filter(id -> state.nodes().containsKey(id) && !answeredIds.contains(id))
+              .toList();
+      if (!missing.isEmpty()) {
+        return "start the storage nodes %s, which may hold newer commit markers"
+            .formatted(describeNodes(state, missing));
+      }
+      List<Integer> empty = holders.stream().filter(id -> !intactIds.contains(id)).toList();
+      if ((holders.size() < MarkerHolders.COPY_COUNT
+              && !MarkerHolders.areNearlyAllPresent(state, answeredIds::contains))
+          || (holders.size() - empty.size() < MarkerHolders.getReadQuorum(holders)
+              && MarkerHolders.canHideEntry(state, holders, answeredIds, intactIds))) {
+        return "start the other storage nodes, which may have replaced the marker holders %s"
+            .formatted(describeNodes(state, holders));
+      }
+      if (empty.size() >= MarkerHolders.getWriteQuorum(holders)) {
+        return "the storage nodes %s have lost their commit markers"
+            .formatted(describeNodes(state, empty));
+      }
+    }
+    Set<Integer> absentIds = new HashSet<>(state.nodes().keySet());
+    absentIds.removeAll(answeredIds);
+    String incarnationId = announcements.findIncarnationId(state.clusterId());
+    long ownCount =
+        replies.stream()
+            .filter(reply -> reply.source().target().incarnationId().equals(incarnationId))
+            .count();
+    long otherCount = absentIds.size() + replies.size() - ownCount;
+    boolean hasMajority = state.nodes().isEmpty() ? replies.isEmpty() : ownCount > otherCount;
+    return hasMajority
+        ? null
+        : "only %d of the %d storage nodes have contacted this catalog as nodes of incarnation %s"
+            .formatted(ownCount, state.nodes().size(), incarnationId);
+  }
+
+  private static CatalogState markAbsentNodesDown(
+      CatalogState state, List<Reply> replies, String incarnationId) {
+    Set<Integer> answeredIds = MarkerReader.collectNodeIds(replies, false);
+    Map<Integer, NodeHealth> health =
+        Maps.toMap(
+            state.nodes().keySet(),
+            id -> answeredIds.contains(id) ? NodeHealth.UP : NodeHealth.DOWN);
+    return state.applyEntry(
+        new CatalogEntry(incarnationId + "-health", 0, new CatalogCommand.SetNodeHealth(health)));
+  }
+
+  static List<String> describeNodes(CatalogState state, List<Integer> nodeIds) {
+    return nodeIds.stream()
+        .filter(state.nodes()::containsKey)
+        .map(nodeId -> nodeId + " at " + state.getNode(nodeId).address())
+        .toList();
+  }
+}

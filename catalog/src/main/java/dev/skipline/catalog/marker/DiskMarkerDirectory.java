@@ -1,0 +1,73 @@
+package dev.skipline.catalog.marker;
+
+import com.google.common.io.MoreFiles;
+import dev.skipline.storage.io.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Keeps markers in {@code markers}. The file {@code markers.reserve} holds space for them, so that
+ * a cluster whose disks are full can still mark the commits that free space.
+ */
+final class DiskMarkerDirectory implements MarkerDirectory {
+  private static final int RESERVE_BYTES = 2 << 20;
+  private static final int MIN_USABLE_BYTES_FOR_RESERVE = 8 * RESERVE_BYTES;
+
+  private final Path directory;
+  private final Path reserve;
+
+  DiskMarkerDirectory(Path dataDirectory) throws IOException {
+    directory = dataDirectory.resolve("markers");
+    reserve = dataDirectory.resolve("markers.reserve");
+    DurableFiles.createDirectories(directory);
+    // A marker counts as stored once it is listed, even if the process died right after its rename.
+    DurableFiles.syncPath(directory);
+    for (String name : listNames()) {
+      if (name.endsWith(".tmp")) {
+        deleteFile(name);
+      }
+    }
+  }
+
+  /** Recreates the reserve once the disk has room for it. */
+  void restoreReserve() throws IOException {
+    if (!Files.exists(reserve) && getUsableBytes() > MIN_USABLE_BYTES_FOR_RESERVE) {
+      Files.write(reserve, new byte[RESERVE_BYTES]);
+    }
+  }
+
+  private long getUsableBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
+  @Override
+  public List<String> listNames() throws IOException {
+    return MoreFiles.listFiles(directory).stream()
+        .map(path -> path.getFileName().toString())
+        .toList();
+  }
+
+  @Override
+  public byte[] readFile(String name) throws IOException {
+    return Files.readAllBytes(directory.resolve(name));
+  }
+
+  @Override
+  public void writeFile(String name, byte[] content) throws IOException {
+    try {
+      DurableFiles.writeFile(directory.resolve(name), content);
+    } catch (IOException failure) {
+      if (getUsableBytes() > RESERVE_BYTES || !Files.deleteIfExists(reserve)) {
+        throw failure;
+      }
+      DurableFiles.writeFile(directory.resolve(name), content);
+    }
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    Files.deleteIfExists(directory.resolve(name));
+  }
+}

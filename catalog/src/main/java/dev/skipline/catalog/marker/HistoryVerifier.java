@@ -1,0 +1,219 @@
+package dev.skipline.catalog.marker;
+
+import dev.skipline.catalog.CatalogProtocol.RestoreRequest;
+import dev.skipline.catalog.marker.MarkerProtocol.Announcement;
+import dev.skipline.catalog.marker.MarkerProtocol.Transport;
+import dev.skipline.catalog.marker.MarkerReader.Reply;
+import dev.skipline.catalog.marker.MarkerReader.RollForward;
+import dev.skipline.catalog.raft.AppliedLog;
+import dev.skipline.catalog.raft.LeaderLog;
+import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.CatalogSnapshot;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.rpc.NodeAddress;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a leader's state holds every marked entry. Raft cannot notice that most members'
+ * disks were rolled back or lost; the storage nodes can. Thread-safe.
+ */
+public final class HistoryVerifier {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HistoryVerifier.class);
+  private static final String CHECKING =
+      "the catalog is checking the commit markers on the storage nodes";
+
+  private final LeaderLog log;
+  private final MarkerReader reader;
+  private final MarkerSearch search;
+  private final MarkerWriter writer;
+  private final Announcements announcements;
+  private final CatalogCommand.Initialize initialization;
+
+  /** Why the last verification failed. */
+  private volatile String problem = CHECKING;
+
+  public HistoryVerifier(
+      LeaderLog log,
+      Transport transport,
+      MarkerWriter writer,
+      Announcements announcements,
+      CatalogCommand.Initialize initialization) {
+    this.log = log;
+    this.writer = writer;
+    this.announcements = announcements;
+    this.initialization = initialization;
+    reader = new MarkerReader(transport);
+    search = new MarkerSearch(transport, announcements);
+  }
+
+  /** Returns why the leader must neither serve nor change the state, or null. */
+  public @Nullable String findRefusal() {
+    if (log.getMarkedPosition() == LeaderLog.UNVERIFIED) {
+      return problem;
+    }
+    CatalogState state = log.getState();
+    boolean replacesLostCatalog =
+        state.isUnused() && announcements.findOtherClusterId(state) != null;
+    return replacesLostCatalog
+        ? "the catalog is empty, but storage nodes hold an earlier cluster's data; run `skipline admin restore`"
+        : null;
+  }
+
+  public void checkVerified() {
+    String refusal = findRefusal();
+    if (refusal != null) {
+      throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, refusal);
+    }
+  }
+
+  /** Returns the log that clients may see, or throws CLUSTER_UNAVAILABLE. */
+  public AppliedLog getServedLog() {
+    checkVerified();
+    if (writer.findServedLog() == null) {
+      writer.advanceMarkers();
+    }
+    AppliedLog served = writer.findServedLog();
+    if (served == null) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE,
+          "the catalog is writing commit markers to the storage nodes %s",
+          log.getState().recovery().holderSets());
+    }
+    return served;
+  }
+
+  /** Makes one attempt to initialize a new cluster or to recover an old state, unless verified. */
+  public synchronized void verifyHistory() {
+    if (log.getState().clusterId().isEmpty()) {
+      log.commitCommand(initialization);
+    }
+    if (hasAnnouncedNewerMarkers()) {
+      log.setMarkedPosition(LeaderLog.UNVERIFIED);
+    }
+    if (log.getMarkedPosition() == LeaderLog.UNVERIFIED) {
+      String failure = recoverHistory();
+      if (failure != null && !failure.equals(problem)) {
+        LOGGER.warn("Not serving: {}", failure);
+      }
+      problem = failure == null ? CHECKING : failure;
+    }
+  }
+
+  private boolean hasAnnouncedNewerMarkers() {
+    List<Announcement> announced = announcements.listAnnouncements();
+    CatalogState state = log.getState();
+    return announced.stream()
+        .anyMatch(node ->
+            state.getLineage().getIncarnationId().equals(node.incarnationId())
+                && node.coverage().hasMarkers()
+                && node.coverage().head().supersedes(state));
+  }
+
+  /** Returns why the history is still unverified, or null. */
+  private @Nullable String recoverHistory() {
+    CatalogState current = log.getState();
+    MarkerSearch.Result result =
+        search.findNewestState(current, current.getLineage().getIncarnationId());
+    List<Reply> replies = result.replies();
+    RollForward found = result.found();
+    // Promises stop the previous epoch's writes, so none is requested for an attempt that must
+    // fail.
+    String failure = findProblem(found, replies);
+    if (failure != null) {
+      String incarnationId = announcements.findIncarnationId(current.clusterId());
+      return incarnationId == null || current.getLineage().descendsFrom(incarnationId)
+          ? failure
+          : "the storage nodes have joined the restored catalog %s, which the members' disks do not know; if that catalog is not running, run `skipline admin restore`"
+              .formatted(incarnationId);
+    }
+    long epoch = found.state().recovery().epoch();
+    if (!MarkerHolders.getHolderSets(found.state()).isEmpty()) {
+      long newEpoch = MarkerReader.chooseEpoch(found.state(), replies);
+      replies =
+          reader.collectPromises(replies.stream().map(Reply::source).toList(), newEpoch).stream()
+              .filter(reply -> reply.coverage().promisedEpoch() == newEpoch)
+              .toList();
+      found = reader.rollForward(found.state(), replies);
+      failure = findProblem(found, replies);
+      epoch = newEpoch;
+    }
+    if (failure == null) {
+      beginEpoch(current, found.state(), epoch);
+    }
+    return failure;
+  }
+
+  private void beginEpoch(CatalogState current, CatalogState recovered, long epoch) {
+    writer.reset();
+    if (!MarkerHead.of(recovered).equals(MarkerHead.of(current))) {
+      LOGGER.warn(
+          "Rolling the catalog forward from position {} to {}",
+          current.position(),
+          recovered.position());
+      log.replaceState(CatalogSnapshot.of(recovered));
+    }
+    log.commitCommand(
+        new CatalogCommand.SetRecoveryInfo(
+            recovered
+                .recovery()
+                .withEpoch(epoch, log.getGeneration())
+                .withHolderSets(MarkerHolders.getHolderSets(recovered))
+                .withMemberSets(log.getVoterSets())));
+    log.setMarkedPosition(0);
+    writer.advanceMarkers();
+  }
+
+  private @Nullable String findProblem(RollForward found, List<Reply> replies) {
+    if (found.problem() != null) {
+      return found.problem();
+    }
+    ReadQuorum quorum = new ReadQuorum(found.state(), replies);
+    String failure = quorum.findMissingHolders(log.isStoredOnAllMembers());
+    // A founding discards what only the other members had, so the markers may be the only copy.
+    boolean isNewlyFounded = log.getState().recovery().logGeneration() != log.getGeneration();
+    if (failure == null && isNewlyFounded && !quorum.hasAllNodes()) {
+      failure = quorum.findRollbackRisk();
+    }
+    return failure != null ? failure : findOtherQuorum(found.state());
+  }
+
+  /** Describes members of {@code state} that could be serving without this log, or returns null. */
+  private @Nullable String findOtherQuorum(CatalogState state) {
+    for (List<NodeAddress> members : state.recovery().memberSets()) {
+      if (!MarkerWriter.toSets(log.getVoterSets()).contains(Set.copyOf(members))
+          && members.size() - log.countMembersInLog(members) > members.size() / 2) {
+        return "the commit markers name the catalog members %s, but this member's log names %s; start it with those members as --catalog. If all members have old disks, start those members with empty directories and run `skipline admin restore`"
+            .formatted(members, log.getVoterSets());
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Begins a new incarnation, unless the catalog is working. The result is served once the storage
+   * nodes have joined it and {@link #verifyHistory} has succeeded.
+   */
+  public synchronized void restoreCatalog(RestoreRequest request, String incarnationId) {
+    verifyHistory();
+    CatalogState current = log.getState();
+    boolean isWorking = findRefusal() == null && !writer.areAllHoldersDown();
+    CatalogState restored =
+        new CatalogRestore(reader, current, announcements, request, this::findOtherQuorum)
+            .planState(isWorking, incarnationId, log.getGeneration(), log.getVoterSets());
+    if (restored != null) {
+      LOGGER.warn(
+          "Restoring load version {} as catalog incarnation {}",
+          restored.loadVersion(),
+          incarnationId);
+      log.setMarkedPosition(LeaderLog.UNVERIFIED);
+      writer.reset();
+      log.replaceState(CatalogSnapshot.of(restored));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Chooses the storage nodes of a file. */
+package dev.skipline.catalog.placement;

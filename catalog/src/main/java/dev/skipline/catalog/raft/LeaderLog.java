@@ -1,0 +1,48 @@
+package dev.skipline.catalog.raft;
+
+import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.CatalogSnapshot;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.rpc.NodeAddress;
+import java.util.List;
+
+/** What the commit marker protocol needs from the Raft leader of one term. */
+public interface LeaderLog {
+  /** The marked position of a log that must be checked against the commit markers. */
+  long UNVERIFIED = -1;
+
+  /** Throws CLUSTER_UNAVAILABLE once the leader knows that its term has ended. */
+  AppliedLog getAppliedLog();
+
+  default CatalogState getState() {
+    return getAppliedLog().state();
+  }
+
+  /** Commits a decision of this leader and returns its result's value. */
+  long commitCommand(CatalogCommand command);
+
+  /** Replaces the state on all members. It fails if another commit runs meanwhile. */
+  void replaceState(CatalogSnapshot snapshot);
+
+  /**
+   * Returns a position that the commit markers are known to hold, or {@link #UNVERIFIED}. Followers
+   * learn it from heartbeats, so a new leader inherits it.
+   */
+  long getMarkedPosition();
+
+  void setMarkedPosition(long position);
+
+  /** Raises the marked position, unless it is {@link #UNVERIFIED}. */
+  void advanceMarkedPosition(long position);
+
+  /** See {@link LogId#generation}. */
+  long getGeneration();
+
+  List<List<NodeAddress>> getVoterSets();
+
+  /** Returns whether every member has acknowledged every applied entry. */
+  boolean isStoredOnAllMembers();
+
+  /** Asks {@code members}, and returns how many have this leader's log ID. */
+  int countMembersInLog(List<NodeAddress> members);
+}

@@ -1,0 +1,154 @@
+package dev.skipline.catalog.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.skipline.catalog.state.CatalogCodec;
+import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.CatalogEntry;
+import dev.skipline.catalog.state.CatalogSnapshot;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.CommandResult;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.rpc.NodeAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** A member's leadership of one term. Once that ends, its methods throw CLUSTER_UNAVAILABLE. */
+public record LeaderTerm(RaftMember member, long term) implements LeaderLog {
+  private static final int RESTORE_CHUNK_BYTES = 1 << 20;
+  private static final int MEMBER_CHECK_ATTEMPTS = 3;
+  private static final Duration MEMBER_CHECK_INTERVAL = Duration.ofMillis(500);
+
+  /** Returns false once the member knows that it is deposed, which it may learn late. */
+  public boolean isCurrent() {
+    return member.isLeader(term);
+  }
+
+  @Override
+  public AppliedLog getAppliedLog() {
+    AppliedLog applied = member.getAppliedLog();
+    if (!isCurrent()) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE, "the leader of catalog term %d has stepped down", term);
+    }
+    return applied;
+  }
+
+  @Override
+  public long getGeneration() {
+    return member.getLogId().generation();
+  }
+
+  @Override
+  public List<List<NodeAddress>> getVoterSets() {
+    return member.getVoterSets();
+  }
+
+  public CommandResult commitRequest(String requestId, CatalogCommand command) {
+    if (getState().findResult(requestId) == null) {
+      member.commitRecord(
+          new LogRecord(new CatalogEntry(requestId, System.currentTimeMillis(), command), null));
+    }
+    return requireNonNull(member.getAppliedLog().state().findResult(requestId));
+  }
+
+  @Override
+  public long commitCommand(CatalogCommand command) {
+    return commitRequest(UUID.randomUUID().toString(), command).getValueOrThrow();
+  }
+
+  @Override
+  public void replaceState(CatalogSnapshot snapshot) {
+    byte[] content = CatalogCodec.encodeRecord(snapshot);
+    for (int offset = 0; offset < content.length && isCurrent(); offset += RESTORE_CHUNK_BYTES) {
+      byte[] chunk =
+          Arrays.copyOfRange(
+              content, offset, Math.min(content.length, offset + RESTORE_CHUNK_BYTES));
+      member.commitRecord(
+          new LogRecord(null, new LogRecord.RestoreChunk(offset, content.length, chunk)));
+    }
+    CatalogState state = getState();
+    if (state.position() != snapshot.position()
+        || !state
+            .getRequestId(state.position())
+            .equals(snapshot.recentResults().getLast().requestId())) {
+      throw new SqlException(
+          SqlState.CLUSTER_UNAVAILABLE, "another commit interrupted the restore");
+    }
+  }
+
+  @Override
+  public long getMarkedPosition() {
+    return member.getTransport().getMarkedPosition().get();
+  }
+
+  @Override
+  public void setMarkedPosition(long position) {
+    if (isCurrent()) {
+      member.getTransport().getMarkedPosition().set(position);
+    }
+  }
+
+  @Override
+  public void advanceMarkedPosition(long position) {
+    member
+        .getTransport()
+        .getMarkedPosition()
+        .updateAndGet(known -> known == UNVERIFIED ? known : Math.max(known, position));
+  }
+
+  @Override
+  public boolean isStoredOnAllMembers() {
+    return member.isStoredOnAllMembers();
+  }
+
+  @Override
+  public int countMembersInLog(List<NodeAddress> members) {
+    return member.fetchStatusesInLog(members).size();
+  }
+
+  /** Stops sending heartbeats, so that the other members elect a leader. */
+  public void abandonTerm() {
+    member.abandonTerm(term);
+  }
+
+  /** Throws unless every added member, and a majority of {@code members}, is running. */
+  public void checkMembersAreLive(List<NodeAddress> members) {
+    Map<NodeAddress, MemberStatus> statuses = member.fetchStatusesInLog(members);
+    // A member that has just started needs a moment to find the log.
+    for (int attempt = 0;
+        attempt < MEMBER_CHECK_ATTEMPTS && statuses.size() < members.size();
+        attempt++) {
+      Uninterruptibles.sleepUninterruptibly(MEMBER_CHECK_INTERVAL);
+      statuses = member.fetchStatusesInLog(members);
+    }
+    List<NodeAddress> voters = member.getStatus().listVoters();
+    List<NodeAddress> absent = new ArrayList<>(members);
+    absent.removeAll(statuses.keySet());
+    List<NodeAddress> absentNew = absent.stream().filter(node -> !voters.contains(node)).toList();
+    if (!absentNew.isEmpty()) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "no member of this catalog answers at %s; check the address, and start a new member with it in --catalog before adding it",
+          absentNew);
+    }
+    if (statuses.size() <= members.size() / 2) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the members %s would have no live majority, because %s are down",
+          members,
+          absent);
+    }
+  }
+
+  /** Changes the membership by joint consensus, once each new member has caught up. */
+  public void setMembers(List<NodeAddress> members) {
+    member.setMembers(members);
+  }
+}

@@ -1,0 +1,188 @@
+package dev.skipline.catalog.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Sets;
+import dev.skipline.catalog.raft.MemberStatus.FoundingRequest;
+import dev.skipline.catalog.raft.MemberStatus.Restarts;
+import dev.skipline.catalog.raft.MemberStatus.StatusRequest;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.NodeConfig;
+import dev.skipline.rpc.RpcClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Polls the other members and executes each {@link RecoveryStep}. Confined to the supervisor. */
+final class MemberRecovery {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MemberRecovery.class);
+  private static final Duration FOUNDING_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration LOG_INTERVAL = Duration.ofSeconds(10);
+
+  /** How long an absent member has to answer before its log is superseded. */
+  private static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
+
+  private final NodeConfig config;
+  private final RpcClient rpc;
+  private final RaftSupervisor supervisor;
+  private final Stopwatch sinceFoundingPlan = Stopwatch.createUnstarted();
+  private final Stopwatch sinceLogMessage = Stopwatch.createStarted();
+
+  MemberRecovery(NodeConfig config, RpcClient rpc, RaftSupervisor supervisor) {
+    this.config = config;
+    this.rpc = rpc;
+    this.supervisor = supervisor;
+  }
+
+  void runStep(RaftMember member) throws IOException {
+    boolean hasFloor = member.getTransport().findFloor() != null;
+    if (hasFloor && member.hasLeader()) {
+      sinceFoundingPlan.reset();
+      sinceLogMessage.reset().start();
+      return;
+    }
+    Set<NodeAddress> asked = new HashSet<>();
+    Map<NodeAddress, MemberStatus> statuses =
+        collectStatuses(
+            member,
+            hasFloor ? StatusRequest.POLL : new StatusRequest(Restarts.ONE, Set.of()),
+            asked);
+    RecoveryStep step = chooseStep(statuses, hasFloor);
+    if (!(step instanceof RecoveryStep.FoundLog)) {
+      sinceFoundingPlan.reset();
+    }
+    MemberStatus own = requireNonNull(statuses.get(config.address()));
+    switch (step) {
+      case RecoveryStep.Resume _ -> resumeMember(member, statuses);
+      case RecoveryStep.JoinLog(LogId logId, List<NodeAddress> members) ->
+          supervisor.switchLog(own.runId(), own.getLastEntry(), logId, false, members);
+      case RecoveryStep.FoundLog founding -> {
+        if (!sinceFoundingPlan.isRunning()) {
+          sinceFoundingPlan.start();
+        }
+        if (founding.isUrgent() || sinceFoundingPlan.elapsed().compareTo(FOUNDING_DELAY) > 0) {
+          sinceFoundingPlan.reset();
+          foundLog(founding, statuses, Sets.difference(asked, statuses.keySet()));
+        }
+      }
+      case RecoveryStep.Wait _ ->
+          logAbsentMembers(Sets.difference(asked, statuses.keySet()), "no quorum has formed");
+    }
+  }
+
+  private void logAbsentMembers(Set<NodeAddress> absent, String reason) {
+    if (sinceLogMessage.elapsed().compareTo(LOG_INTERVAL) > 0) {
+      sinceLogMessage.reset().start();
+      LOGGER.warn(
+          "No catalog leader; waiting to hear from the members {}, because {}", absent, reason);
+    }
+  }
+
+  private RecoveryStep chooseStep(Map<NodeAddress, MemberStatus> statuses, boolean hasFloor) {
+    return RecoveryStep.chooseStep(config.address(), statuses, config.catalogMembers(), hasFloor);
+  }
+
+  /** Asks the configured members, and every member that an answer names. */
+  private Map<NodeAddress, MemberStatus> collectStatuses(
+      RaftMember member, StatusRequest request, Set<NodeAddress> asked) {
+    Map<NodeAddress, MemberStatus> statuses = new HashMap<>();
+    statuses.put(config.address(), member.getStatus());
+    asked.add(config.address());
+    while (true) {
+      Set<NodeAddress> unasked = new HashSet<>(config.catalogMembers());
+      statuses.values().forEach(status -> unasked.addAll(status.listVoters()));
+      unasked.removeAll(asked);
+      if (!asked.addAll(unasked)) {
+        return statuses;
+      }
+      statuses.putAll(MemberStatus.fetchStatuses(rpc, unasked, request));
+    }
+  }
+
+  /** Asks the members that answered again, to leave a token and to report other restarts. */
+  private void resumeMember(RaftMember member, Map<NodeAddress, MemberStatus> statuses) {
+    boolean hasOtherRestart = RecoveryStep.hasOtherRestart(config.address(), statuses);
+    MemberStatus own = requireNonNull(statuses.remove(config.address()));
+    List<MemberStatus> peers =
+        statuses.values().stream().filter(status -> status.logId().equals(own.logId())).toList();
+    List<NodeAddress> voters =
+        RecoveryFloor.findNewestStatus(own, peers).listVoters().stream()
+            .filter(voter -> !voter.equals(config.address()))
+            .toList();
+    boolean hasHeardAll = true;
+    for (NodeAddress voter : voters) {
+      MemberStatus status = statuses.get(voter);
+      hasHeardAll &= status != null && status.logId().equals(own.logId());
+    }
+    var request =
+        new StatusRequest(
+            hasOtherRestart ? Restarts.SEVERAL : Restarts.ONE,
+            hasHeardAll ? Set.of() : Set.of(ThreadLocalRandom.current().nextLong()));
+    Map<NodeAddress, MemberStatus> fenced =
+        MemberStatus.fetchStatuses(rpc, statuses.keySet(), request);
+    // A member that took the token but did not answer is neither heard from nor fenced.
+    if (fenced.size() == statuses.size()) {
+      fenced.put(config.address(), own);
+      if (chooseStep(fenced, false) instanceof RecoveryStep.Resume(RecoveryFloor floor)) {
+        fenced.values().forEach(status -> member.addFenceTokens(status.fenceTokens()));
+        member.getTransport().setFloor(floor);
+        LOGGER.info("Catalog member {} joins log {} at {}", config.address(), own.logId(), floor);
+      }
+    }
+  }
+
+  /** The source goes first, so that no member waits for entries that are not in the new log. */
+  private void foundLog(
+      RecoveryStep.FoundLog founding,
+      Map<NodeAddress, MemberStatus> statuses,
+      Set<NodeAddress> absent)
+      throws IOException {
+    List<NodeAddress> founders = founding.founders();
+    MemberStatus source = requireNonNull(statuses.get(founders.getFirst()));
+    long term = statuses.values().stream().mapToLong(MemberStatus::term).max().orElseThrow();
+    long generation =
+        statuses.values().stream()
+            .mapToLong(status -> status.logId().generation() + 1)
+            .reduce(System.currentTimeMillis(), Math::max);
+    LogId logId = RaftSupervisor.createLogId(generation);
+    try {
+      for (NodeAddress founder : founders) {
+        MemberStatus status = requireNonNull(statuses.get(founder));
+        var request =
+            new FoundingRequest(
+                status.runId(),
+                status.lastLogTerm(),
+                status.lastLogIndex(),
+                logId,
+                !founding.discarding().contains(founder),
+                founders,
+                term,
+                source.lastLogTerm(),
+                source.lastLogIndex(),
+                !founding.isComplete() && founder.equals(founders.getFirst()),
+                founding.discardedGeneration());
+        if (founder.equals(config.address())) {
+          supervisor.foundLog(request);
+        } else {
+          rpc.callBlocking(founder, MemberStatus.FOUND_LOG, request, FOUNDING_TIMEOUT);
+        }
+      }
+      LOGGER.info("The members {} have founded the Raft log {}", founders, logId);
+    } catch (SqlException failure) {
+      if (founding.isComplete()) {
+        LOGGER.info("Cannot found a Raft log: {}", failure.getMessage());
+      } else {
+        logAbsentMembers(absent, String.valueOf(failure.getMessage()));
+      }
+    }
+  }
+}

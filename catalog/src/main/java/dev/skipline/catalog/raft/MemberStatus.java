@@ -1,0 +1,132 @@
+package dev.skipline.catalog.raft;
+
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * What a catalog member reports to another.
+ *
+ * @param runId differs each time the member opens its log
+ * @param voterSets the membership in its log: two sets during a change, otherwise one
+ * @param isCaughtUp whether it has a {@link RecoveryFloor} and a log that reaches it
+ * @param hasLeader whether it leads, or has recently heard from a leader
+ */
+public record MemberStatus(
+    long runId,
+    LogId logId,
+    long term,
+    long lastLogTerm,
+    long lastLogIndex,
+    List<List<NodeAddress>> voterSets,
+    boolean isCaughtUp,
+    boolean hasLeader,
+    Set<Long> fenceTokens) {
+  /** How many members may have lost entries, as far as the caller knows. */
+  enum Restarts {
+    NONE,
+    /** A follower must then verify its log against the commit markers before it leads. */
+    ONE,
+    /** The leader must then do so too. */
+    SEVERAL
+  }
+
+  /** Has a new token if the caller is about to resume without having heard from every member. */
+  record StatusRequest(Restarts restarts, Set<Long> fenceTokens) {
+    static final StatusRequest POLL = new StatusRequest(Restarts.NONE, Set.of());
+  }
+
+  /**
+   * Moves run {@code runId} to the log {@code logId}, which continues a log that ends at {@code
+   * lastLogTerm} and {@code lastLogIndex}. The receiver refuses unless its own log still ends at
+   * the expected entry.
+   *
+   * @param keepsEntries whether the receiver's entries are valid in that log
+   * @param discardedGeneration see {@link RecoveryStep.FoundLog}
+   * @param checksMarkers whether the receiver must refuse unless its log and the commit markers can
+   *     replace the logs of the absent members
+   */
+  record FoundingRequest(
+      long runId,
+      long expectedLastLogTerm,
+      long expectedLastLogIndex,
+      LogId logId,
+      boolean keepsEntries,
+      List<NodeAddress> founders,
+      long term,
+      long lastLogTerm,
+      long lastLogIndex,
+      boolean checksMarkers,
+      long discardedGeneration) {}
+
+  /**
+   * Orders logs by their entries, whatever their IDs: a greater log has every marked entry of a
+   * lesser one. A single member elects itself even on an old disk, so its terms count last.
+   */
+  static final Comparator<MemberStatus> LOG_ORDER =
+      Comparator.comparing((MemberStatus status) -> !status.isEmpty())
+          .thenComparingLong(MemberStatus::getEntryGeneration)
+          .thenComparing(status -> status.listVoters().size() > 1)
+          .thenComparing(MemberStatus::getLastEntry);
+
+  static final RpcMethod<StatusRequest, MemberStatus> GET =
+      new RpcMethod<>("raft.getStatus", StatusRequest.class, MemberStatus.class);
+  static final RpcMethod<FoundingRequest, Empty> FOUND_LOG =
+      new RpcMethod<>("raft.foundLog", FoundingRequest.class, Empty.class);
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** Returns the statuses of those {@code members} that answer. */
+  static Map<NodeAddress, MemberStatus> fetchStatuses(
+      RpcClient rpc, Collection<NodeAddress> members, StatusRequest request) {
+    Map<NodeAddress, CompletableFuture<MemberStatus>> calls = new HashMap<>();
+    members.forEach(member -> calls.put(member, rpc.call(member, GET, request, TIMEOUT)));
+    Map<NodeAddress, MemberStatus> statuses = new HashMap<>();
+    calls.forEach((member, call) -> {
+      MemberStatus status = call.exceptionally(_ -> null).join();
+      if (status != null) {
+        statuses.put(member, status);
+      }
+    });
+    return statuses;
+  }
+
+  TermIndex getLastEntry() {
+    return TermIndex.valueOf(lastLogTerm, lastLogIndex);
+  }
+
+  /** Returns the generation of the log ID under which the last entry was written. */
+  long getEntryGeneration() {
+    return LogId.getGenerationOfTerm(lastLogTerm);
+  }
+
+  /**
+   * Returns whether Raft can reconcile the two logs: they have one ID, or had one before a founding
+   * that has added no entry to either.
+   */
+  boolean sharesHistoryWith(MemberStatus other) {
+    return logId.equals(other.logId)
+        || (logId.generation() != other.logId.generation()
+            && getEntryGeneration() == other.getEntryGeneration()
+            && listVoters().size() > 1
+            && other.listVoters().size() > 1);
+  }
+
+  boolean isEmpty() {
+    return lastLogIndex < 0;
+  }
+
+  List<NodeAddress> listVoters() {
+    return voterSets.stream().flatMap(List::stream).distinct().toList();
+  }
+}

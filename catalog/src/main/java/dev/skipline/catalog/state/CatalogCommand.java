@@ -1,0 +1,209 @@
+package dev.skipline.catalog.state;
+
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.User;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.ProtocolVersion;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A change to the catalog. Applying one is deterministic, on members and brokers alike. */
+public sealed interface CatalogCommand
+    permits Commit,
+        CatalogCommand.Initialize,
+        CatalogCommand.ChangeSchema,
+        CatalogCommand.BeginWrite,
+        CatalogCommand.AbortWrite,
+        CatalogCommand.ReserveLoads,
+        CatalogCommand.StageParts,
+        CatalogCommand.PublishCommit,
+        CatalogCommand.AgeRemovals,
+        CatalogCommand.SetRecoveryInfo,
+        CatalogCommand.SetReplicaCount,
+        CatalogCommand.RaiseFeatureLevel,
+        CatalogCommand.RegisterNode,
+        CatalogCommand.SetNodeHealth,
+        CatalogCommand.SetDraining,
+        CatalogCommand.AcceptDisks,
+        CatalogCommand.MarkIncomplete,
+        CatalogCommand.RemoveNode,
+        CatalogCommand.ChangeReplicas,
+        CatalogCommand.TombstoneOrphans,
+        CatalogCommand.ClearTombstones,
+        CatalogCommand.ReserveId,
+        CatalogCommand.BeginStagedWrite,
+        CatalogCommand.CommitTransaction,
+        CatalogCommand.LockDays,
+        CatalogCommand.AdvanceErasure,
+        CatalogCommand.CheckNoNewLoad,
+        CatalogCommand.SkipIds,
+        CatalogCommand.PublishBackup {
+  /** Names a new cluster and creates its first user. It has no effect on an initialized one. */
+  record Initialize(String clusterId, User administrator, int replicaCount, int featureLevel)
+      implements CatalogCommand {
+    public Initialize(String clusterId, User administrator, int replicaCount) {
+      this(clusterId, administrator, replicaCount, ProtocolVersion.SUPPORTED.latest());
+    }
+  }
+
+  record ChangeSchema(SchemaChange change) implements CatalogCommand {}
+
+  /** Opens a write. The result's value is its ID. */
+  record BeginWrite(long tableId) implements CatalogCommand {}
+
+  /** Closes a write for good, unless it is closed already. */
+  record AbortWrite(long writeId) implements CatalogCommand {}
+
+  /** Announces the loads that an open write will remove; see {@link PendingWrite}. */
+  record ReserveLoads(long writeId, List<Long> loadNumbers, boolean isReady)
+      implements CatalogCommand {}
+
+  /**
+   * Stores some parts of an open write's commit. The piece with index 0 discards earlier ones.
+   *
+   * @param document null, or instead of parts a piece of what {@link PublishBackup} publishes
+   */
+  record StageParts(
+      long writeId,
+      int index,
+      List<PartReference> removedParts,
+      List<Part> addedParts,
+      List<Part> retainedParts,
+      byte @Nullable [] document)
+      implements CatalogCommand {
+    public StageParts(
+        long writeId,
+        int index,
+        List<PartReference> removedParts,
+        List<Part> addedParts,
+        List<Part> retainedParts) {
+      this(writeId, index, removedParts, addedParts, retainedParts, null);
+    }
+  }
+
+  /** Applies {@code commit} with the parts of its write's staged pieces. */
+  record PublishCommit(Commit commit, int pieceCount) implements CatalogCommand {}
+
+  /**
+   * Shortens grace periods by a measured time, and purges the removals that have none left.
+   *
+   * @param endRemovalId the removals with lower IDs existed when the measurement began
+   */
+  record AgeRemovals(long endRemovalId, long elapsedMillis) implements CatalogCommand {}
+
+  /** Is rejected if the record has changed since {@code recovery.position()}. */
+  record SetRecoveryInfo(RecoveryInfo recovery) implements CatalogCommand {}
+
+  record SetReplicaCount(int replicaCount) implements CatalogCommand {}
+
+  /** Records that every node speaks this {@link ProtocolVersion}. The level never decreases. */
+  record RaiseFeatureLevel(int featureLevel) implements CatalogCommand {}
+
+  /**
+   * Announces a started storage node. The result's value is its ID.
+   *
+   * @param nodeId the ID on the node's disk; if null, that of the node last registered at {@code
+   *     address}, or a new one
+   * @param hasNewDisk whether the directory began empty and has not been accepted since
+   */
+  record RegisterNode(
+      @Nullable Integer nodeId,
+      NodeAddress address,
+      String zone,
+      boolean hasNewDisk,
+      @Nullable NodeDirectory directory)
+      implements CatalogCommand {
+    public RegisterNode(@Nullable Integer nodeId, NodeAddress address, String zone) {
+      this(nodeId, address, zone, false, null);
+    }
+  }
+
+  /**
+   * Lets nodes with a new disk take new files, unless they registered after {@code
+   * plannedPosition}.
+   */
+  record AcceptDisks(List<Integer> nodeIds, long plannedPosition) implements CatalogCommand {}
+
+  /** Records that files with rows of these loads are lost; see {@link LoadRecord#incomplete}. */
+  record MarkIncomplete(long tableId, Set<Long> loadNumbers) implements CatalogCommand {}
+
+  record SetNodeHealth(
+      Map<Integer, NodeHealth> healthByNode, @Nullable Map<Integer, Long> capacityByNode)
+      implements CatalogCommand {
+    public SetNodeHealth(Map<Integer, NodeHealth> healthByNode) {
+      this(healthByNode, Map.of());
+    }
+  }
+
+  record SetDraining(int nodeId, boolean draining) implements CatalogCommand {}
+
+  /** Forgets a drained node. */
+  record RemoveNode(int nodeId) implements CatalogCommand {}
+
+  /**
+   * Records finished copies and drops replicas. Changes that no longer apply are skipped; the
+   * result's value is the number applied.
+   *
+   * @param plannedPosition a position read before any of the copies began
+   */
+  record ChangeReplicas(long plannedPosition, List<ReplicaChange> changes)
+      implements CatalogCommand {}
+
+  /**
+   * Tombstones files of closed writes that were on the node, but not assigned to it, at {@code
+   * plannedPosition}.
+   */
+  record TombstoneOrphans(long plannedPosition, int nodeId, List<FileId> files)
+      implements CatalogCommand {}
+
+  /** Forgets each node's tombstones up to the position that it has confirmed. */
+  record ClearTombstones(Map<Integer, Long> positionsByNode) implements CatalogCommand {}
+
+  /** The result's value is an unused ID of a projection or of a table. */
+  record ReserveId(boolean isProjection) implements CatalogCommand {}
+
+  /** Like {@link BeginWrite}, for a table that may exist only in an open transaction. */
+  record BeginStagedWrite(long tableId) implements CatalogCommand {}
+
+  /**
+   * Applies all of {@code steps} in order as one load version, which is the result's value, or
+   * none.
+   */
+  record CommitTransaction(List<CatalogCommand> steps) implements CatalogCommand {}
+
+  /**
+   * Gives an open write the lock of its table, which keeps compaction away from the locked days. It
+   * is rejected with LOCK_NOT_AVAILABLE while another write has that lock.
+   */
+  record LockDays(long writeId, PendingWrite.DayLock lock) implements CatalogCommand {}
+
+  /**
+   * Records the progress of an {@link Erasure}.
+   *
+   * @param broker the address of the broker that has cleared its caches; otherwise empty
+   */
+  record AdvanceErasure(long erasureId, Erasure.Progress progress, String broker)
+      implements CatalogCommand {}
+
+  /**
+   * Rejects its transaction if the table has a live load that is newer than {@code loadVersion}.
+   */
+  record CheckNoNewLoad(long tableId, long loadVersion) implements CatalogCommand {}
+
+  /** Makes all later IDs at least {@code firstId}, so that they exceed those in a backup. */
+  record SkipIds(long firstId) implements CatalogCommand {}
+
+  /**
+   * Adds the tables of the {@link CatalogSnapshot} that an open write has staged, whose files all
+   * belong to that write, and closes it. The result's value is the new load version.
+   *
+   * @param isWholeCatalog whether the snapshot's users and settings replace those of a new cluster
+   * @param confirmedPosition see {@link Commit#confirmedPosition}
+   */
+  record PublishBackup(long writeId, int pieceCount, boolean isWholeCatalog, long confirmedPosition)
+      implements CatalogCommand {}
+}

@@ -1,0 +1,24 @@
+package dev.skipline.catalog.state;
+
+/**
+ * A command as the log holds it.
+ *
+ * @param requestId equal in all retries of one request, which takes effect once
+ * @param timeMillis the leader's wall clock; it dates loads and bounds retention, and orders
+ *     nothing
+ * @param rulesVersion the version of the rules that apply the command, so that an entry of an
+ *     earlier release replays with its original effect. Version 0 has no grace period, row
+ *     revisions or superseded digests.
+ */
+public record CatalogEntry(
+    String requestId, long timeMillis, CatalogCommand command, int rulesVersion) {
+  private static final int CURRENT_RULES_VERSION = 1;
+
+  public CatalogEntry(String requestId, long timeMillis, CatalogCommand command) {
+    this(requestId, timeMillis, command, CURRENT_RULES_VERSION);
+  }
+
+  boolean hasRulesVersion(int minimumVersion) {
+    return rulesVersion >= minimumVersion;
+  }
+}

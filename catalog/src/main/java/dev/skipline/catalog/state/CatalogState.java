@@ -1,0 +1,311 @@
+package dev.skipline.catalog.state;
+
+import dev.skipline.core.access.AccessCatalog;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.LearningSettings;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.User;
+import dev.skipline.core.schema.WorkloadSettings;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/**
+ * The whole catalog at one position. It is immutable, and shares all but the changed paths with its
+ * predecessor.
+ *
+ * @param position the number of requests applied
+ * @param clusterId empty until the cluster is initialized
+ * @param replicaCount the replicas that every new file needs
+ * @param loadVersion grows whenever the rows of any table change
+ * @param nextId the next ID of a table, write or removal
+ * @param nextProjectionId the next projection ID, unique among all tables
+ * @param tables by name
+ * @param loads by table ID, then load ID
+ * @param openWrites the table ID of each write that has neither committed nor aborted
+ * @param pendingWrites by write ID, for some of the open writes
+ * @param rowRevisions by table ID, then day; see {@link #getRowRevision}
+ * @param featureLevel the protocol version that every node speaks; 0 if it was never set
+ */
+public record CatalogState(
+    long position,
+    String clusterId,
+    int replicaCount,
+    long loadVersion,
+    long nextId,
+    int nextProjectionId,
+    int nextNodeId,
+    PSortedMap<String, Table> tables,
+    PSortedMap<String, User> users,
+    PSortedMap<Integer, StorageNodeInfo> nodes,
+    PSortedMap<Integer, NodeFiles> nodeFiles,
+    PSortedMap<Long, PSortedMap<String, LoadRecord>> loads,
+    PSortedMap<Long, Long> openWrites,
+    PSortedMap<Long, PendingWrite> pendingWrites,
+    RetainedPartSet retained,
+    PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions,
+    LearningSettings learning,
+    WorkloadSettings workloads,
+    AccessCatalog access,
+    RecoveryInfo recovery,
+    RecentResults recentResults,
+    int featureLevel) {
+  public static final int DEFAULT_REPLICA_COUNT = 3;
+  private static final int MAX_REPLICA_COUNT = 9;
+
+  /** The range of positions, versions and IDs that one generation may use. */
+  private static final long GENERATION_SIZE = 1_000_000_000_000L;
+
+  /** The node and projection IDs that a new generation skips. */
+  private static final int SKIPPED_ID_COUNT = 1000;
+
+  public static final CatalogState EMPTY =
+      new CatalogState(
+          0,
+          "",
+          DEFAULT_REPLICA_COUNT,
+          0,
+          1,
+          Projection.BASE_ID + 1,
+          1,
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          TreePMap.empty(),
+          RetainedPartSet.EMPTY,
+          TreePMap.empty(),
+          LearningSettings.DEFAULT,
+          WorkloadSettings.EMPTY,
+          AccessCatalog.INITIAL,
+          RecoveryInfo.EMPTY,
+          RecentResults.EMPTY,
+          0);
+
+  /**
+   * Returns the state after {@code entry}. A rejected command changes only the position and the
+   * recent results; a retry changes nothing.
+   */
+  public CatalogState applyEntry(CatalogEntry entry) {
+    if (findResult(entry.requestId()) != null) {
+      return this;
+    }
+    try {
+      if (entry.command() instanceof CatalogCommand.CommitTransaction transaction) {
+        return StateEditor.applyTransaction(this, entry, transaction.steps());
+      }
+      StateEditor editor = new StateEditor(this, entry);
+      return editor.buildAccepted(editor.applyCommand());
+    } catch (RuntimeException rejection) {
+      // Every member fails alike, and a malformed command must not stop them all.
+      return new StateEditor(this, entry).buildRejected(SqlException.from(rejection));
+    }
+  }
+
+  public @Nullable CommandResult findResult(String requestId) {
+    return recentResults.byRequestId().get(requestId);
+  }
+
+  /** Returns a new set of the loads that open writes are going to remove. */
+  public Set<Long> collectReservedLoads() {
+    Set<Long> loadNumbers = new HashSet<>();
+    pendingWrites.values().forEach(write -> loadNumbers.addAll(write.reservedLoadNumbers()));
+    return loadNumbers;
+  }
+
+  /** Returns the lock that an open write holds on a table, or null. */
+  public PendingWrite.@Nullable DayLock findLock(long tableId) {
+    for (Map.Entry<Long, PendingWrite> write : pendingWrites.entrySet()) {
+      if (write.getValue().lock() != null
+          && Objects.equals(openWrites.get(write.getKey()), tableId)) {
+        return write.getValue().lock();
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns this state with an uncommitted step of a transaction, at the same position and load
+   * version, or throws the step's rejection.
+   */
+  public CatalogState applyStep(CatalogCommand step) {
+    StateEditor editor = new StateEditor(this, new CatalogEntry("", 0, step), true);
+    editor.applyCommand();
+    return editor.buildIntermediate();
+  }
+
+  /** Returns the ID of the request that produced a position; empty if it is not remembered. */
+  public String getRequestId(long requestPosition) {
+    CommandResult result = recentResults.byPosition().get(requestPosition);
+    return result == null ? "" : result.requestId();
+  }
+
+  /**
+   * Returns this state with counters beyond any that lost successors may have used. The outcome of
+   * earlier generations' writes is then unknown, so their unlisted files are never collected.
+   *
+   * @param lostPosition a position that a successor is known to have reached
+   */
+  public CatalogState beginNewGeneration(long lostPosition) {
+    long first = (Math.max(nextId, lostPosition) / GENERATION_SIZE + 1) * GENERATION_SIZE;
+    return new CatalogState(
+        first,
+        clusterId,
+        replicaCount,
+        first,
+        first,
+        nextProjectionId + SKIPPED_ID_COUNT,
+        nextNodeId + SKIPPED_ID_COUNT,
+        tables,
+        users,
+        nodes,
+        nodeFiles,
+        loads,
+        TreePMap.empty(),
+        TreePMap.empty(),
+        retained,
+        rowRevisions,
+        learning,
+        workloads,
+        access,
+        recovery,
+        recentResults,
+        featureLevel);
+  }
+
+  /** Returns the last ID of {@link #getLineage} without building it. */
+  public String getIncarnationId() {
+    return recovery.restoreIds().isEmpty() ? clusterId : recovery.restoreIds().getLast();
+  }
+
+  public Lineage getLineage() {
+    List<String> incarnationIds = new ArrayList<>(recovery.restoreIds());
+    incarnationIds.addFirst(clusterId);
+    return new Lineage(incarnationIds, recovery.replacedClusterId());
+  }
+
+  /** Returns whether the catalog has no table and never had a row, so a restore may replace it. */
+  public boolean isUnused() {
+    return loadVersion == 0 && tables.isEmpty();
+  }
+
+  /** Returns whether a client that has read {@code earlier} may read this state next. */
+  public boolean mayFollow(CatalogState earlier) {
+    return earlier.isUnused()
+        || (loadVersion >= earlier.loadVersion
+            && getLineage().descendsFrom(earlier.getLineage().getIncarnationId()));
+  }
+
+  public static void checkReplicaCount(int count) {
+    if (count < 1 || count > MAX_REPLICA_COUNT) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "replica count %d is not between 1 and %d",
+          count,
+          MAX_REPLICA_COUNT);
+    }
+  }
+
+  public @Nullable Table findTable(long tableId) {
+    for (Table table : tables.values()) {
+      if (table.schema().id() == tableId) {
+        return table;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the table, or throws UNDEFINED_TABLE. */
+  public Table getTable(long tableId) {
+    Table table = findTable(tableId);
+    if (table == null) {
+      throw SqlException.of(SqlState.UNDEFINED_TABLE, "table with ID %d was dropped", tableId);
+    }
+    return table;
+  }
+
+  /** Returns the node, or throws UNDEFINED_OBJECT. Every replica of a live file has a node. */
+  public StorageNodeInfo getNode(int nodeId) {
+    StorageNodeInfo node = nodes.get(nodeId);
+    if (node == null) {
+      throw SqlException.of(SqlState.UNDEFINED_OBJECT, "storage node %d does not exist", nodeId);
+    }
+    return node;
+  }
+
+  /**
+   * Returns whether a node counts as having the files that it received after {@code
+   * uploadPosition}.
+   */
+  public boolean keepsUploads(int nodeId, long uploadPosition) {
+    StorageNodeInfo node = nodes.get(nodeId);
+    return node != null
+        && node.isLive()
+        && !node.hasNewDisk()
+        && getNodeFiles(nodeId).registrationPosition() <= uploadPosition;
+  }
+
+  public NodeFiles getNodeFiles(int nodeId) {
+    return nodeFiles.getOrDefault(nodeId, NodeFiles.EMPTY);
+  }
+
+  /** Returns the loads of a table by load ID, removed ones included. */
+  public PSortedMap<String, LoadRecord> getLoads(long tableId) {
+    return loads.getOrDefault(tableId, TreePMap.empty());
+  }
+
+  /**
+   * Returns how many commits have removed or restored rows of the day. Loads and compaction do not
+   * count.
+   */
+  public long getRowRevision(long tableId, int day) {
+    return rowRevisions.getOrDefault(tableId, TreePMap.empty()).getOrDefault(day, 0L);
+  }
+
+  /** Returns the part with its current replicas, or null if it is neither live nor retained. */
+  public @Nullable Part findPart(long tableId, PartReference reference) {
+    Table table = findTable(tableId);
+    Part part = table == null ? null : reference.findPart(table);
+    return part != null ? part : retained.findPart(tableId, reference);
+  }
+
+  /** Returns whether the write has committed or aborted, so that it can add no more files. */
+  public boolean isWriteClosed(long writeId) {
+    return writeId < nextId
+        && writeId / GENERATION_SIZE == nextId / GENERATION_SIZE
+        && !openWrites.containsKey(writeId);
+  }
+
+  /** Returns the size of one replica of {@code parts}. */
+  public static long countBytes(List<Part> parts) {
+    return parts.stream()
+        .mapToLong(part ->
+            part.getSegmentBytes()
+                + part.manifest().byteCount()
+                + (part.deletions() == null ? 0 : part.deletions().file().byteCount()))
+        .sum();
+  }
+
+  /** Returns the segments, the manifest and any deletion vector of {@code part}. */
+  public static List<StoredFile> listFiles(Part part) {
+    List<StoredFile> files = new ArrayList<>(part.segments().size() + 2);
+    files.addAll(part.segments());
+    files.add(part.manifest());
+    if (part.deletions() != null) {
+      files.add(part.deletions().file());
+    }
+    return files;
+  }
+}

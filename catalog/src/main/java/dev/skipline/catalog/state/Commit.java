@@ -1,0 +1,247 @@
+package dev.skipline.catalog.state;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Atomically removes and adds parts of one table, and closes the write.
+ *
+ * <p>A failed precondition is a SERIALIZATION_FAILURE that leaves the write open, so that the
+ * writer can complete its work and commit again. The preconditions are:
+ *
+ * <ul>
+ *   <li>the write is open, and the table's epoch is {@code schemaEpoch};
+ *   <li>every removed part is live;
+ *   <li>every replica of a new file is up, has no new disk, and has not registered since {@code
+ *       confirmedPosition};
+ *   <li>each day whose stored rows the writer read has the row revision that it names;
+ *   <li>no projection gains a (day, load) pair that it already covers, unless a part with that pair
+ *       is removed: a backfill must therefore add all parts of a pair in one commit;
+ *   <li>afterwards each ready index covers exactly the pairs of the base layout, each other
+ *       projection a subset of them, and no part holds a removed load.
+ * </ul>
+ *
+ * <p>The commit also removes the parts of learned rollups from each day whose row revision it
+ * increments, so a writer that removes or restores rows ignores them.
+ *
+ * @param load the load whose rows {@code addedParts} introduce, under load number {@code writeId}
+ * @param removedLoadIds loads whose rows the commit removes
+ * @param readyProjectionId a projection whose backfill the commit completes
+ * @param retention whether the removed parts are past the table's retention
+ * @param retainedParts new base parts that do not become live: the removed loads' rows of those
+ *     parts that also held other loads, or the rest of a {@link Restoration}'s mixed parts
+ * @param restoredRemovalId a removal whose rows return; see {@link Restoration}
+ * @param rowRevisions by day, the row revisions that the writer read; a missing one is 0
+ * @param discardsLostRows whether the added parts lack rows of the removed ones that were lost
+ * @param confirmedPosition every replica of a new file had its copy at some time after this
+ *     position; null in the entries of earlier releases
+ * @param deletion null unless the added parts lack rows of the removed ones that a statement
+ *     deletes
+ */
+public record Commit(
+    long writeId,
+    long tableId,
+    long schemaEpoch,
+    List<PartReference> removedParts,
+    List<Part> addedParts,
+    @Nullable NewLoad load,
+    @JsonAlias("removedLoadId") @JsonFormat(with = JsonFormat.Feature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
+        List<String> removedLoadIds,
+    @Nullable Integer readyProjectionId,
+    boolean retention,
+    List<Part> retainedParts,
+    @Nullable Long restoredRemovalId,
+    Map<Integer, Long> rowRevisions,
+    boolean discardsLostRows,
+    @Nullable Long confirmedPosition,
+    @Nullable Deletion deletion)
+    implements CatalogCommand {
+  /**
+   * The rows that a DELETE or UPDATE removes.
+   *
+   * @param loadNumbersByDay the loads that lose rows; every part of an index or rollup that has one
+   *     of these pairs must be removed
+   */
+  public record Deletion(long rowCount, Map<Integer, List<Long>> loadNumbersByDay) {}
+
+  /** The identity of a load; see {@link LoadRecord}. */
+  public record NewLoad(
+      String loadId,
+      String digest,
+      int lastColumnId,
+      @Nullable UniqueFile uniqueFile,
+      @Nullable LoadOrigin origin) {
+    public NewLoad withOrigin(LoadOrigin newOrigin) {
+      return new NewLoad(loadId, digest, lastColumnId, uniqueFile, newOrigin);
+    }
+  }
+
+  public Commit {
+    removedLoadIds = requireNonNullElse(removedLoadIds, List.of());
+    retainedParts = requireNonNullElse(retainedParts, List.of());
+    rowRevisions = requireNonNullElse(rowRevisions, Map.of());
+  }
+
+  /** Creates a commit that changes no rows: a compaction or a step of a backfill. */
+  public static Commit of(long writeId, TableSchema schema, List<Part> removed, List<Part> added) {
+    List<PartReference> references = removed.stream().map(PartReference::of).toList();
+    return new Commit(
+        writeId,
+        schema.id(),
+        schema.epoch(),
+        references,
+        List.copyOf(added),
+        null,
+        List.of(),
+        null,
+        false,
+        List.of(),
+        null,
+        Map.of(),
+        false,
+        null,
+        null);
+  }
+
+  Commit withParts(List<PartReference> removed, List<Part> added, List<Part> retained) {
+    return copyWith(copy -> {
+      copy.removedParts = removed;
+      copy.addedParts = added;
+      copy.retainedParts = retained;
+    });
+  }
+
+  public Commit withLoad(String loadId, String digest) {
+    return withLoad(new NewLoad(loadId, digest, 0, null, null));
+  }
+
+  public Commit withLoad(@Nullable NewLoad newLoad) {
+    return copyWith(copy -> copy.load = newLoad);
+  }
+
+  public Commit withRemovedLoads(List<String> loadIds) {
+    return copyWith(copy -> copy.removedLoadIds = loadIds);
+  }
+
+  public Commit withReadyProjection(int projectionId) {
+    return copyWith(copy -> copy.readyProjectionId = projectionId);
+  }
+
+  public Commit withRetention() {
+    return copyWith(copy -> copy.retention = true);
+  }
+
+  public Commit withRetainedParts(List<Part> parts) {
+    return copyWith(copy -> copy.retainedParts = parts);
+  }
+
+  public Commit withRestoredRemoval(long removalId) {
+    return copyWith(copy -> copy.restoredRemovalId = removalId);
+  }
+
+  /** Names the row revisions of {@code state}, from which the writer read the stored rows. */
+  public Commit withRowRevisions(CatalogState state) {
+    Map<Integer, Long> revisions = new TreeMap<>();
+    collectReadDays().forEach(day -> revisions.put(day, state.getRowRevision(tableId, day)));
+    return copyWith(copy -> copy.rowRevisions = revisions);
+  }
+
+  public Commit withDeletion(Deletion deletedRows) {
+    return copyWith(copy -> copy.deletion = deletedRows);
+  }
+
+  public Commit withDiscardedRows() {
+    return copyWith(copy -> copy.discardsLostRows = true);
+  }
+
+  /** Returns this commit with each new part as {@code confirmPart} gives it. */
+  public Commit withConfirmedReplicas(UnaryOperator<Part> confirmPart, long position) {
+    return copyWith(copy -> {
+      copy.addedParts = addedParts.stream().map(confirmPart).toList();
+      copy.retainedParts = retainedParts.stream().map(confirmPart).toList();
+      copy.confirmedPosition = position;
+    });
+  }
+
+  /** Returns this commit without the precondition on the nodes of its replicas. */
+  public Commit withoutConfirmation() {
+    return copyWith(copy -> copy.confirmedPosition = null);
+  }
+
+  /** Whether an added part may keep files of a removed one: the commit retains no part. */
+  boolean mayKeepFiles() {
+    return load == null
+        && removedLoadIds.isEmpty()
+        && !retention
+        && restoredRemovalId == null
+        && !discardsLostRows
+        && retainedParts.isEmpty();
+  }
+
+  public List<StoredFile> listNewFiles() {
+    return Stream.concat(addedParts.stream(), retainedParts.stream())
+        .flatMap(part -> CatalogState.listFiles(part).stream())
+        .filter(file -> !mayKeepFiles() || file.id().writeId() == writeId)
+        .toList();
+  }
+
+  /** Returns the days of the new parts that derive from stored rows. */
+  Set<Integer> collectReadDays() {
+    return Stream.concat(addedParts.stream(), retainedParts.stream())
+        .filter(part -> !part.loadNumbers().equals(List.of(writeId)))
+        .map(Part::day)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private Commit copyWith(Consumer<Copy> change) {
+    Copy copy = new Copy();
+    change.accept(copy);
+    return new Commit(
+        writeId,
+        tableId,
+        schemaEpoch,
+        copy.removedParts,
+        copy.addedParts,
+        copy.load,
+        copy.removedLoadIds,
+        copy.readyProjectionId,
+        copy.retention,
+        copy.retainedParts,
+        copy.restoredRemovalId,
+        copy.rowRevisions,
+        copy.discardsLostRows,
+        copy.confirmedPosition,
+        copy.deletion);
+  }
+
+  /** The components that a copy may change. */
+  private final class Copy {
+    List<PartReference> removedParts = removedParts();
+    List<Part> addedParts = addedParts();
+    @Nullable NewLoad load = load();
+    List<String> removedLoadIds = removedLoadIds();
+    @Nullable Integer readyProjectionId = readyProjectionId();
+    boolean retention = retention();
+    List<Part> retainedParts = retainedParts();
+    @Nullable Long restoredRemovalId = restoredRemovalId();
+    Map<Integer, Long> rowRevisions = rowRevisions();
+    boolean discardsLostRows = discardsLostRows();
+    @Nullable Long confirmedPosition = confirmedPosition();
+    @Nullable Deletion deletion = deletion();
+  }
+}

@@ -1,0 +1,486 @@
+package dev.skipline.catalog.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.FormatMethod;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Checks the preconditions of a {@link Commit} and applies it, reading only the days it touches.
+ */
+final class CommitEditor {
+  private record ProjectionDay(int projectionId, int day) {}
+
+  private final StateEditor editor;
+  private final Commit commit;
+  private final Table table;
+  private final RemovalEditor removals;
+
+  CommitEditor(StateEditor editor, Commit commit) {
+    this.editor = editor;
+    this.commit = commit;
+    table = editor.previous.getTable(commit.tableId());
+    removals = new RemovalEditor(editor);
+  }
+
+  /** Returns the load version that first held the commit's rows. */
+  long applyCommit() {
+    editor.openWrites = editor.openWrites.minus(commit.writeId());
+    LoadEditor loads = new LoadEditor(editor, commit, table.schema().name());
+    Long originalVersion = loads.findOriginalVersion();
+    if (originalVersion != null) {
+      checkPrecondition(
+          !editor.isTransactionStep,
+          "another transaction has committed the same load ID or removal");
+      return originalVersion;
+    }
+    checkPrecondition(
+        Objects.equals(editor.previous.openWrites().get(commit.writeId()), commit.tableId()),
+        "write %d has expired, aborted or already committed",
+        commit.writeId());
+    checkPrecondition(
+        table.schema().epoch() == commit.schemaEpoch(),
+        "its columns, indexes or materialized views changed during write %d",
+        commit.writeId());
+
+    List<Part> removed = resolveRemovedParts();
+    checkRowRevisions();
+    checkAddedFiles();
+    Long removalId = commit.restoredRemovalId();
+    Restoration restoration = removalId == null ? null : Restoration.of(editor.previous, removalId);
+    Commit.Deletion deletion = commit.deletion();
+    if (deletion != null) {
+      checkDeletion(deletion, removed);
+    }
+    Map<FileId, StoredFile> keptFiles =
+        commit.mayKeepFiles() ? resolveKeptFiles(removed) : Map.of();
+    checkNotLocked(removed);
+    List<Part> added = new ArrayList<>(commit.addedParts());
+    if (!keptFiles.isEmpty()) {
+      // Repair may have moved a file since the writer read its part.
+      added.replaceAll(part -> part.mapFiles(file -> keptFiles.getOrDefault(file.id(), file)));
+    }
+    Map<Integer, Set<Long>> restoredLoadsByDay = new TreeMap<>();
+    if (restoration != null) {
+      checkRestoration(restoration);
+      added.addAll(restoration.restoredParts());
+      restoration
+          .groupSourcesByDay()
+          .forEach((day, parts) -> restoredLoadsByDay.put(day, Part.collectLoadNumbers(parts)));
+      restoredLoadsByDay.values().forEach(numbers -> numbers.retainAll(restoration.loadNumbers()));
+    }
+    checkAddedCoverage(removed, added);
+    Table changed = replaceParts(removed, added);
+    List<LoadRecord> removedLoads = loads.resolveRemovedLoads();
+    Set<Long> removedNumbers = Set.copyOf(listLoadNumbers(removedLoads));
+
+    Set<Integer> revisedDays = new TreeSet<>(restoredLoadsByDay.keySet());
+    removedLoads.forEach(load -> revisedDays.addAll(load.listDays(table)));
+    if (commit.retention() || commit.discardsLostRows() || deletion != null) {
+      removed.forEach(part -> revisedDays.add(part.day()));
+    }
+    changed = new LearningEditor(editor).releaseDays(changed, revisedDays);
+    Set<Integer> days = new TreeSet<>(revisedDays);
+    Stream.concat(removed.stream(), added.stream()).forEach(part -> days.add(part.day()));
+    if (commit.readyProjectionId() != null) {
+      days.addAll(changed.getParts(Projection.BASE_ID).getPartsByDay().keySet());
+    }
+    List<Projection> projections = changed.createBuildSchema(_ -> true).projections();
+    for (int day : days) {
+      checkBaseRows(changed, day, removedNumbers, restoredLoadsByDay.getOrDefault(day, Set.of()));
+      checkProjectionCoverage(changed, projections, day);
+    }
+
+    editor.putTable(changed);
+    editor.incrementRowRevisions(commit.tableId(), revisedDays);
+    if (deletion != null || !keptFiles.isEmpty()) {
+      commit
+          .listNewFiles()
+          .forEach(file -> file.replicas().forEach(nodeId -> editor.assignReplica(file, nodeId)));
+      removed.stream()
+          .flatMap(part -> CatalogState.listFiles(part).stream())
+          .filter(file -> !keptFiles.containsKey(file.id()))
+          .forEach(file -> file.replicas().forEach(nodeId -> editor.releaseReplica(file, nodeId)));
+      if (deletion != null) {
+        Set<Long> changedLoads =
+            deletion.loadNumbersByDay().values().stream()
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
+        LoadEditor.markChanged(
+            editor, commit.tableId(), load -> changedLoads.contains(load.loadNumber()));
+        editor.loadVersion++;
+      }
+      return editor.loadVersion;
+    }
+    commit.addedParts().forEach(editor::assignPart);
+    if (commit.load() != null
+        || restoration != null
+        || commit.discardsLostRows()
+        || !removedLoads.isEmpty()
+        || (commit.retention() && !removed.isEmpty())) {
+      editor.loadVersion++;
+    }
+    List<LoadRecord> restoredLoads =
+        restoration == null ? List.of() : restoration.removal().loads();
+    loads.recordLoads(removedLoads, restoredLoads);
+    if (restoration != null) {
+      removals.finishRestoration(restoration, commit.retainedParts());
+    }
+    if (commit.retention() && !removed.isEmpty()) {
+      retainExpiredRows(removed);
+    } else if (removedLoads.isEmpty()) {
+      removed.forEach(editor::releasePart);
+    } else if (loads.isReload()) {
+      // The new load has all rows of the incomplete one, so there is nothing to restore.
+      removed.forEach(editor::releasePart);
+      removals.addSuccessors(listLoadNumbers(removedLoads), List.of(commit.writeId()));
+    } else {
+      retainLoads(
+          removedLoads,
+          removed,
+          commit.load() != null ? List.of(commit.writeId()) : listLoadNumbers(restoredLoads));
+    }
+    return editor.loadVersion;
+  }
+
+  private void checkDeletion(Commit.Deletion deletion, List<Part> removed) {
+    checkPrecondition(
+        PartSets.countBaseRows(removed) - PartSets.countBaseRows(commit.addedParts())
+            == deletion.rowCount(),
+        "write %d would delete other than %d rows",
+        commit.writeId(),
+        deletion.rowCount());
+    Set<FileId> removedIds = removed.stream().map(Part::getId).collect(Collectors.toSet());
+    for (Projection projection : table.schema().projections()) {
+      deletion
+          .loadNumbersByDay()
+          .forEach((day, loadNumbers) -> {
+            for (Part part : getDayParts(table, projection.id(), day)) {
+              checkPrecondition(
+                  removedIds.contains(part.getId())
+                      || Collections.disjoint(part.loadNumbers(), loadNumbers),
+                  "\"%s\" gained rows that write %d deletes",
+                  projection.name(),
+                  commit.writeId());
+            }
+          });
+    }
+  }
+
+  /** Returns the files of {@code removed} that stay in the table, with their current replicas. */
+  private Map<FileId, StoredFile> resolveKeptFiles(List<Part> removed) {
+    Map<FileId, StoredFile> removedFiles = new HashMap<>();
+    removed.forEach(
+        part -> CatalogState.listFiles(part).forEach(file -> removedFiles.put(file.id(), file)));
+    Map<FileId, StoredFile> keptFiles = new HashMap<>();
+    for (Part part : commit.addedParts()) {
+      for (StoredFile file : CatalogState.listFiles(part)) {
+        if (file.id().writeId() != commit.writeId()) {
+          StoredFile current = removedFiles.remove(file.id());
+          checkPrecondition(
+              current != null,
+              "file %s is repeated or does not belong to write %d or to a removed part",
+              file.id(),
+              commit.writeId());
+          keptFiles.put(file.id(), requireNonNull(current));
+        }
+      }
+    }
+    return keptFiles;
+  }
+
+  /** A compaction that began before a DELETE took its lock must not make that DELETE fail. */
+  private void checkNotLocked(List<Part> removed) {
+    PendingWrite.DayLock lock = editor.previous.findLock(commit.tableId());
+    if (lock != null
+        && !editor.isTransactionStep
+        && commit.removedLoadIds().isEmpty()
+        && !commit.retention()
+        && !commit.discardsLostRows()) {
+      for (Part part : removed) {
+        checkPrecondition(
+            !lock.containsDay(part.day())
+                || table.findLearnedProjection(part.projectionId()) != null,
+            "a DELETE or UPDATE has locked day %d",
+            part.day());
+      }
+    }
+  }
+
+  private void checkRowRevisions() {
+    for (int day : commit.collectReadDays()) {
+      checkPrecondition(
+          commit.rowRevisions().getOrDefault(day, 0L)
+              == editor.previous.getRowRevision(commit.tableId(), day),
+          "rows of day %d were removed or restored during write %d",
+          day,
+          commit.writeId());
+    }
+  }
+
+  private void checkRestoration(Restoration restoration) {
+    Removal removal = restoration.removal();
+    // A DELETE ... WITH PURGE has not seen these rows, and relies on purging them.
+    checkPrecondition(
+        editor.previous.findLock(commit.tableId()) == null,
+        "a DELETE or UPDATE has locked the table; restore removal %d after its transaction",
+        removal.id());
+    checkPrecondition(
+        removal.schema().id() == commit.tableId()
+            && Lists.transform(removal.listSuccessors(editor.previous), LoadRecord::loadId)
+                .equals(commit.removedLoadIds()),
+        "the loads that replaced removal %d have changed",
+        removal.id());
+    if (removal.kind() == Removal.Kind.RETENTION) {
+      checkPrecondition(
+          PartSets.countBaseRows(restoration.mixedParts())
+                  == PartSets.countBaseRows(commit.addedParts())
+                      + PartSets.countBaseRows(commit.retainedParts())
+              && Collections.disjoint(
+                  Part.collectLoadNumbers(commit.retainedParts()), restoration.loadNumbers()),
+          "the loads of removal %d have changed",
+          removal.id());
+    }
+  }
+
+  /** Stray parts are rewritten: the commit has their kept and their expired rows in new parts. */
+  private void retainExpiredRows(List<Part> removed) {
+    List<Part> strayParts = removed.stream().filter(Part::isStray).toList();
+    checkPrecondition(
+        PartSets.countBaseRows(strayParts)
+            == PartSets.countBaseRows(commit.addedParts())
+                + PartSets.countBaseRows(commit.retainedParts()),
+        "some expired rows of write %d would not be retained",
+        commit.writeId());
+    strayParts.forEach(editor::releasePart);
+    commit.retainedParts().forEach(editor::assignPart);
+    List<Part> retained = new ArrayList<>(commit.retainedParts());
+    removed.stream().filter(part -> !part.isStray()).forEach(retained::add);
+    removals.addRemoval(Removal.Kind.RETENTION, table.schema(), List.of(), List.of(), retained);
+  }
+
+  /** Retains the rows of {@code loads}, and releases the removed parts that hold other rows too. */
+  private void retainLoads(
+      List<LoadRecord> loads, List<Part> removed, List<Long> successorNumbers) {
+    Set<Long> loadNumbers = Set.copyOf(listLoadNumbers(loads));
+    List<Part> retained = new ArrayList<>();
+    for (Part part : removed) {
+      if (loadNumbers.containsAll(part.loadNumbers())) {
+        retained.add(part);
+      } else {
+        editor.releasePart(part);
+      }
+    }
+    commit.retainedParts().forEach(editor::assignPart);
+    retained.addAll(commit.retainedParts());
+    if (removals.retainsRows()) {
+      List<Part> kept =
+          commit.addedParts().stream()
+              .filter(part -> !part.loadNumbers().contains(commit.writeId()))
+              .toList();
+      checkPrecondition(
+          PartSets.countBaseRows(removed)
+              == PartSets.countBaseRows(kept) + PartSets.countBaseRows(retained),
+          "some rows of loads %s would not be retained",
+          commit.removedLoadIds());
+    }
+    removals.addRemoval(
+        successorNumbers.isEmpty() ? Removal.Kind.DROP_LOAD : Removal.Kind.REPLACEMENT,
+        table.schema(),
+        loads,
+        successorNumbers,
+        retained);
+  }
+
+  private List<Part> resolveRemovedParts() {
+    List<Part> parts = new ArrayList<>();
+    for (PartReference reference : new LinkedHashSet<>(commit.removedParts())) {
+      Part part = reference.findPart(table);
+      checkPrecondition(part != null, "part %s is no longer live", reference.partId());
+      parts.add(requireNonNull(part));
+    }
+    return parts;
+  }
+
+  private void checkAddedFiles() {
+    Set<FileId> fileIds = new HashSet<>();
+    int replicaCount = editor.previous.replicaCount();
+    Long confirmedPosition = commit.confirmedPosition();
+    for (StoredFile file : commit.listNewFiles()) {
+      checkPrecondition(
+          file.id().writeId() == commit.writeId() && fileIds.add(file.id()),
+          "file %s is repeated or does not belong to write %d",
+          file.id(),
+          commit.writeId());
+      long nodeCount =
+          file.replicas().stream().distinct().filter(editor.nodes::containsKey).count();
+      checkPrecondition(
+          nodeCount >= replicaCount && nodeCount == file.replicas().size(),
+          "file %s needs %d distinct registered replicas but has %s",
+          file.id(),
+          replicaCount,
+          file.replicas());
+      for (int nodeId : file.replicas()) {
+        checkPrecondition(
+            confirmedPosition == null || editor.previous.keepsUploads(nodeId, confirmedPosition),
+            "storage node %d has failed or restarted since it received file %s",
+            nodeId,
+            file.id());
+      }
+    }
+  }
+
+  /** Rejects parts that would count rows twice, as two concurrent backfills would. */
+  private void checkAddedCoverage(List<Part> removed, List<Part> added) {
+    Map<ProjectionDay, Set<Long>> untouchedLoads = new HashMap<>();
+    Function<Part, Set<Long>> getUntouchedLoads =
+        part ->
+            untouchedLoads.computeIfAbsent(
+                new ProjectionDay(part.projectionId(), part.day()),
+                key -> collectLoadNumbers(table, key.projectionId(), key.day()));
+    removed.forEach(part -> part.loadNumbers().forEach(getUntouchedLoads.apply(part)::remove));
+    for (Part part : added) {
+      int projectionId = part.projectionId();
+      LearnedProjection learned = table.findLearnedProjection(projectionId);
+      checkPrecondition(
+          learned != null
+              ? learned.mode() != LearnedProjection.Mode.BANNED
+              : table.schema().collectProjectionIds().contains(projectionId),
+          "projection %d does not exist",
+          projectionId);
+      checkPrecondition(
+          Collections.disjoint(getUntouchedLoads.apply(part), part.loadNumbers()),
+          "projection %d already covers a load of part %s",
+          projectionId,
+          part.getId());
+    }
+  }
+
+  private Table replaceParts(List<Part> removed, List<Part> added) {
+    Integer readyId = commit.readyProjectionId();
+    return new Table(
+        readyId == null ? table.schema() : SchemaEditor.markReady(table.schema(), readyId),
+        PartSets.replaceParts(table.partsByProjection(), removed, added),
+        table.learnedProjections());
+  }
+
+  /** Checks that the base rows of {@code day} change only as the commit declares. */
+  private void checkBaseRows(
+      Table changed, int day, Set<Long> removedLoads, Set<Long> restoredLoads) {
+    if (commit.retention()) {
+      checkExpired(day);
+      for (Part part : commit.retainedParts()) {
+        TypeKind kind =
+            table.schema().getColumn(requireNonNull(table.schema().timeColumnId())).type().kind();
+        long lastDay =
+            Math.floorDiv(part.maxTime(), kind == TypeKind.DATE ? 1 : Timestamps.MICROS_PER_DAY);
+        checkExpired(lastDay);
+      }
+      return;
+    }
+    Set<Long> expected = collectLoadNumbers(table, Projection.BASE_ID, day);
+    Set<Long> actual = collectLoadNumbers(changed, Projection.BASE_ID, day);
+    if (commit.discardsLostRows() || commit.deletion() != null) {
+      checkPrecondition(
+          expected.containsAll(actual),
+          "day %d would hold loads %s beyond %s",
+          day,
+          actual,
+          expected);
+      return;
+    }
+    expected.removeAll(removedLoads);
+    expected.addAll(restoredLoads);
+    if (commit.load() != null) {
+      actual.remove(commit.writeId());
+    }
+    checkPrecondition(
+        actual.equals(expected), "day %d would hold loads %s instead of %s", day, actual, expected);
+    if (commit.load() == null && removedLoads.isEmpty() && restoredLoads.isEmpty()) {
+      checkPrecondition(
+          countBaseRows(table, day) == countBaseRows(changed, day),
+          "a rewrite would change the row count of day %d",
+          day);
+    }
+  }
+
+  private void checkExpired(long day) {
+    int retentionDays = table.schema().retentionDays();
+    long today = TimeUnit.MILLISECONDS.toDays(editor.entry.timeMillis());
+    checkPrecondition(
+        retentionDays > 0 && day != Part.NO_DAY && day <= today - retentionDays,
+        "day %d is within the retention of %d days",
+        day,
+        retentionDays);
+  }
+
+  private void checkProjectionCoverage(Table changed, List<Projection> projections, int day) {
+    Set<Long> base = collectLoadNumbers(changed, Projection.BASE_ID, day);
+    for (Projection projection : projections) {
+      Set<Long> covered = collectLoadNumbers(changed, projection.id(), day);
+      boolean allowsGaps =
+          changed.findLearnedProjection(projection.id()) != null
+              || (projection instanceof Projection.Rollup && editor.entry.hasRulesVersion(1));
+      checkPrecondition(
+          (projection.ready() && !allowsGaps) ? base.equals(covered) : base.containsAll(covered),
+          "\"%s\" would cover loads %s of day %d, which holds loads %s",
+          projection.name(),
+          covered,
+          day,
+          base);
+    }
+  }
+
+  private static List<Long> listLoadNumbers(List<LoadRecord> loads) {
+    return loads.stream().map(LoadRecord::loadNumber).toList();
+  }
+
+  private static List<Part> getDayParts(Table table, int projectionId, int day) {
+    return table.getParts(projectionId).getDayParts(day);
+  }
+
+  private static Set<Long> collectLoadNumbers(Table table, int projectionId, int day) {
+    return Part.collectLoadNumbers(getDayParts(table, projectionId, day));
+  }
+
+  private static long countBaseRows(Table table, int day) {
+    return PartSets.countBaseRows(getDayParts(table, Projection.BASE_ID, day));
+  }
+
+  @FormatMethod
+  private void checkPrecondition(boolean holds, String format, Object... arguments) {
+    if (!holds) {
+      throw SqlException.of(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not commit to table \"%s\": %s",
+          table.schema().name(),
+          String.format(Locale.ROOT, format, arguments));
+    }
+  }
+}

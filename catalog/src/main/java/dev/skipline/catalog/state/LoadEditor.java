@@ -1,0 +1,163 @@
+package dev.skipline.catalog.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.storage.part.Part;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+
+/** Checks the load IDs of a {@link Commit} and updates its table's load records. */
+final class LoadEditor {
+  private final StateEditor editor;
+  private final Commit commit;
+  private final String tableName;
+  private PSortedMap<String, LoadRecord> loads;
+
+  LoadEditor(StateEditor editor, Commit commit, String tableName) {
+    this.editor = editor;
+    this.commit = commit;
+    this.tableName = tableName;
+    loads = editor.previous.getLoads(commit.tableId());
+  }
+
+  /** Returns the load version of the commit that this one repeats, as after a lost reply. */
+  @Nullable Long findOriginalVersion() {
+    Commit.NewLoad load = commit.load();
+    if (load == null) {
+      boolean repeatsRemoval =
+          commit.restoredRemovalId() == null
+              && !commit.removedLoadIds().isEmpty()
+              && commit.removedLoadIds().stream()
+                  .map(loads::get)
+                  .allMatch(removed -> removed != null && removed.removed());
+      return repeatsRemoval ? editor.loadVersion : null;
+    }
+    if (load.uniqueFile() != null) {
+      load.uniqueFile().checkNotLoaded(load, loads);
+    }
+    LoadRecord original = loads.get(load.loadId());
+    if (isReload() && !commit.removedLoadIds().equals(List.of(load.loadId()))) {
+      throw SqlException.of(
+          SqlState.SERIALIZATION_FAILURE, "load \"%s\" has lost rows meanwhile", load.loadId());
+    }
+    return original != null
+            && original.isRepeatedBy(
+                load.digest()::equals, load.lastColumnId(), commit.removedLoadIds(), loads)
+        ? original.loadVersion()
+        : null;
+  }
+
+  /** Returns whether the commit replaces an incomplete load with the same content. */
+  boolean isReload() {
+    Commit.NewLoad load = commit.load();
+    LoadRecord original =
+        load == null ? null : editor.previous.getLoads(commit.tableId()).get(load.loadId());
+    return load != null && original != null && original.isReloadedBy(load.digest());
+  }
+
+  static void markIncomplete(StateEditor editor, CatalogCommand.MarkIncomplete command) {
+    updateLoads(
+        editor,
+        editor.previous.getTable(command.tableId()).schema().id(),
+        load -> command.loadNumbers().contains(load.loadNumber()),
+        LoadRecord::markIncomplete);
+  }
+
+  static void markChanged(StateEditor editor, long tableId, Predicate<LoadRecord> isSelected) {
+    updateLoads(
+        editor, tableId, load -> !load.changed() && isSelected.test(load), LoadRecord::markChanged);
+  }
+
+  private static void updateLoads(
+      StateEditor editor,
+      long tableId,
+      Predicate<LoadRecord> isSelected,
+      UnaryOperator<LoadRecord> update) {
+    PSortedMap<String, LoadRecord> loads = editor.loads.get(tableId);
+    if (loads != null) {
+      for (LoadRecord load : loads.values().stream().filter(isSelected).toList()) {
+        loads = loads.plus(load.loadId(), update.apply(load));
+      }
+      editor.loads = editor.loads.minus(tableId).plus(tableId, loads);
+    }
+  }
+
+  static void checkNoNewLoad(StateEditor editor, CatalogCommand.CheckNoNewLoad command) {
+    for (LoadRecord load : editor.previous.getLoads(command.tableId()).values()) {
+      if (!load.removed() && load.loadVersion() > command.loadVersion()) {
+        throw SqlException.of(
+            SqlState.SERIALIZATION_FAILURE,
+            "this transaction would discard data of load \"%s\", which table \"%s\" gained after the TRUNCATE or DROP; repeat the transaction",
+            load.loadId(),
+            editor.previous.getTable(command.tableId()).schema().name());
+      }
+    }
+  }
+
+  List<LoadRecord> resolveRemovedLoads() {
+    List<LoadRecord> removedLoads = new ArrayList<>();
+    for (String loadId : new LinkedHashSet<>(commit.removedLoadIds())) {
+      LoadRecord load = loads.get(loadId);
+      if (load == null || load.removed()) {
+        throw SqlException.of(
+            SqlState.UNDEFINED_OBJECT, "table \"%s\" has no load \"%s\"", tableName, loadId);
+      }
+      removedLoads.add(load);
+    }
+    return removedLoads;
+  }
+
+  void recordLoads(List<LoadRecord> removedLoads, List<LoadRecord> restoredLoads) {
+    removedLoads.forEach(load -> loads = loads.plus(load.loadId(), load.markRemoved()));
+    restoredLoads.forEach(this::putLoad);
+    Commit.NewLoad load = commit.load();
+    if (load != null) {
+      putLoad(createRecord(load));
+    }
+    editor.loads = editor.loads.minus(commit.tableId()).plus(commit.tableId(), loads);
+  }
+
+  private void putLoad(LoadRecord load) {
+    LoadRecord previous = loads.get(load.loadId());
+    if (previous != null && !previous.removed()) {
+      throw SqlException.of(
+          SqlState.UNIQUE_VIOLATION,
+          "load ID \"%s\" of table \"%s\" now belongs to another load; drop that load first",
+          load.loadId(),
+          tableName);
+    }
+    boolean supersedes = previous != null && editor.entry.hasRulesVersion(1);
+    loads =
+        loads.plus(load.loadId(), supersedes ? load.supersedeLoad(requireNonNull(previous)) : load);
+  }
+
+  private LoadRecord createRecord(Commit.NewLoad load) {
+    List<Part> parts =
+        commit.addedParts().stream()
+            .filter(part -> part.loadNumbers().contains(commit.writeId()))
+            .toList();
+    return new LoadRecord(
+        load.loadId(),
+        commit.writeId(),
+        load.digest(),
+        editor.loadVersion,
+        PartSets.countBaseRows(parts),
+        CatalogState.countBytes(parts),
+        editor.entry.timeMillis(),
+        parts.stream().map(Part::day).distinct().sorted().toList(),
+        false,
+        load.lastColumnId(),
+        List.of(),
+        false,
+        load.uniqueFile() == null ? null : load.uniqueFile().digest(),
+        false,
+        load.origin());
+  }
+}

@@ -1,0 +1,73 @@
+package dev.skipline.catalog.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Base64;
+import java.util.List;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who sent a load, from which files, and for which event times.
+ *
+ * @param firstTime the least event time in microseconds; null if no row has one
+ * @param fileCount the inputs that had a name
+ * @param packedFileNames the names joined by NUL, deflated, in Base64. The catalog keeps them for
+ *     every load, and the names of one load differ in few characters.
+ */
+public record LoadOrigin(
+    @Nullable String userName,
+    @Nullable Long firstTime,
+    @Nullable Long lastTime,
+    int fileCount,
+    String packedFileNames) {
+  /** These bound the size of a record. */
+  private static final int MAX_NAME_COUNT = 2000;
+
+  private static final int MAX_NAME_LENGTH = 1024;
+  private static final String SEPARATOR = "\0";
+
+  public static LoadOrigin of(
+      @Nullable String userName,
+      @Nullable Long firstTime,
+      @Nullable Long lastTime,
+      List<String> fileNames) {
+    List<String> names =
+        fileNames.stream()
+            .sorted()
+            .limit(MAX_NAME_COUNT)
+            .map(name -> name.substring(Math.max(0, name.length() - MAX_NAME_LENGTH)))
+            .toList();
+    byte[] joined = String.join(SEPARATOR, names).getBytes(UTF_8);
+    byte[] packed = readBytes(new DeflaterInputStream(new ByteArrayInputStream(joined)));
+    return new LoadOrigin(
+        userName,
+        firstTime,
+        lastTime,
+        fileNames.size(),
+        Base64.getEncoder().encodeToString(packed));
+  }
+
+  /** Returns the first of the names, in order. */
+  public List<String> listFileNames() {
+    byte[] packed = Base64.getDecoder().decode(packedFileNames);
+    byte[] joined = readBytes(new InflaterInputStream(new ByteArrayInputStream(packed)));
+    return fileCount == 0
+        ? List.of()
+        : Splitter.on(SEPARATOR).splitToList(new String(joined, UTF_8));
+  }
+
+  private static byte[] readBytes(InputStream input) {
+    try (input) {
+      return input.readAllBytes();
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

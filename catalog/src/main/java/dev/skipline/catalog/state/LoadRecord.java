@@ -1,0 +1,171 @@
+package dev.skipline.catalog.state;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.Table;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest load that was committed or restored under a load ID.
+ *
+ * @param loadNumber the ID of the write that committed it, which its rows carry
+ * @param digest identifies the content, so that a retry can be told from a reused load ID
+ * @param loadVersion the first version that held its rows
+ * @param days the event days that it had rows in when it was committed; see {@link #listDays}
+ * @param removed whether a later commit removed or replaced it
+ * @param lastColumnId the last column of the table under which the content was read; 0 if unknown
+ * @param supersededDigests the digests of the other loads that have had this ID
+ * @param incomplete whether a file with its rows was lost; the same content then replaces it
+ * @param fileDigest the digest of a load that is a {@link UniqueFile}
+ * @param changed whether the same content would bring back rows that were deleted or updated
+ * @param origin null if an earlier release committed it
+ */
+public record LoadRecord(
+    String loadId,
+    long loadNumber,
+    String digest,
+    long loadVersion,
+    long rowCount,
+    long byteCount,
+    long commitTimeMillis,
+    List<Integer> days,
+    boolean removed,
+    int lastColumnId,
+    List<String> supersededDigests,
+    boolean incomplete,
+    @Nullable String fileDigest,
+    boolean changed,
+    @Nullable LoadOrigin origin) {
+  public LoadRecord {
+    supersededDigests = requireNonNullElse(supersededDigests, List.of());
+  }
+
+  /**
+   * Returns whether a load with this record's ID repeats it, or false if it is a new load. Throws
+   * UNIQUE_VIOLATION if it is neither.
+   *
+   * @param matchesDigest whether a digest is that of the load's content
+   * @param loads the table's loads by ID
+   */
+  public boolean isRepeatedBy(
+      Predicate<String> matchesDigest,
+      int currentLastColumnId,
+      List<String> replacedLoadIds,
+      Map<String, LoadRecord> loads) {
+    boolean hasSameContent = matchesDigest.test(digest);
+    if (hasSameContent ? removed : supersededDigests.stream().anyMatch(matchesDigest)) {
+      // Success would acknowledge invisible rows, and loading again would undo the removal.
+      throw SqlException.of(
+          SqlState.UNIQUE_VIOLATION,
+          "load \"%s\" was removed or replaced after it had this content; to get the content back,"
+              + " restore its removal (see system.removals) or load it under another load ID",
+          loadId);
+    }
+    boolean replacesItself = replacedLoadIds.contains(loadId);
+    if (!hasSameContent && !removed && !replacesItself) {
+      throw SqlException.of(
+          SqlState.UNIQUE_VIOLATION,
+          "load ID \"%s\" was already used with different content",
+          loadId);
+    }
+    // The same input gives other rows once the table has more of its columns. A
+    // retry that names other loads too must not remove them again.
+    if (!hasSameContent
+        || (replacedLoadIds.equals(List.of(loadId)) && currentLastColumnId > lastColumnId)) {
+      return false;
+    }
+    for (String replacedId : replacedLoadIds) {
+      LoadRecord replaced = loads.get(replacedId);
+      if (!replacedId.equals(loadId) && (replaced == null || !replaced.removed())) {
+        throw SqlException.of(
+            SqlState.UNIQUE_VIOLATION,
+            "load \"%s\" was already committed without replacing load \"%s\"",
+            loadId,
+            replacedId);
+      }
+    }
+    if (incomplete && changed) {
+      throw SqlException.of(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "load \"%s\" has lost a file, and repeating it would bring back rows that were deleted, erased or updated since; restore a backup, or replace it with corrected rows under another load ID",
+          loadId);
+    }
+    return !incomplete;
+  }
+
+  /**
+   * Returns the days of {@code table} that may hold its rows. Retention and restores move stray
+   * rows from one stray day to another.
+   */
+  public Set<Integer> listDays(Table table) {
+    Set<Integer> allDays = new TreeSet<>(days);
+    if (allDays.contains(Part.STRAY_DAY)) {
+      allDays.addAll(table.getParts(Projection.BASE_ID).getStrayDays().keySet());
+    }
+    return allDays;
+  }
+
+  /** Returns whether a load with this record's ID and {@code newDigest} restores its lost rows. */
+  public boolean isReloadedBy(String newDigest) {
+    return incomplete && !removed && digest.equals(newDigest);
+  }
+
+  LoadRecord markIncomplete() {
+    return copyWith(removed, lastColumnId, supersededDigests, true, changed);
+  }
+
+  LoadRecord markChanged() {
+    return copyWith(removed, lastColumnId, supersededDigests, incomplete, true);
+  }
+
+  LoadRecord markRemoved() {
+    return copyWith(true, lastColumnId, supersededDigests, incomplete, changed);
+  }
+
+  /** Returns this load as the successor of {@code previous}, whose late retries it must refuse. */
+  LoadRecord supersedeLoad(LoadRecord previous) {
+    Set<String> digests = new LinkedHashSet<>(previous.supersededDigests);
+    digests.add(previous.digest);
+    digests.remove(digest);
+    return copyWith(
+        false,
+        Math.max(lastColumnId, previous.lastColumnId),
+        List.copyOf(digests),
+        incomplete,
+        changed);
+  }
+
+  private LoadRecord copyWith(
+      boolean removed,
+      int lastColumnId,
+      List<String> supersededDigests,
+      boolean incomplete,
+      boolean changed) {
+    return new LoadRecord(
+        loadId,
+        loadNumber,
+        digest,
+        loadVersion,
+        rowCount,
+        byteCount,
+        commitTimeMillis,
+        days,
+        removed,
+        lastColumnId,
+        supersededDigests,
+        incomplete,
+        fileDigest,
+        changed,
+        origin);
+  }
+}

@@ -1,0 +1,125 @@
+package dev.skipline.catalog.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.Bytes;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an open write has announced before its commit. It is dropped when the write closes.
+ *
+ * @param reservedLoadNumbers the loads that it will remove, whose days compaction leaves alone
+ * @param turnPosition when it became ready to remove them, or 0. Writes whose loads share a day
+ *     commit in this order.
+ * @param pieces the parts of a commit that is too large for one entry
+ * @param lock null unless it holds the lock of its table
+ */
+public record PendingWrite(
+    List<Long> reservedLoadNumbers,
+    long turnPosition,
+    List<CatalogCommand.StageParts> pieces,
+    @Nullable DayLock lock) {
+  /** The days of a table whose rows a transaction deletes or updates. */
+  public record DayLock(boolean hasAllDays, List<Integer> days) {
+    public static final DayLock ALL_DAYS = new DayLock(true, List.of());
+
+    public boolean containsDay(int day) {
+      return hasAllDays || days.contains(day);
+    }
+  }
+
+  private static final PendingWrite EMPTY = new PendingWrite(List.of(), 0, List.of(), null);
+
+  static void reserveLoads(StateEditor editor, CatalogCommand.ReserveLoads command) {
+    PendingWrite write = getOpenWrite(editor, command.writeId());
+    editor.pendingWrites =
+        editor.pendingWrites.plus(
+            command.writeId(),
+            new PendingWrite(
+                command.loadNumbers(),
+                command.isReady() ? editor.position : 0,
+                write.pieces,
+                write.lock));
+  }
+
+  static void lockDays(StateEditor editor, CatalogCommand.LockDays command) {
+    PendingWrite write = getOpenWrite(editor, command.writeId());
+    long tableId = requireNonNull(editor.openWrites.get(command.writeId()));
+    if (write.lock == null && editor.previous.findLock(tableId) != null) {
+      throw SqlException.of(
+          SqlState.LOCK_NOT_AVAILABLE,
+          "another transaction has locked the table with ID %d",
+          tableId);
+    }
+    editor.pendingWrites =
+        editor.pendingWrites.plus(
+            command.writeId(),
+            new PendingWrite(
+                write.reservedLoadNumbers, write.turnPosition, write.pieces, command.lock()));
+  }
+
+  static void stageParts(StateEditor editor, CatalogCommand.StageParts piece) {
+    PendingWrite write = getOpenWrite(editor, piece.writeId());
+    List<CatalogCommand.StageParts> earlier = piece.index() == 0 ? List.of() : write.pieces;
+    checkPieceCount(piece.writeId(), earlier.size(), piece.index());
+    editor.pendingWrites =
+        editor.pendingWrites.plus(
+            piece.writeId(),
+            new PendingWrite(
+                write.reservedLoadNumbers,
+                write.turnPosition,
+                ImmutableList.<CatalogCommand.StageParts>builder()
+                    .addAll(earlier)
+                    .add(piece)
+                    .build(),
+                write.lock));
+  }
+
+  /** Returns the commit with its staged parts. That of a closed write fails or is a repetition. */
+  static Commit assembleCommit(StateEditor editor, CatalogCommand.PublishCommit command) {
+    long writeId = command.commit().writeId();
+    if (!editor.openWrites.containsKey(writeId)) {
+      return command.commit();
+    }
+    List<CatalogCommand.StageParts> pieces = getOpenWrite(editor, writeId).pieces;
+    checkPieceCount(writeId, pieces.size(), command.pieceCount());
+    return command
+        .commit()
+        .withParts(
+            pieces.stream().flatMap(piece -> piece.removedParts().stream()).toList(),
+            pieces.stream().flatMap(piece -> piece.addedParts().stream()).toList(),
+            pieces.stream().flatMap(piece -> piece.retainedParts().stream()).toList());
+  }
+
+  static byte[] assembleDocument(StateEditor editor, long writeId, int pieceCount) {
+    List<CatalogCommand.StageParts> pieces = getOpenWrite(editor, writeId).pieces;
+    checkPieceCount(writeId, pieces.size(), pieceCount);
+    return Bytes.concat(
+        pieces.stream().map(piece -> requireNonNull(piece.document())).toArray(byte[][]::new));
+  }
+
+  private static PendingWrite getOpenWrite(StateEditor editor, long writeId) {
+    if (!editor.openWrites.containsKey(writeId)) {
+      throw SqlException.of(
+          SqlState.SERIALIZATION_FAILURE,
+          "write %d has expired, aborted or already committed",
+          writeId);
+    }
+    return editor.pendingWrites.getOrDefault(writeId, EMPTY);
+  }
+
+  private static void checkPieceCount(long writeId, int actualCount, int expectedCount) {
+    if (actualCount != expectedCount) {
+      throw SqlException.of(
+          SqlState.SERIALIZATION_FAILURE,
+          "write %d has staged %d pieces of its commit instead of %d",
+          writeId,
+          actualCount,
+          expectedCount);
+    }
+  }
+}

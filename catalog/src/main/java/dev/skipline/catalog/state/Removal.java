@@ -1,0 +1,60 @@
+package dev.skipline.catalog.state;
+
+import dev.skipline.core.schema.TableSchema;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Rows that one commit removed, and that stay restorable until their grace period ends.
+ *
+ * @param id never reused
+ * @param schema the table's definition at the time of the removal
+ * @param loads the removed loads; for a dropped table, all its load records
+ * @param successorNumbers the loads that replaced {@code loads}, directly or through other loads
+ * @param parts parts of the {@link RetainedPartSet} that hold the removed rows and no others. The
+ *     base layout is complete; a projection may lack any (day, load) pair.
+ * @param remainingMillis the rest of the grace period
+ */
+public record Removal(
+    long id,
+    Kind kind,
+    TableSchema schema,
+    long timeMillis,
+    long loadVersion,
+    List<LoadRecord> loads,
+    List<Long> successorNumbers,
+    List<PartReference> parts,
+    long remainingMillis) {
+  /** The cause of a removal. */
+  public enum Kind {
+    DROP_TABLE,
+    DROP_LOAD,
+    REPLACEMENT,
+    RETENTION,
+    TRUNCATE
+  }
+
+  /** Returns the numbers of the table's loads that are live once this removal is restored. */
+  public Set<Long> collectRestorableLoads(CatalogState state) {
+    return (kind == Kind.RETENTION ? state.getLoads(schema.id()).values() : loads)
+        .stream()
+            .filter(load -> !load.removed())
+            .map(LoadRecord::loadNumber)
+            .collect(Collectors.toSet());
+  }
+
+  /** Returns the live loads that stand in for the removed ones, which a restore removes. */
+  public List<LoadRecord> listSuccessors(CatalogState state) {
+    return successorNumbers.isEmpty()
+        ? List.of()
+        : state.getLoads(schema.id()).values().stream()
+            .filter(load -> !load.removed() && successorNumbers.contains(load.loadNumber()))
+            .toList();
+  }
+
+  Removal copyWith(List<Long> successorNumbers, List<PartReference> parts, long remainingMillis) {
+    return new Removal(
+        id, kind, schema, timeMillis, loadVersion, loads, successorNumbers, parts, remainingMillis);
+  }
+}

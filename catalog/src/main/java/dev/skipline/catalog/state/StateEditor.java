@@ -1,0 +1,339 @@
+package dev.skipline.catalog.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import dev.skipline.core.access.AccessCatalog;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.LearningSettings;
+import dev.skipline.core.schema.User;
+import dev.skipline.core.schema.WorkloadSettings;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
+/** The working copy of a state while one entry is applied. It is discarded on rejection. */
+final class StateEditor {
+
+  final CatalogState previous;
+  final CatalogEntry entry;
+  final long position;
+  long loadVersion;
+  long nextId;
+  int nextProjectionId;
+  int nextNodeId;
+  PSortedMap<String, Table> tables;
+  PSortedMap<String, User> users;
+  PSortedMap<Integer, StorageNodeInfo> nodes;
+  PSortedMap<Integer, NodeFiles> nodeFiles;
+  PSortedMap<Long, PSortedMap<String, LoadRecord>> loads;
+  PSortedMap<Long, Long> openWrites;
+  PSortedMap<Long, PendingWrite> pendingWrites;
+  RetainedPartSet retained;
+  PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions;
+  LearningSettings learning;
+  WorkloadSettings workloads;
+  AccessCatalog access;
+  private String clusterId;
+  private int replicaCount;
+  private int featureLevel;
+  private RecoveryInfo recovery;
+  private final Map<Integer, List<FileId>> tombstonedFiles = new HashMap<>();
+  private final Map<Integer, Long> byteChanges = new HashMap<>();
+  private final BackupHold backupHold;
+
+  /** Whether the entry is one of the steps of a transaction. */
+  final boolean isTransactionStep;
+
+  StateEditor(CatalogState previous, CatalogEntry entry) {
+    this(previous, entry, false);
+  }
+
+  StateEditor(CatalogState previous, CatalogEntry entry, boolean isTransactionStep) {
+    this.isTransactionStep = isTransactionStep;
+    this.previous = previous;
+    this.entry = entry;
+    position = previous.position() + 1;
+    clusterId = previous.clusterId();
+    replicaCount = previous.replicaCount();
+    featureLevel = previous.featureLevel();
+    loadVersion = previous.loadVersion();
+    nextId = previous.nextId();
+    nextProjectionId = previous.nextProjectionId();
+    nextNodeId = previous.nextNodeId();
+    nodes = previous.nodes();
+    nodeFiles = previous.nodeFiles();
+    openWrites = previous.openWrites();
+    pendingWrites = previous.pendingWrites();
+    recovery = previous.recovery();
+    backupHold = new BackupHold(this, previous);
+    copyContents(previous);
+  }
+
+  /** Copies all that is independent of the cluster's nodes and history, and that a backup has. */
+  void copyContents(CatalogState source) {
+    tables = source.tables();
+    users = source.users();
+    loads = source.loads();
+    retained = source.retained();
+    rowRevisions = source.rowRevisions();
+    learning = source.learning();
+    workloads = source.workloads();
+    access = source.access();
+  }
+
+  /** Returns the state after all of {@code steps}, or throws the first rejection. */
+  static CatalogState applyTransaction(
+      CatalogState previous, CatalogEntry entry, List<CatalogCommand> steps) {
+    CatalogState state = previous;
+    long loadVersion = previous.loadVersion();
+    for (CatalogCommand step : steps) {
+      StateEditor editor =
+          new StateEditor(
+              state,
+              new CatalogEntry(entry.requestId(), entry.timeMillis(), step, entry.rulesVersion()),
+              true);
+      editor.applyCommand();
+      loadVersion = Math.max(loadVersion, editor.loadVersion);
+      state = editor.buildIntermediate();
+    }
+    StateEditor editor = new StateEditor(state, entry);
+    editor.loadVersion = loadVersion;
+    return editor.buildAccepted(loadVersion);
+  }
+
+  /** Returns the value of the command's result, or throws its rejection. */
+  long applyCommand() {
+    long value = 0;
+    switch (entry.command()) {
+      case CatalogCommand.Initialize command -> initializeCluster(command);
+      case CatalogCommand.ChangeSchema(var change) -> {
+        new SchemaEditor(this).applyChange(change);
+        new AccessEditor(this).followRelations();
+      }
+      case CatalogCommand.BeginWrite(long tableId) -> {
+        value = nextId++;
+        openWrites = openWrites.plus(value, previous.getTable(tableId).schema().id());
+      }
+      case CatalogCommand.BeginStagedWrite(long tableId) -> {
+        value = nextId++;
+        openWrites = openWrites.plus(value, tableId);
+      }
+      case CatalogCommand.ReserveId(boolean isProjection) ->
+          value = isProjection ? nextProjectionId++ : nextId++;
+      case CatalogCommand.AdvanceErasure command -> Erasure.advanceErasure(this, command);
+      case CatalogCommand.CheckNoNewLoad command -> LoadEditor.checkNoNewLoad(this, command);
+      case CatalogCommand.SkipIds(long firstId) -> nextId = Math.max(nextId, firstId);
+      case CatalogCommand.PublishBackup command ->
+          value = BackupEditor.publishBackup(this, command);
+      case CatalogCommand.LockDays command -> PendingWrite.lockDays(this, command);
+      case CatalogCommand.CommitTransaction _ ->
+          throw new IllegalArgumentException("transactions cannot be nested");
+      case CatalogCommand.AbortWrite(long writeId) -> openWrites = openWrites.minus(writeId);
+      case CatalogCommand.ReserveLoads command -> PendingWrite.reserveLoads(this, command);
+      case CatalogCommand.StageParts command -> PendingWrite.stageParts(this, command);
+      case CatalogCommand.PublishCommit command ->
+          value = new CommitEditor(this, PendingWrite.assembleCommit(this, command)).applyCommit();
+      case Commit commit -> value = new CommitEditor(this, commit).applyCommit();
+      case CatalogCommand.AgeRemovals command -> new RemovalEditor(this).ageRemovals(command);
+      case CatalogCommand.SetRecoveryInfo(var changed) -> setRecoveryInfo(changed);
+      case CatalogCommand.SetReplicaCount(int count) -> {
+        setReplicaCount(count);
+        new NodeEditor(this).checkNodeCount(count);
+      }
+      case CatalogCommand.RaiseFeatureLevel(int level) ->
+          featureLevel = Math.max(featureLevel, level);
+      case CatalogCommand.RegisterNode command ->
+          value = new NodeEditor(this).registerNode(command);
+      case CatalogCommand.SetNodeHealth command -> new NodeEditor(this).setHealth(command);
+      case CatalogCommand.AcceptDisks command -> new NodeEditor(this).acceptDisks(command);
+      case CatalogCommand.MarkIncomplete command -> LoadEditor.markIncomplete(this, command);
+      case CatalogCommand.SetDraining command -> new NodeEditor(this).setDraining(command);
+      case CatalogCommand.RemoveNode(int nodeId) -> new NodeEditor(this).removeNode(nodeId);
+      case CatalogCommand.ChangeReplicas command ->
+          value = new ReplicaEditor(this).changeReplicas(command);
+      case CatalogCommand.TombstoneOrphans command ->
+          new ReplicaEditor(this).tombstoneOrphans(command);
+      case CatalogCommand.ClearTombstones(var positionsByNode) ->
+          positionsByNode.forEach((nodeId, through) ->
+              updateNodeFiles(nodeId, files -> files.clearTombstones(through)));
+    }
+    return value;
+  }
+
+  private void initializeCluster(CatalogCommand.Initialize command) {
+    if (clusterId.isEmpty()) {
+      clusterId = command.clusterId();
+      users = users.plus(command.administrator().name(), command.administrator());
+      setReplicaCount(command.replicaCount());
+      featureLevel = command.featureLevel();
+    }
+  }
+
+  private void setRecoveryInfo(RecoveryInfo changed) {
+    if (changed.position() != recovery.position()) {
+      throw SqlException.of(
+          SqlState.SERIALIZATION_FAILURE,
+          "the recovery information of position %d was changed at position %d",
+          changed.position(),
+          recovery.position());
+    }
+    recovery = changed.withPosition(position);
+  }
+
+  private void setReplicaCount(int count) {
+    CatalogState.checkReplicaCount(count);
+    replicaCount = count;
+  }
+
+  void putTable(Table table) {
+    tables = tables.minus(table.schema().name()).plus(table.schema().name(), table);
+  }
+
+  /** Returns the table with the changes of this entry so far, or throws UNDEFINED_TABLE. */
+  Table getTable(long tableId) {
+    return requireNonNull(tables.get(previous.getTable(tableId).schema().name()));
+  }
+
+  /** Returns the live or retained part with the changes of this entry so far. */
+  @Nullable Part findPart(long tableId, PartReference reference) {
+    Part part = previous.findTable(tableId) == null ? null : reference.findPart(getTable(tableId));
+    return part != null ? part : retained.findPart(tableId, reference);
+  }
+
+  /** Replaces a live or retained part with one that has other replicas. */
+  void updatePart(long tableId, Part part) {
+    List<Part> parts = List.of(part);
+    if (retained.findPart(tableId, PartReference.of(part)) != null) {
+      retained = retained.replaceParts(tableId, parts, parts);
+    } else {
+      Table table = getTable(tableId);
+      putTable(table.withParts(PartSets.replaceParts(table.partsByProjection(), parts, parts)));
+    }
+  }
+
+  void incrementRowRevisions(long tableId, Set<Integer> days) {
+    if (entry.hasRulesVersion(1) && !days.isEmpty()) {
+      PSortedMap<Integer, Long> revisions = rowRevisions.getOrDefault(tableId, TreePMap.empty());
+      for (int day : days) {
+        revisions = revisions.plus(day, revisions.getOrDefault(day, 0L) + 1);
+      }
+      rowRevisions = rowRevisions.plus(tableId, revisions);
+    }
+  }
+
+  void updateNodeFiles(int nodeId, UnaryOperator<NodeFiles> update) {
+    if (nodes.containsKey(nodeId)) {
+      nodeFiles =
+          nodeFiles.plus(nodeId, update.apply(nodeFiles.getOrDefault(nodeId, NodeFiles.EMPTY)));
+    }
+  }
+
+  void assignReplica(StoredFile file, int nodeId) {
+    byteChanges.merge(nodeId, file.byteCount(), Long::sum);
+  }
+
+  /** Releases a replica of a file that no part references any longer. */
+  void releaseReplica(StoredFile file, int nodeId) {
+    if (!backupHold.holdFile(file)) {
+      dropReplica(file, nodeId);
+    }
+  }
+
+  void dropReplica(StoredFile file, int nodeId) {
+    byteChanges.merge(nodeId, -file.byteCount(), Long::sum);
+    tombstoneFile(file.id(), nodeId);
+  }
+
+  void assignPart(Part part) {
+    for (StoredFile file : CatalogState.listFiles(part)) {
+      file.replicas().forEach(nodeId -> assignReplica(file, nodeId));
+    }
+  }
+
+  void releasePart(Part part) {
+    for (StoredFile file : CatalogState.listFiles(part)) {
+      file.replicas().forEach(nodeId -> releaseReplica(file, nodeId));
+    }
+  }
+
+  /** Returns {@code table} without the parts of a projection, whose files it releases. */
+  Table releaseParts(Table table, int projectionId) {
+    table.getParts(projectionId).streamParts().forEach(this::releasePart);
+    Map<Integer, PartSet> parts = new HashMap<>(table.partsByProjection());
+    parts.remove(projectionId);
+    return table.withParts(Map.copyOf(parts));
+  }
+
+  void tombstoneFile(FileId fileId, int nodeId) {
+    tombstonedFiles.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(fileId);
+  }
+
+  CatalogState buildAccepted(long value) {
+    applyFileChanges();
+    return buildState(new CommandResult(entry.requestId(), position, value, null, ""));
+  }
+
+  /** Returns the state on which the next step of the same entry builds. */
+  CatalogState buildIntermediate() {
+    applyFileChanges();
+    loadVersion = previous.loadVersion();
+    return buildState(previous.position(), previous.recentResults());
+  }
+
+  private void applyFileChanges() {
+    backupHold.updateRetainedParts();
+    byteChanges.forEach((nodeId, bytes) -> updateNodeFiles(nodeId, files -> files.addBytes(bytes)));
+    tombstonedFiles.forEach((nodeId, fileIds) ->
+        updateNodeFiles(
+            nodeId, files -> files.addTombstone(new Tombstone(position, List.copyOf(fileIds)))));
+  }
+
+  CatalogState buildRejected(SqlException rejection) {
+    return buildState(
+        new CommandResult(
+            entry.requestId(), position, 0, rejection.getState(), rejection.getMessage()));
+  }
+
+  private CatalogState buildState(CommandResult result) {
+    return buildState(position, previous.recentResults().addResult(result));
+  }
+
+  private CatalogState buildState(long statePosition, RecentResults results) {
+    return new CatalogState(
+        statePosition,
+        clusterId,
+        replicaCount,
+        loadVersion,
+        nextId,
+        nextProjectionId,
+        nextNodeId,
+        tables,
+        users,
+        nodes,
+        nodeFiles,
+        loads,
+        openWrites,
+        pendingWrites.minusAll(Sets.difference(pendingWrites.keySet(), openWrites.keySet())),
+        retained,
+        rowRevisions,
+        learning,
+        workloads,
+        access,
+        recovery,
+        results,
+        featureLevel);
+  }
+}

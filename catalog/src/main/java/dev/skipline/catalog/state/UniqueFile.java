@@ -1,0 +1,50 @@
+package dev.skipline.catalog.state;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.util.NavigableMap;
+
+/**
+ * Says that a load is one file, which no other load whose ID starts with {@code idPrefix} may hold.
+ *
+ * @param digest identifies the file whatever the options of its load
+ */
+public record UniqueFile(String idPrefix, String digest) {
+  /**
+   * Throws DUPLICATE_FILE if another of {@code loads} holds the rows of {@code load}, and
+   * UNIQUE_VIOLATION if one held them until they were removed or lost.
+   */
+  public void checkNotLoaded(Commit.NewLoad load, NavigableMap<String, LoadRecord> loads) {
+    LoadRecord ownRecord = loads.get(load.loadId());
+    if (ownRecord != null && !ownRecord.removed()) {
+      return;
+    }
+    LoadRecord formerHolder = null;
+    for (LoadRecord other : loads.tailMap(idPrefix, true).values()) {
+      if (!other.loadId().startsWith(idPrefix)) {
+        break;
+      }
+      // A load without a file digest is recognized if it had the same options.
+      boolean isSameFile =
+          digest.equals(other.fileDigest()) || load.digest().equals(other.digest());
+      if (isSameFile && !other.removed() && !other.incomplete()) {
+        throw SqlException.of(
+            SqlState.DUPLICATE_FILE, "the content is already loaded as \"%s\"", other.loadId());
+      }
+      boolean wasSameFile = isSameFile || other.supersededDigests().contains(load.digest());
+      if (wasSameFile && !other.loadId().equals(load.loadId())) {
+        formerHolder = other;
+      }
+    }
+    if (formerHolder != null) {
+      throw SqlException.of(
+          SqlState.UNIQUE_VIOLATION,
+          "load \"%s\" has the content of load \"%s\", %s",
+          load.loadId(),
+          formerHolder.loadId(),
+          formerHolder.incomplete() && !formerHolder.removed()
+              ? "which has lost rows; load the file under that ID"
+              : "which was removed or replaced; restore that load, or use another --load-id");
+    }
+  }
+}

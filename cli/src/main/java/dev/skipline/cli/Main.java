@@ -1,0 +1,47 @@
+package dev.skipline.cli;
+
+import dev.skipline.cli.admin.AdminCommand;
+import dev.skipline.cli.admin.BackupCommand;
+import dev.skipline.cli.client.SqlCommand;
+import dev.skipline.cli.load.LoadCommand;
+import dev.skipline.cli.local.ClusterCommand;
+import dev.skipline.server.node.ServerCommand;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of every command except those of the benchmark module. */
+@Command(
+    name = "skipline",
+    description = "A sharded columnar SQL service.",
+    version = "Skipline 0.1.0",
+    footer = {
+      "  demo      Starts a local cluster with generated call records.",
+      "  generate  Generates call records.",
+      "  bench     Runs benchmarks and fault tests."
+    },
+    subcommands = {
+      AdminCommand.class,
+      BackupCommand.class,
+      ClusterCommand.class,
+      LoadCommand.class,
+      ServerCommand.class,
+      SqlCommand.class,
+    })
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Prints this help.")
+  boolean isHelpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Prints the version.")
+  boolean isVersionRequested;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(CommandLines.execute(new Main(), arguments));
+  }
+}

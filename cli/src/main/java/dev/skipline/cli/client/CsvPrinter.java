@@ -1,0 +1,98 @@
+package dev.skipline.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prints CSV with a header. As in COPY, NULL is an empty field and the empty string is quoted.
+ * Values are copied as bytes, because decoding and encoding them would dominate an export.
+ */
+final class CsvPrinter implements ResultPrinter {
+  /** The unclosed quote makes a strict CSV parser fail. */
+  static final String FAILURE_MARKER = "\"incomplete result: the statement failed\n";
+
+  /** Text that a spreadsheet would evaluate. A signed number, such as a phone number, is inert. */
+  private static final Pattern FORMULA_START =
+      Pattern.compile("(?![+-][0-9.]++(?:[eE][+-]?\\d++)?\\z)(?:[\\t\\r]|\\s*+[=+\\-@])");
+
+  private final OutputStream output;
+  private final boolean[] escapesFormulas;
+  private byte[] line = new byte[1];
+
+  CsvPrinter(OutputStream output, List<ResultColumn> columns, boolean escapesFormulas)
+      throws IOException {
+    this.output = output;
+    this.escapesFormulas = new boolean[columns.size()];
+    Arrays.fill(this.escapesFormulas, escapesFormulas);
+    printRow(columns.stream().map(column -> column.name().getBytes(UTF_8)).toArray(byte[][]::new));
+    for (int index = 0; index < columns.size(); index++) {
+      this.escapesFormulas[index] &= columns.get(index).kind() == ValueKind.TEXT;
+    }
+  }
+
+  @Override
+  public void printRow(byte[] @Nullable [] values) throws IOException {
+    int position = 0;
+    for (int index = 0; index < values.length; index++) {
+      byte[] value = values[index];
+      line = ByteArrays.grow(line, position + (value == null ? 1 : 2 * value.length + 4), position);
+      if (value != null) {
+        position = writeField(escapesFormulas[index] ? escapeFormula(value) : value, position);
+      }
+      line[position++] = ',';
+    }
+    int length = Math.max(1, position);
+    line[length - 1] = '\n';
+    output.write(line, 0, length);
+  }
+
+  @Override
+  public void finishResult() {}
+
+  @Override
+  public void abortResult() throws IOException {
+    output.write(FAILURE_MARKER.getBytes(UTF_8));
+  }
+
+  private int writeField(byte[] value, int start) {
+    // Some parsers take an unquoted # at the start of a line for a comment.
+    if (value.length == 0 || (start == 0 && value[0] == '#')) {
+      return writeQuoted(value, start);
+    }
+    for (int index = 0; index < value.length; index++) {
+      byte character = value[index];
+      if (character == ',' || character == '"' || character == '\n' || character == '\r') {
+        return writeQuoted(value, start);
+      }
+      line[start + index] = character;
+    }
+    return start + value.length;
+  }
+
+  private int writeQuoted(byte[] value, int position) {
+    line[position++] = '"';
+    for (byte character : value) {
+      if (character == '"') {
+        line[position++] = '"';
+      }
+      line[position++] = character;
+    }
+    line[position] = '"';
+    return position + 1;
+  }
+
+  private static byte[] escapeFormula(byte[] value) {
+    if (value.length == 0 || value[0] > '@' || Character.isDigit(value[0])) {
+      return value;
+    }
+    String text = new String(value, UTF_8);
+    return FORMULA_START.matcher(text).lookingAt() ? ("'" + text).getBytes(UTF_8) : value;
+  }
+}

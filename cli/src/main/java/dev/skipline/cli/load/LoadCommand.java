@@ -1,0 +1,307 @@
+package dev.skipline.cli.load;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import dev.skipline.backup.store.StoreSource;
+import dev.skipline.cli.client.ConnectionOptions;
+import dev.skipline.cli.client.ConnectionUrl;
+import dev.skipline.cli.client.Failures;
+import dev.skipline.cli.client.S3Options;
+import dev.skipline.cli.load.FileLister.ListedFile;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code load} command. */
+@Command(
+    name = "load",
+    sortOptions = false,
+    description = "Loads Parquet or CSV files into a table, as one atomic load.")
+public final class LoadCommand implements Callable<Integer> {
+  @Mixin private ConnectionOptions connection;
+
+  @Option(
+      names = "--table",
+      required = true,
+      paramLabel = "TABLE",
+      description = "The table to load into.")
+  private String table;
+
+  @Option(
+      names = "--load-id",
+      paramLabel = "ID",
+      description =
+          "Makes the command safe to run again: the same ID and content add no rows. With --per-file, the prefix of each file's ID.")
+  private @Nullable String loadId;
+
+  @Option(
+      names = "--replace",
+      paramLabel = "ID",
+      description = "Removes the rows of this load in the same commit. May be repeated.")
+  private List<String> replacedLoadIds = new ArrayList<>();
+
+  @Option(
+      names = "--overwrite",
+      description = "Replaces the load that has the same ID, if there is one.")
+  private boolean overwrites;
+
+  @Option(
+      names = "--replace-range",
+      arity = "2",
+      paramLabel = "TIME",
+      description =
+          "Deletes the rows from the first time up to, but not including, the second, in the same commit. All new rows must be in that range.")
+  private List<String> replacedTimes = new ArrayList<>();
+
+  @Option(
+      names = "--per-file",
+      description =
+          "One load per file, in parallel. A file's ID is its absolute path, so a second run adds only the missing files. A moved file is recognized by its content.")
+  private boolean isPerFile;
+
+  @Option(
+      names = "--parallel",
+      paramLabel = "N",
+      defaultValue = "8",
+      description =
+          "Files to send at once, each over its own connection. The connections are spread over the hosts of the URL. Default: ${DEFAULT-VALUE}.")
+  private int parallelism;
+
+  @Option(
+      names = "--shards",
+      paramLabel = "N",
+      defaultValue = "1",
+      description =
+          "The number of load commands, on any machines, whose files form this load. All need the same --load-id.")
+  private int shardCount;
+
+  @Option(
+      names = "--shard",
+      paramLabel = "I",
+      defaultValue = "0",
+      description = "The index of this command among --shards, from 0.")
+  private int shardIndex;
+
+  @Option(
+      names = "--local-sort",
+      description =
+          "Sorts the files on the storage nodes of the broker's machine, which saves a transfer. Use it when every storage machine runs a broker and a shard.")
+  private boolean sortsLocally;
+
+  @Option(
+      names = "--allow-identical-files",
+      description = "Loads the rows of a file even if another file has the same content.")
+  private boolean allowsIdenticalFiles;
+
+  @Mixin private ReadingOptions reading;
+  @Mixin private S3Options s3;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "FILE",
+      description =
+          "Parquet or CSV files, directories of them, s3://bucket/prefix, or - for standard input. CSV may be compressed.")
+  private List<String> arguments;
+
+  @Override
+  public Integer call() throws IOException, SQLException, InterruptedException {
+    checkArgument(parallelism > 0, "--parallel must be at least 1, not %s", parallelism);
+    checkArgument(loadId == null || !loadId.isEmpty(), "--load-id must not be empty");
+    checkArgument(!replacedLoadIds.contains(""), "--replace must not be empty");
+    checkArgument(
+        !isPerFile || replacedLoadIds.isEmpty(), "--replace cannot be combined with --per-file");
+    checkArgument(
+        shardIndex >= 0 && shardIndex < shardCount,
+        "--shard must be at least 0 and less than --shards");
+    checkArgument(
+        shardCount == 1 || (loadId != null && !isPerFile),
+        "--shards needs --load-id and cannot be combined with --per-file");
+    checkArgument(
+        !overwrites || ((loadId != null || isPerFile) && shardCount == 1),
+        "--overwrite needs --load-id or --per-file, and cannot be combined with --shards");
+    checkArgument(
+        replacedTimes.isEmpty() || (replacedTimes.size() == 2 && !isPerFile),
+        "--replace-range cannot be repeated or combined with --per-file");
+    checkArgument(
+        !isPerFile || !arguments.contains(FileLister.STANDARD_INPUT),
+        "standard input cannot be combined with --per-file");
+    ConnectionUrl url = connection.getUrl();
+    try (FileLister lister = new FileLister(s3)) {
+      return loadFiles(url, lister.listFiles(arguments), lister.getSkippedNames());
+    }
+  }
+
+  private int loadFiles(ConnectionUrl url, List<ListedFile> files, List<String> skippedNames)
+      throws IOException, SQLException, InterruptedException {
+    LoadNotices notices =
+        new LoadNotices(
+            Stream.concat(files.stream().map(file -> file.input().name()), skippedNames.stream())
+                .toList());
+    skippedNames.forEach(
+        name -> notices.addNotice(name + ": skipped, since the name starts with . or _"));
+    long totalBytes = files.stream().mapToLong(ListedFile::byteCount).sum();
+    Map<String, String> commonOptions = reading.collectCommonOptions();
+    if (sortsLocally) {
+      commonOptions.put("local_sort", "true");
+    }
+    if (!allowsIdenticalFiles) {
+      commonOptions.put("unique_file", "true");
+      if (isPerFile) {
+        String root = arguments.stream().allMatch(StoreSource::isS3Url) ? "s3://" : "/";
+        commonOptions.put("unique_id_prefix", getIdPrefix() + root);
+      }
+    }
+    try (LoadProgress progress = new LoadProgress(totalBytes)) {
+      LoadClient client =
+          new LoadClient(List.of(url), commonOptions, reading.collectCsvOptions(), progress);
+      return isPerFile
+          ? loadEachFile(files, client, progress, notices)
+          : loadAllFiles(files, client, progress, notices);
+    }
+  }
+
+  /** Returns what precedes a file's absolute path in its load ID. */
+  private String getIdPrefix() {
+    return loadId == null ? "" : loadId + ":";
+  }
+
+  private List<String> listReplacedLoadIds(String ownId) {
+    return overwrites
+        ? Stream.concat(replacedLoadIds.stream(), Stream.of(ownId)).distinct().toList()
+        : replacedLoadIds;
+  }
+
+  private @Nullable TimeRange resolveRange(LoadClient client) throws SQLException {
+    if (replacedTimes.isEmpty()) {
+      return null;
+    }
+    try (Connection broker = client.connectToBroker(0)) {
+      return TimeRange.resolveRange(
+          broker,
+          table,
+          replacedTimes.getFirst(),
+          replacedTimes.getLast(),
+          reading.parseTimeZone());
+    }
+  }
+
+  private static void printNotices(LoadNotices notices, LoadProgress progress) {
+    notices.formatLines().forEach(line -> progress.printLine(System.err, "note: " + line));
+  }
+
+  private int loadAllFiles(
+      List<ListedFile> files, LoadClient client, LoadProgress progress, LoadNotices notices)
+      throws IOException, SQLException, InterruptedException {
+    String id = loadId != null ? loadId : UUID.randomUUID().toString();
+    if (shardCount > 1) {
+      progress.printLine(
+          System.err,
+          "Shard %d of %d: the commit waits for the other shards of load ID %s"
+              .formatted(shardIndex, shardCount, id));
+    }
+    try {
+      LoadClient.Result result =
+          client.loadFiles(
+              new LoadRequest(
+                  table,
+                  id,
+                  listReplacedLoadIds(id),
+                  resolveRange(client),
+                  files.stream().map(ListedFile::input).toList(),
+                  parallelism,
+                  shardIndex,
+                  shardCount));
+      result.notices().forEach(notices::addNotice);
+      printNotices(notices, progress);
+      progress.printLine(
+          System.out,
+          String.format(
+              Locale.ROOT,
+              "Loaded %d rows into %s in %.1f s (load ID %s, version %d)",
+              result.rowCount(),
+              table,
+              progress.getElapsedSeconds(),
+              id,
+              result.loadVersion()));
+      return 0;
+    } catch (SQLException failure) {
+      if (LoadClient.isRetryable(failure)) {
+        progress.printLine(System.err, "To retry without duplicating rows, pass --load-id " + id);
+      }
+      throw failure;
+    }
+  }
+
+  /**
+   * A file with bad content is reported and the others continue; any other failure ends the run.
+   */
+  private int loadEachFile(
+      List<ListedFile> files, LoadClient client, LoadProgress progress, LoadNotices notices) {
+    AtomicLong rowCount = new AtomicLong();
+    AtomicInteger loadedCount = new AtomicInteger();
+    AtomicInteger skippedCount = new AtomicInteger();
+    AtomicBoolean isStopped = new AtomicBoolean();
+    try (ExecutorService threads = Executors.newFixedThreadPool(parallelism)) {
+      for (ListedFile file : files) {
+        threads.execute(() -> {
+          if (isStopped.get()) {
+            return;
+          }
+          try {
+            String id = getIdPrefix() + file.absoluteName();
+            LoadClient.Result result =
+                client.loadFiles(
+                    new LoadRequest(
+                        table, id, listReplacedLoadIds(id), null, List.of(file.input()), 1, 0, 1));
+            result.notices().forEach(notices::addNotice);
+            rowCount.addAndGet(result.rowCount());
+            loadedCount.incrementAndGet();
+          } catch (IOException | SQLException | InterruptedException | SqlException failure) {
+            String name = file.input().name();
+            String message = String.valueOf(Failures.describeFailure(failure));
+            boolean concernsFile = message.contains(name.substring(name.lastIndexOf('/') + 1));
+            if (failure instanceof SQLException sql
+                && SqlState.DUPLICATE_FILE.getCode().equals(sql.getSQLState())) {
+              skippedCount.incrementAndGet();
+              notices.addNotice(
+                  name + ": skipped, since " + message.replaceFirst(" \\(SQLSTATE \\w+\\)$", ""));
+            } else if (concernsFile || !isStopped.getAndSet(true)) {
+              progress.printLine(System.err, "error: " + message);
+            }
+          }
+        });
+      }
+    }
+    printNotices(notices, progress);
+    progress.printLine(
+        System.out,
+        String.format(
+            Locale.ROOT,
+            "Loaded %d rows from %d of %d files into %s in %.1f s",
+            rowCount.get(),
+            loadedCount.get(),
+            files.size(),
+            table,
+            progress.getElapsedSeconds()));
+    return loadedCount.get() + skippedCount.get() == files.size() ? 0 : 1;
+  }
+}

@@ -1,0 +1,2 @@
+/** The entry point of the {@code skipline} command. */
+package dev.skipline.cli;

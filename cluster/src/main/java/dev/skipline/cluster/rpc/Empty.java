@@ -1,6 +1,0 @@
-package dev.skipline.cluster.rpc;
-
-/** A request or response with no content. */
-public record Empty() {
-  public static final Empty INSTANCE = new Empty();
-}

@@ -1,9 +1,0 @@
-package dev.skipline.cluster.rpc;
-
-/** The advertised address of a node's RPC port. */
-public record NodeAddress(String host, int port) {
-  @Override
-  public String toString() {
-    return host + ":" + port;
-  }
-}

@@ -1,0 +1,2 @@
+/** Schemas, views, owners and grants. */
+package dev.skipline.core.access;

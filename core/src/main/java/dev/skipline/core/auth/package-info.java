@@ -1,0 +1,2 @@
+/** SCRAM credentials. */
+package dev.skipline.core.auth;

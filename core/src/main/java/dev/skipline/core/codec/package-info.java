@@ -1,0 +1,2 @@
+/** The binary form of messages between nodes. It is never stored. */
+package dev.skipline.core.codec;

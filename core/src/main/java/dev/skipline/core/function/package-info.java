@@ -1,0 +1,2 @@
+/** The built-in scalar functions and operators. */
+package dev.skipline.core.function;

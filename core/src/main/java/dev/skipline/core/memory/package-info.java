@@ -1,0 +1,2 @@
+/** The hierarchy of memory budgets: node, workload group and query. */
+package dev.skipline.core.memory;

@@ -1,0 +1,2 @@
+/** Tables, columns, projections and users. */
+package dev.skipline.core.schema;

@@ -1,0 +1,53 @@
+package dev.skipline.core.task;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The service that one request or statement has had on this node. Thread-safe. */
+public final class ResourceAccount {
+  private final WorkloadGroup group;
+  private final AtomicLong cpuNanos = new AtomicLong();
+  private final AtomicLong diskNanos = new AtomicLong();
+  private final long createdNanos = System.nanoTime();
+  private final WaitTimer cpuWait = new WaitTimer();
+  private final WaitTimer diskWait = new WaitTimer();
+
+  public ResourceAccount(WorkloadGroup group) {
+    this.group = group;
+  }
+
+  public WorkloadGroup getGroup() {
+    return group;
+  }
+
+  /** Returns the time for which its threads held a core of the {@link CpuScheduler}. */
+  public long getCpuNanos() {
+    return cpuNanos.get();
+  }
+
+  void addCpuNanos(long nanos) {
+    cpuNanos.addAndGet(nanos);
+  }
+
+  /** Returns the time that its reads would take on an otherwise idle, saturated disk. */
+  public long getDiskNanos() {
+    return diskNanos.get();
+  }
+
+  public void addDiskNanos(long nanos) {
+    diskNanos.addAndGet(nanos);
+  }
+
+  public long getElapsedNanos() {
+    return System.nanoTime() - createdNanos;
+  }
+
+  /** Returns the timer that runs while some of its work waits for a core. */
+  public WaitTimer getCpuWait() {
+    return cpuWait;
+  }
+
+  /** Returns the timer that runs while some of its work waits for the disk. */
+  public WaitTimer getDiskWait() {
+    return diskWait;
+  }
+}

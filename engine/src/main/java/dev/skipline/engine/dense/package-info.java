@@ -1,0 +1,2 @@
+/** Aggregation into arrays indexed by small codes. */
+package dev.skipline.engine.dense;

@@ -1,0 +1,2 @@
+/** Sorting and top-N of rows. */
+package dev.skipline.engine.sort;

@@ -1,0 +1,116 @@
+package dev.skipline.engine.spill;
+
+import dev.skipline.core.codec.RecordCodec;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.vector.Vectors;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Iterator;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** An append-only temporary file of checksummed blocks. Thread-safe. */
+public final class SpillFile implements AutoCloseable {
+  private final SpillSpace space;
+  private @Nullable RandomAccessFile file;
+  private long length;
+  private boolean closed;
+
+  /** The location and CRC-32C of the bytes of one append. */
+  public record Block(long offset, int length, int checksum) {}
+
+  SpillFile(SpillSpace space) {
+    this.space = space;
+  }
+
+  /** Writes the remaining {@code bytes}, or throws DISK_FULL if they exceed the quota. */
+  public synchronized Block appendBytes(ByteBuffer bytes) {
+    ByteBuffer heap =
+        bytes.hasArray() ? bytes : ByteBuffer.allocate(bytes.remaining()).put(bytes.slice()).flip();
+    Block block = new Block(length, heap.remaining(), computeChecksum(heap));
+    try {
+      RandomAccessFile target = openFile();
+      space.reserveBytes(block.length);
+      length += block.length;
+      target.seek(block.offset);
+      target.write(heap.array(), heap.arrayOffset() + heap.position(), block.length);
+    } catch (IOException failure) {
+      throw SqlException.of(SqlState.IO_ERROR, "cannot write a spill file: %s", failure);
+    }
+    return block;
+  }
+
+  /** Returns a new little-endian buffer. */
+  public ByteBuffer readBytes(Block block) {
+    byte[] bytes = new byte[block.length];
+    try {
+      synchronized (this) {
+        RandomAccessFile source = openFile();
+        source.seek(block.offset);
+        source.readFully(bytes);
+      }
+    } catch (IOException failure) {
+      throw SqlException.of(SqlState.IO_ERROR, "cannot read a spill file: %s", failure);
+    }
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    if (computeChecksum(buffer) != block.checksum) {
+      throw SqlException.of(
+          SqlState.IO_ERROR, "checksum mismatch at offset %d of a spill file", block.offset);
+    }
+    return buffer;
+  }
+
+  public Block appendBatch(Batch batch) {
+    return appendBytes(RecordCodec.encode(Batch.class, Vectors.compactText(batch)));
+  }
+
+  public Batch readBatch(Block block) {
+    return RecordCodec.decode(Batch.class, readBytes(block));
+  }
+
+  /** Returns the batches of {@code blocks}. Closing the cursor leaves this file open. */
+  public BatchCursor openCursor(List<Block> blocks) {
+    Iterator<Block> remaining = blocks.iterator();
+    return () -> {
+      Cancellation.checkCurrent();
+      return remaining.hasNext() ? readBatch(remaining.next()) : null;
+    };
+  }
+
+  private RandomAccessFile openFile() throws IOException {
+    if (closed) {
+      throw new SqlException(SqlState.QUERY_CANCELED, "the spill file is closed");
+    }
+    if (file == null) {
+      file = space.openFile();
+    }
+    return file;
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.slice());
+    return (int) checksum.getValue();
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    space.releaseBytes(length);
+    length = 0;
+    try {
+      if (file != null) {
+        file.close();
+      }
+    } catch (IOException _) {
+      // The file is unlinked, and its content is no longer needed.
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Temporary files for the state that operators and exchanges cannot keep in memory. */
+package dev.skipline.engine.spill;

@@ -1,0 +1,2 @@
+/** Loops over vectors that several operators share. */
+package dev.skipline.engine.vector;

@@ -1,0 +1,41 @@
+package dev.skipline.engine.exchange;
+
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.plan.GroupSelection;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.spill.SpillSpace;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Merges partial aggregates as the tasks behind an exchange do. */
+public final class TestMerges {
+  private static final int RUN_COUNT = 3;
+
+  private TestMerges() {}
+
+  /** Returns the final batches of {@code partials}, merged in several runs of buckets. */
+  public static List<Batch> mergeByBucket(
+      ScanOutput.Groups groups, List<Batch> partials, boolean byValue, MemoryBudget budget) {
+    GroupMerge merge = new GroupMerge(groups, GroupSelection.ALL, byValue ? RUN_COUNT : 0);
+    int runCount = byValue || !groups.keys().isEmpty() ? RUN_COUNT : 1;
+    int runLength = Math.ceilDiv(byValue ? RUN_COUNT : Partitioning.BUCKET_COUNT, runCount);
+    List<Batch> results = new ArrayList<>();
+    try (TaskOutput output = new TaskOutput(new OutputSpace(SpillSpace.NONE, 0), budget, 0)) {
+      partials.forEach(partial -> merge.packPartial(partial).forEach(output::addPacked));
+      output.seal();
+      CellReader reader = output.openReader(1 << 10);
+      for (int run = 0; run < runCount; run++) {
+        try (BatchCursor cursor =
+            merge.mergeBuckets(reader, run * runLength, (run + 1) * runLength, budget)) {
+          for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
+            results.add(batch);
+          }
+        }
+      }
+    }
+    return byValue ? PartialPartitioner.addCounts(groups, results, budget) : results;
+  }
+}

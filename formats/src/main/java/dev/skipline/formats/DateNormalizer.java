@@ -1,0 +1,167 @@
+package dev.skipline.formats;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.formats.ValueOptions.DateOrder;
+import java.time.Month;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Rewrites dates and times as people and spreadsheets spell them into PostgreSQL's syntax. A
+ * spelling with two readings is refused unless an option decides between them.
+ */
+final class DateNormalizer {
+  private static final String TIME = "(?:(?:T|,? (?:at )?)(?<time>\\d.*))?";
+  private static final Pattern NUMERIC_DATE =
+      Pattern.compile(
+          "(?<first>\\d{1,2})(?<separator>[./-] ?| )(?<second>\\d{1,2})\\k<separator>(?<year>\\d{4}|\\d{2})"
+              + TIME);
+  private static final List<Pattern> UNAMBIGUOUS_DATES =
+      Stream.of(
+              "(?<year>\\d{4})[./-](?<month>\\d{1,2})[./-](?<day>\\d{1,2})",
+              "(?<year>\\d{4})(?<month>\\d{2})(?<day>\\d{2})",
+              "(?<day>\\d{1,2})(?:st|nd|rd|th|\\.)?[ /-]?(?<month>[A-Za-z]{3,9})[.,]?[ /-]?(?<year>\\d{4}|\\d{2})",
+              "(?<month>[A-Za-z]{3,9})\\.? (?<day>\\d{1,2})(?:st|nd|rd|th)?,? (?<year>\\d{4})")
+          .map(date -> Pattern.compile(date + TIME))
+          .toList();
+  private static final Pattern COMPACT_TIMESTAMP =
+      Pattern.compile("^(\\d{8})T?(\\d{2})(\\d{2})(\\d{2})(?!\\d)");
+  private static final Pattern CLOCK_TIME =
+      Pattern.compile("(\\d{1,2})(:[\\d:.]+)(?: ?([AaPp])\\.?[Mm]\\.?)?((?:[ Z+-].*)?)");
+
+  private static final Pattern WEEKDAY =
+      Pattern.compile("(?i)^(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,]? ");
+
+  /** The layout of C's ctime and of date(1), in which the year follows the time. */
+  private static final Pattern YEAR_AFTER_TIME =
+      Pattern.compile("^([A-Za-z]{3} \\d{1,2}) (\\d{1,2}:.*) (\\d{4})$");
+
+  /** PostgreSQL follows POSIX and counts GMT+1 west, but programs that write it mean east. */
+  private static final Pattern PREFIXED_OFFSET =
+      Pattern.compile("(?i)(?<=\\d|[AP]M) ?(?:GMT|UTC?) ?([+-][\\d:]+)(?: \\(.*\\))?$");
+
+  /** Spellings that PostgreSQL's syntax cannot misread: the year is first, or the month a name. */
+  private static final Pattern UNAMBIGUOUS_FIELD_ORDER =
+      Pattern.compile("\\d{4,7}[./-]\\d{1,2}[./-]\\d.*|(?=.*\\d{4})[\\d ./-]*[A-Za-z]{3}.*|epoch");
+
+  private DateNormalizer() {}
+
+  /** Returns whether PostgreSQL's syntax reads the value as {@link #normalizeDate} would. */
+  static boolean isPlainIso(byte[] bytes, int start, int end) {
+    if (end - start < "yyyy-mm-dd".length() || bytes[start + 4] != '-' || bytes[start + 7] != '-') {
+      return false;
+    }
+    boolean hasName = false;
+    for (int index = start + "yyyy-mm-ddT".length(); index < end; index++) {
+      if (hasName && (bytes[index] == '+' || bytes[index] == '-')) {
+        return false;
+      }
+      hasName |= bytes[index] > ':';
+    }
+    // The abbreviations that several zones share end in ST or DT.
+    return !hasName || ("SsDd".indexOf(bytes[end - 2]) < 0 && bytes[end - 1] != ' ');
+  }
+
+  /** Returns {@code text}, which has single spaces and none at its ends, in PostgreSQL's syntax. */
+  static String normalizeDate(String text, DateOrder dateOrder) {
+    String value = text;
+    if (text.chars().anyMatch(Character::isLetter)) {
+      value = WEEKDAY.matcher(value).replaceFirst("");
+      value = YEAR_AFTER_TIME.matcher(value).replaceFirst("$1 $3 $2");
+      value = PREFIXED_OFFSET.matcher(value).replaceFirst(" $1");
+    }
+    value = COMPACT_TIMESTAMP.matcher(value).replaceFirst("$1 $2:$3:$4");
+    for (Pattern pattern : UNAMBIGUOUS_DATES) {
+      Matcher date = pattern.matcher(value);
+      if (date.matches()) {
+        return formatDate(
+            date, parseMonth(date.group("month")), Integer.parseInt(date.group("day")), dateOrder);
+      }
+    }
+    Matcher date = NUMERIC_DATE.matcher(value);
+    if (!date.matches()) {
+      if (UNAMBIGUOUS_FIELD_ORDER.matcher(value).matches()) {
+        return value;
+      }
+      if (value.matches("\\d{5}(?:\\.\\d+)?")) {
+        throw createDateError(
+            "the number may be a spreadsheet's count of days; format the cells as dates before saving");
+      }
+      if (value.matches("[+-]?[\\d.]+")) {
+        throw createDateError(
+            "the number is not a date; use --epoch-unit s, ms, us or ns if it counts since 1970");
+      }
+      throw createDateError(
+          date.lookingAt()
+              ? "unrecognized text follows the date"
+              : "not a known spelling of a date");
+    }
+    int first = Integer.parseInt(date.group("first"));
+    int second = Integer.parseInt(date.group("second"));
+    boolean isDayFirst =
+        switch (dateOrder) {
+          case DMY -> true;
+          case MDY -> false;
+          case AUTO -> {
+            // Dates with dots start with the day wherever they are used.
+            boolean hasDots = date.group("separator").startsWith(".");
+            if (!hasDots && first != second && Math.max(first, second) <= 12) {
+              throw createDateError(
+                  "the day and month are ambiguous; use --date-order dmy or --date-order mdy");
+            }
+            yield hasDots || first > 12;
+          }
+        };
+    return isDayFirst
+        ? formatDate(date, second, first, dateOrder)
+        : formatDate(date, first, second, dateOrder);
+  }
+
+  private static int parseMonth(String text) {
+    if (Character.isDigit(text.charAt(0))) {
+      return Integer.parseInt(text);
+    }
+    return Stream.of(Month.values())
+        .filter(month -> month.name().startsWith(text.toUpperCase(Locale.ROOT)))
+        .findFirst()
+        .orElseThrow(() -> createDateError("unknown month name"))
+        .getValue();
+  }
+
+  private static String formatDate(Matcher date, int month, int day, DateOrder dateOrder) {
+    int year = Integer.parseInt(date.group("year"));
+    if (date.group("year").length() == 2) {
+      if (dateOrder == DateOrder.AUTO) {
+        throw createDateError(
+            "a date with a two-digit year is ambiguous; use --date-order to read it as 1970 to 2069");
+      }
+      year += year < 70 ? 2000 : 1900;
+    }
+    String time = date.group("time");
+    return String.format(Locale.ROOT, "%04d-%02d-%02d", year, month, day)
+        + (time == null ? "" : " " + normalizeTime(time));
+  }
+
+  private static String normalizeTime(String time) {
+    Matcher clock = CLOCK_TIME.matcher(time.replace(',', '.'));
+    if (!clock.matches()) {
+      return time;
+    }
+    int hour = Integer.parseInt(clock.group(1));
+    if (clock.group(3) != null) {
+      if (hour > 12) {
+        throw createDateError("the hour exceeds 12 in a time with AM or PM");
+      }
+      hour = hour % 12 + (clock.group(3).equalsIgnoreCase("p") ? 12 : 0);
+    }
+    return (hour < 10 ? "0" : "") + hour + clock.group(2) + clock.group(4);
+  }
+
+  private static SqlException createDateError(String reason) {
+    return new SqlException(SqlState.INVALID_DATETIME_FORMAT, reason);
+  }
+}

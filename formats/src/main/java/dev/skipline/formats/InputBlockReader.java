@@ -1,0 +1,105 @@
+package dev.skipline.formats;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** A sliding buffer over an input, from whose front blocks of whole records are removed. */
+final class InputBlockReader {
+  static final int MAX_RECORD_BYTES = 16 << 20;
+  static final int BLOCK_BYTES = 1 << 20;
+  private static final int INITIAL_BYTES = 1 << 16;
+
+  /** The whole records at the front of a buffer. */
+  record Records(int byteCount, int recordCount) {
+    static final Records NONE = new Records(0, 0);
+  }
+
+  /** Finds record boundaries. */
+  interface RecordScanner {
+    Records scanRecords(byte[] bytes, int length, boolean isEndOfInput, long firstRow);
+  }
+
+  private final InputStream input;
+  private final String fileName;
+  private byte[] bytes = new byte[INITIAL_BYTES];
+  private int length;
+  private long nextRow = 1;
+
+  /** The byte after the buffer, or -1 at the end of the input. */
+  private int nextByte;
+
+  InputBlockReader(InputStream input, String fileName) throws IOException {
+    this.input = input;
+    this.fileName = fileName;
+    nextByte = input.read();
+    fillBuffer(BLOCK_BYTES);
+  }
+
+  byte[] getBytes() {
+    return bytes;
+  }
+
+  int getLength() {
+    return length;
+  }
+
+  /** Removes {@code records} from the front of the buffer and refills it. */
+  void skipRecords(Records records) throws IOException {
+    length -= records.byteCount;
+    nextRow += records.recordCount;
+    System.arraycopy(bytes, records.byteCount, bytes, 0, length);
+    fillBuffer(BLOCK_BYTES);
+  }
+
+  /** Passes the rest of the input to {@code sink}. */
+  void transferSplits(
+      RecordScanner scanner,
+      Function<List<RecordSplit.Block>, InputSplit> splitFactory,
+      SplitSink sink)
+      throws IOException {
+    List<RecordSplit.Block> blocks = new ArrayList<>();
+    boolean isFinished = false;
+    while (!isFinished) {
+      isFinished = nextByte < 0;
+      Records records = scanner.scanRecords(bytes, length, isFinished, nextRow);
+      if (records.byteCount > 0) {
+        sink.appendBytes(bytes, 0, records.byteCount);
+        blocks.add(new RecordSplit.Block(records.byteCount, nextRow));
+        skipRecords(records);
+      } else if (length < MAX_RECORD_BYTES) {
+        fillBuffer(Math.min(2 * length, MAX_RECORD_BYTES));
+      } else {
+        throw SqlException.of(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "%s, row %d: the row exceeds %d MiB, or a quote is not closed",
+            fileName,
+            nextRow,
+            MAX_RECORD_BYTES >> 20);
+      }
+      if (!blocks.isEmpty()
+          && (isFinished
+              || sink.isSplitFull()
+              || nextRow - blocks.getFirst().firstRow() >= InputSplit.TARGET_ROW_COUNT)) {
+        sink.finishSplit(splitFactory.apply(List.copyOf(blocks)));
+        blocks.clear();
+      }
+    }
+  }
+
+  private void fillBuffer(int targetLength) throws IOException {
+    while (nextByte >= 0 && length < targetLength) {
+      if (length == bytes.length) {
+        bytes = Arrays.copyOf(bytes, targetLength);
+      }
+      bytes[length++] = (byte) nextByte;
+      length += input.readNBytes(bytes, length, Math.min(bytes.length, targetLength) - length);
+      nextByte = input.read();
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.skipline.formats;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Column;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * What the broker learns about one input as a whole: the source of each column, the skipped rows,
+ * and the findings of all splits. Thread-safe.
+ */
+public final class InputReport {
+  private final String fileName;
+  private final List<String> notices = new ArrayList<>();
+  private List<PartitionValue> partitionValues = List.of();
+  private DecodeFindings findings = DecodeFindings.NONE;
+  private boolean requiresDecimalPoint;
+  private boolean refusesRepeatedHeaders;
+  private boolean hasRows;
+
+  public InputReport(String fileName) {
+    this.fileName = fileName;
+  }
+
+  /** Decides the source of each of {@code columns} that is not among {@code fileColumns}. */
+  synchronized InputContext resolveColumns(
+      List<Column> columns, List<Column> fileColumns, InputOptions options) {
+    Set<Column> filledColumns = new HashSet<>(fileColumns);
+    List<PartitionValue> values = new ArrayList<>();
+    for (PartitionValue value : PartitionValue.parsePath(options.partitionPath(), columns)) {
+      if (filledColumns.add(value.column())) {
+        var _ = value.parseValue(fileName, options.valueOptions());
+        values.add(value);
+      }
+    }
+    partitionValues = values;
+    String nullColumnNames =
+        columns.stream()
+            .filter(column -> !filledColumns.contains(column))
+            .map(column -> InputErrors.quoteValue(column.name()))
+            .collect(Collectors.joining(", "));
+    if (!nullColumnNames.isEmpty()) {
+      addNotice("filled missing columns with NULL: " + nullColumnNames);
+    }
+    return new InputContext(fileName, options.valueOptions(), values);
+  }
+
+  /** Returns the values that the rows take from the input's path rather than from its bytes. */
+  public synchronized List<PartitionValue> getPartitionValues() {
+    return partitionValues;
+  }
+
+  synchronized void addNotice(String text) {
+    notices.add(fileName + ": " + text);
+  }
+
+  /** Makes a number such as 1.234 an error unless another number has a decimal point. */
+  synchronized void requireDecimalPoint() {
+    requiresDecimalPoint = true;
+  }
+
+  /** Records that rows around the header were skipped, which would pass for data if repeated. */
+  synchronized void refuseRepeatedHeaders() {
+    refusesRepeatedHeaders = true;
+  }
+
+  public synchronized void addRowCount(long splitRowCount) {
+    hasRows |= splitRowCount > 0;
+  }
+
+  public synchronized boolean hasRows() {
+    return hasRows;
+  }
+
+  public synchronized void addFindings(DecodeFindings splitFindings) {
+    findings = findings.merge(splitFindings);
+  }
+
+  /** Returns the notices once all splits are decoded, or throws if a value has two readings. */
+  public synchronized List<String> finishReport() {
+    DecodeFindings.AmbiguousNumber number = findings.ambiguousNumber();
+    if (number != null
+        && (findings.hasDecimalComma() || (requiresDecimalPoint && !findings.hasDecimalPoint()))) {
+      throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, number.message());
+    }
+    if (refusesRepeatedHeaders && findings.repeatedHeaders().count() > 0) {
+      throw InputErrors.createRowError(
+          fileName,
+          findings.repeatedHeaders().firstRow(),
+          "the row repeats the header, so the rows that were skipped around the first one may be"
+              + " repeated too; split the file there");
+    }
+    reportSkippedRows(findings.emptyRows(), "empty row");
+    reportSkippedRows(findings.repeatedHeaders(), "repeated header row");
+    return List.copyOf(notices);
+  }
+
+  private void reportSkippedRows(DecodeFindings.SkippedRows rows, String kind) {
+    if (rows.count() == 1) {
+      addNotice("skipped the " + kind + " " + rows.firstRow());
+    } else if (rows.count() > 1) {
+      addNotice("skipped " + rows.count() + " " + kind + "s, the first at row " + rows.firstRow());
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package dev.skipline.formats;
+
+import dev.hardwood.metadata.PhysicalType;
+import dev.skipline.core.schema.Column;
+
+/**
+ * A flat Parquet column, and the table column that it fills.
+ *
+ * @param typeLength the length of a FIXED_LEN_BYTE_ARRAY
+ * @param scale the fraction digits of a NUMBER, or of the seconds of a time or timestamp
+ * @param hasLittleEndianLevels whether BIT_PACKED levels start at a byte's least significant bit,
+ *     as Impala wrote them contrary to the specification
+ */
+public record ParquetField(
+    Column column,
+    PhysicalType physicalType,
+    int typeLength,
+    boolean isOptional,
+    Kind kind,
+    int scale,
+    boolean hasLittleEndianLevels) {
+  /** The meaning of the physical values. */
+  public enum Kind {
+    BOOLEAN,
+    /** A signed integer or a decimal. */
+    NUMBER,
+    UNSIGNED_INTEGER,
+    FLOATING_POINT,
+    /** A float of two bytes. */
+    HALF_FLOAT,
+    DATE,
+    TIME,
+    LOCAL_TIMESTAMP,
+    UTC_TIMESTAMP,
+    TEXT,
+    UUID
+  }
+
+  /** Whether a value is a range of bytes rather than a number of up to 64 bits. */
+  boolean hasByteValues() {
+    return physicalType == PhysicalType.BYTE_ARRAY
+        || physicalType == PhysicalType.FIXED_LEN_BYTE_ARRAY;
+  }
+}

@@ -1,0 +1,206 @@
+package dev.skipline.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TextFormat;
+import dev.skipline.core.type.TimeZones;
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.core.type.ZoneOffsets;
+import dev.skipline.core.vector.VectorBuilder;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.ZoneOffset;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Parses the values of one column that is not text, by the rules of the {@code load} command: the
+ * spellings of {@link NumberNormalizer} and {@link DateNormalizer}, and no UTC offset is dropped.
+ */
+final class ValueParser {
+  private static final int ISO_TIMESTAMP_LENGTH = "yyyy-mm-dd hh:mm:ss".length();
+  private static final TextFormat OTHER_ZONE_FORMAT =
+      new TextFormat(ZoneOffsets.of(ZoneOffset.ofHours(1)));
+  private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
+  private static final Pattern EPOCH_NUMBER = Pattern.compile("[+-]?\\d{1,20}(?:\\.\\d{1,9})?");
+
+  /** A name of standard or daylight saving time, which several regions may share. */
+  private static final Pattern ABBREVIATION =
+      Pattern.compile("(?i)(.*\\d(?: ?[AP]M)?) ?([A-Z][SD]T)");
+
+  /** India, Ireland and Israel share IST; China, Cuba and North America share CST. */
+  private static final Set<String> AMBIGUOUS_ABBREVIATIONS = Set.of("IST", "CST");
+
+  private final DataType type;
+  private final ValueOptions options;
+  private final ZoneOffsets zone;
+  private final TextFormat textFormat;
+  private final NumberNormalizer numbers;
+
+  /** Whether PostgreSQL's syntax has failed once. It only saves attempts and changes no value. */
+  private boolean normalizesAll;
+
+  private boolean hasAmbiguousPoint;
+
+  ValueParser(DataType type, ValueOptions options) {
+    this.type = type;
+    this.options = options;
+    zone = TimeZones.parseName(options.timeZone());
+    textFormat = new TextFormat(zone);
+    numbers = new NumberNormalizer(type, options.decimalSeparator());
+    normalizesAll = type.kind().isNumeric() && options.decimalSeparator().equals(",");
+  }
+
+  /** Returns whether a plain number still means what it means to PostgreSQL. */
+  boolean allowsPlainNumbers() {
+    return !normalizesAll;
+  }
+
+  /** Returns whether some number so far was like 1.234, and was read as a fraction. */
+  boolean hasAmbiguousPoint() {
+    return hasAmbiguousPoint;
+  }
+
+  /** Returns whether some number so far had no reading with a decimal point. */
+  boolean hasDecimalComma() {
+    return numbers.hasDecimalComma();
+  }
+
+  /** Returns the value of {@code bytes[start..end)} as {@link TextFormat#parseWord} does. */
+  long parseWord(byte[] bytes, int start, int end) {
+    hasAmbiguousPoint = hasAmbiguousPoint || numbers.hasAmbiguousPoint(bytes, start, end);
+    boolean isDateTime = type.kind().isDateTime();
+    if (!normalizesAll && (!isDateTime || DateNormalizer.isPlainIso(bytes, start, end))) {
+      try {
+        return parsePostgresSyntax(bytes, start, end);
+      } catch (SqlException _) {
+        normalizesAll = true;
+      }
+    }
+    String value = normalizeSpaces(bytes, start, end);
+    if (isDateTime) {
+      return parseDateTime(value);
+    }
+    byte[] text = normalizeValue(value);
+    return textFormat.parseWord(type, text, 0, text.length);
+  }
+
+  /** Appends the value of {@code bytes[start..end)}, whatever its representation. */
+  void parseInto(byte[] bytes, int start, int end, VectorBuilder output) {
+    switch (type.getRepresentation()) {
+      case LONG -> output.appendLong(parseWord(bytes, start, end));
+      case DOUBLE -> output.appendDouble(Double.longBitsToDouble(parseWord(bytes, start, end)));
+      default -> parseString(bytes, start, end, output);
+    }
+  }
+
+  private void parseString(byte[] bytes, int start, int end, VectorBuilder output) {
+    hasAmbiguousPoint = hasAmbiguousPoint || numbers.hasAmbiguousPoint(bytes, start, end);
+    if (!normalizesAll) {
+      try {
+        textFormat.parseInto(type, bytes, start, end, output);
+        return;
+      } catch (SqlException _) {
+        normalizesAll = true;
+      }
+    }
+    byte[] text = normalizeValue(normalizeSpaces(bytes, start, end));
+    textFormat.parseInto(type, text, 0, text.length, output);
+  }
+
+  private static String normalizeSpaces(byte[] bytes, int start, int end) {
+    return SPACES.matcher(new String(bytes, start, end - start, UTF_8)).replaceAll(" ").strip();
+  }
+
+  private byte[] normalizeValue(String value) {
+    return (type.kind().isNumeric() ? numbers.normalizeNumber(value) : value).getBytes(UTF_8);
+  }
+
+  private long parseDateTime(String value) {
+    ValueOptions.Unit epochUnit = options.epochUnit();
+    if (epochUnit != null && EPOCH_NUMBER.matcher(value).matches()) {
+      BigDecimal micros =
+          new BigDecimal(value)
+              .scaleByPowerOfTen(ValueOptions.Unit.US.getScale() - epochUnit.getScale())
+              .setScale(0, RoundingMode.FLOOR);
+      // The conversion through a double saturates, and the range check then fails.
+      return convertInstant(
+          micros.precision() < 19 ? micros.longValue() : (long) micros.doubleValue());
+    }
+    Matcher abbreviated = ABBREVIATION.matcher(value);
+    if (type.kind() != TypeKind.DATE
+        && (value.endsWith("T") || value.endsWith("t"))
+        && abbreviated.matches()) {
+      byte[] local = normalizeDate(abbreviated.group(1));
+      OptionalLong instant =
+          resolveAbbreviation(
+              textFormat.parseWord(DataType.TIMESTAMP, local, 0, local.length),
+              Ascii.toUpperCase(abbreviated.group(2)));
+      if (instant.isPresent()) {
+        return convertInstant(instant.getAsLong());
+      }
+    }
+    byte[] text = normalizeDate(value);
+    return parsePostgresSyntax(text, 0, text.length);
+  }
+
+  private byte[] normalizeDate(String value) {
+    return DateNormalizer.normalizeDate(value, options.dateOrder()).getBytes(UTF_8);
+  }
+
+  /** Returns the instant that the load's zone means, or nothing if PostgreSQL's meaning applies. */
+  private OptionalLong resolveAbbreviation(long localTime, String abbreviation) {
+    // A local time that occurs twice has the earlier offset two hours before.
+    for (int hours = 0; hours <= 2; hours += 2) {
+      long instant = zone.toInstant(localTime) - TimeUnit.HOURS.toMicros(hours);
+      if (zone.getAbbreviation(instant).equals(abbreviation)) {
+        return OptionalLong.of(localTime - zone.getOffset(instant));
+      }
+    }
+    if (!AMBIGUOUS_ABBREVIATIONS.contains(abbreviation)) {
+      return OptionalLong.empty();
+    }
+    throw SqlException.of(
+        SqlState.INVALID_DATETIME_FORMAT,
+        "the abbreviation %s is ambiguous; use --time-zone to name a zone that has it",
+        abbreviation);
+  }
+
+  private long parsePostgresSyntax(byte[] bytes, int start, int end) {
+    if (type.kind() != TypeKind.TIMESTAMP || isLocalIsoTimestamp(bytes, start, end)) {
+      return textFormat.parseWord(type, bytes, start, end);
+    }
+    // Only a value with a zone of its own is the same instant under two default zones.
+    long value = TextFormat.UTC.parseWord(DataType.TIMESTAMPTZ, bytes, start, end);
+    return zone.isUtc()
+            || value != OTHER_ZONE_FORMAT.parseWord(DataType.TIMESTAMPTZ, bytes, start, end)
+        ? value
+        : convertInstant(value);
+  }
+
+  private static boolean isLocalIsoTimestamp(byte[] bytes, int start, int end) {
+    boolean isLocal =
+        end - start >= ISO_TIMESTAMP_LENGTH && bytes[start + 13] == ':' && bytes[start + 16] == ':';
+    for (int index = start + 17; isLocal && index < end; index++) {
+      isLocal = bytes[index] >= '.' && bytes[index] <= '9';
+    }
+    return isLocal;
+  }
+
+  private long convertInstant(long instant) {
+    long localTime = zone.toLocal(Timestamps.checkTimestamp(instant));
+    return switch (type.kind()) {
+      case TIMESTAMPTZ -> instant;
+      case TIMESTAMP -> Timestamps.checkTimestamp(localTime);
+      default -> Math.floorDiv(localTime, Timestamps.MICROS_PER_DAY);
+    };
+  }
+}

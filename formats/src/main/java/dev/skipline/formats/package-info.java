@@ -1,0 +1,2 @@
+/** Splits and decodes Parquet, CSV and COPY input. */
+package dev.skipline.formats;

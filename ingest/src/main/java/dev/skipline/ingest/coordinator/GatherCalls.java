@@ -1,0 +1,111 @@
+package dev.skipline.ingest.coordinator;
+
+import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.ingest.worker.WriteProtocol;
+import dev.skipline.ingest.worker.WriteProtocol.GatherRequest;
+import dev.skipline.ingest.worker.WriteProtocol.GatherResult;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.RelayRouter;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One member's GATHER calls. All members rank the storage nodes alike by hashing, and each calls
+ * one more of the first few for every second without an answer, so a stalled node costs a second.
+ */
+final class GatherCalls implements AutoCloseable {
+  private static final int MAX_NODE_COUNT = 3;
+  private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
+
+  /** A node that fails may have answered the other members, who then call no other node. */
+  private static final Duration TIMEOUT_AFTER_FAILURE = Duration.ofSeconds(60);
+
+  private final RelayRouter router;
+  private final List<NodeAddress> relays;
+  private final GatherRequest request;
+  private final Duration callTimeout;
+  private final CompletableFuture<GatherResult> result = new CompletableFuture<>();
+  private final Set<NodeAddress> calledNodes = new HashSet<>();
+  private final long startNanos = System.nanoTime();
+
+  GatherCalls(
+      RelayRouter router, List<NodeAddress> relays, GatherRequest request, Duration callTimeout) {
+    this.router = router;
+    this.relays = relays;
+    this.request = request;
+    this.callTimeout = callTimeout;
+  }
+
+  /** Completes with the first answer. */
+  CompletableFuture<GatherResult> getResult() {
+    return result;
+  }
+
+  /** Calls the nodes that are due, as {@code state} ranks them. */
+  void startCalls(CatalogState state) {
+    long dueCount = 1 + (System.nanoTime() - startNanos) / HEDGE_DELAY.toNanos();
+    int seed = request.key().hashCode();
+    List<NodeAddress> nodes =
+        state.nodes().values().stream()
+            .filter(StorageNodeInfo::isWritable)
+            .sorted(
+                Comparator.comparingInt(
+                    node -> Hashing.murmur3_32_fixed(seed).hashInt(node.id()).asInt()))
+            .limit(Math.min(dueCount, MAX_NODE_COUNT))
+            .map(StorageNodeInfo::address)
+            .toList();
+    if (nodes.isEmpty()) {
+      throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "no storage node accepts files");
+    }
+    for (NodeAddress node : nodes) {
+      if (calledNodes.add(node)) {
+        Thread.startVirtualThread(() -> callNode(node));
+      }
+    }
+  }
+
+  /** A call is not repeated, since the others may have been answered, so its route is tested. */
+  private void callNode(NodeAddress node) {
+    while (!router.findRoute(node, WriteProtocol.GATHER.trafficClass(), relays)) {
+      if (result.isDone()) {
+        return;
+      }
+      Uninterruptibles.sleepUninterruptibly(HEDGE_DELAY);
+    }
+    if (result.isDone()) {
+      return;
+    }
+    CompletableFuture<GatherResult> call =
+        router.call(node, WriteProtocol.GATHER, request, callTimeout);
+    var _ = result.whenComplete((_, _) -> call.cancel(false));
+    var _ =
+        call.whenComplete((answer, failure) -> {
+          if (answer != null) {
+            result.complete(answer);
+          } else if (!result.isDone()) {
+            SqlException error = SqlException.from(failure);
+            long delayMillis =
+                error.getState() == SqlState.CLUSTER_UNAVAILABLE
+                    ? TIMEOUT_AFTER_FAILURE.toMillis()
+                    : 0;
+            CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS)
+                .execute(() -> result.completeExceptionally(error));
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    result.cancel(false);
+  }
+}

@@ -1,0 +1,200 @@
+package dev.skipline.ingest.coordinator;
+
+import dev.skipline.catalog.Catalog;
+import dev.skipline.catalog.CatalogLease;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.Removal;
+import dev.skipline.catalog.state.Restoration;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.ingest.rewrite.RewritePlan;
+import dev.skipline.ingest.worker.WriteJob;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Commits a new load, the removal of loads or the restoration of removed rows. When a concurrent
+ * commit or schema change breaks a precondition, it redoes only the parts whose sources have
+ * changed.
+ */
+final class LoadCommitter {
+  /** Backfills, schema changes and restarts of storage nodes can each cost an attempt. */
+  private static final int MAX_ATTEMPTS = 100;
+
+  private final Catalog catalog;
+  private final WriteJob job;
+  private final QueryContext context;
+  private final RewritePlan.BuiltParts builtParts = new RewritePlan.BuiltParts();
+
+  LoadCommitter(Catalog catalog, WriteJob job, QueryContext context) {
+    this.catalog = catalog;
+    this.job = job;
+    this.context = context;
+  }
+
+  /**
+   * Returns the load version that first held the load.
+   *
+   * @param loadParts the new load's parts, under the schema with which {@code job} began
+   */
+  long commitLoad(Commit.NewLoad load, List<Part> loadParts, List<String> replacedLoadIds) {
+    return commitWithRetries(state -> {
+      checkColumnsNotReplaced(getTable(state).schema());
+      if (!job.getSchema()
+          .notNullColumnIds()
+          .containsAll(getTable(state).schema().notNullColumnIds())) {
+        throw SqlException.of(
+            SqlState.NOT_NULL_VIOLATION,
+            "table \"%s\" gained a NOT NULL column during the load",
+            job.getSchema().name());
+      }
+
+      List<Part> parts = adaptToSchema(state, loadParts);
+      LoadRecord original = state.getLoads(job.getSchema().id()).get(load.loadId());
+      List<String> removedIds = new ArrayList<>(replacedLoadIds);
+      if (original == null || original.removed()) {
+        // A load that overwrites its own ID may be the first with it.
+        removedIds.remove(load.loadId());
+      }
+      Commit commit =
+          original != null && original.isReloadedBy(load.digest())
+              ? prepareRemoval(state, List.of(load.loadId()), parts, false)
+              : prepareRemoval(state, removedIds, parts);
+      return commit.withLoad(load);
+    });
+  }
+
+  /** The load's values of a replaced column would be lost. */
+  private void checkColumnsNotReplaced(TableSchema current) {
+    Set<Integer> columnIds = current.columns().stream().map(Column::id).collect(Collectors.toSet());
+    if (current.lastColumnId() > job.getSchema().lastColumnId()
+        && !job.getSchema().columns().stream().map(Column::id).allMatch(columnIds::contains)) {
+      throw SqlException.of(
+          SqlState.SERIALIZATION_FAILURE,
+          "a column of table \"%s\" was replaced during the load",
+          current.name());
+    }
+  }
+
+  /** Commits the plan that {@code planDiscard} makes for a state. */
+  void discardLostRows(Function<CatalogState, RewritePlan> planDiscard) {
+    commitWithRetries(state -> {
+      RewritePlan plan = planDiscard.apply(state);
+      return Commit.of(
+              job.getWriteId(),
+              getTable(state).schema(),
+              plan.getRemovedParts(),
+              plan.buildParts(job, state, builtParts, context))
+          .withDiscardedRows();
+    });
+  }
+
+  void removeLoad(String loadId) {
+    commitWithRetries(state -> prepareRemoval(state, List.of(loadId), List.of()));
+  }
+
+  void restoreRemoval(long removalId) {
+    commitWithRetries(state ->
+        prepareRestoration(state, Restoration.of(state, removalId)).withRestoredRemoval(removalId));
+  }
+
+  private long commitWithRetries(Function<CatalogState, Commit> prepareCommit) {
+    for (int attempt = 1; ; attempt++) {
+      try (CatalogLease lease = catalog.readState()) {
+        Commit commit = prepareCommit.apply(lease.getState()).withRowRevisions(lease.getState());
+        context.checkCancellation();
+        return job.commitWrite(commit, context);
+      } catch (SqlException failure) {
+        if (failure.getState() != SqlState.SERIALIZATION_FAILURE || attempt == MAX_ATTEMPTS) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /** Returns a new load's parts for the indexes and rollups that the table has in {@code state}. */
+  private List<Part> adaptToSchema(CatalogState state, List<Part> loadParts) {
+    Set<Integer> projectionIds = getTable(state).schema().collectProjectionIds();
+    List<Part> parts = new ArrayList<>(loadParts);
+    parts.removeIf(part -> !projectionIds.contains(part.projectionId()));
+    projectionIds.removeAll(job.getSchema().collectProjectionIds());
+    RewritePlan newProjections = new RewritePlan();
+    loadParts.stream()
+        .filter(part -> part.projectionId() == Projection.BASE_ID)
+        .collect(Collectors.groupingBy(Part::day))
+        .values()
+        .forEach(dayParts ->
+            projectionIds.forEach(
+                id -> newProjections.derivePart(id, dayParts, Set.of(job.getWriteId()))));
+    parts.addAll(newProjections.buildParts(job, state, builtParts, context));
+    return parts;
+  }
+
+  /** Returns a commit that removes the loads {@code loadIds} and adds {@code newParts}. */
+  private Commit prepareRemoval(CatalogState state, List<String> loadIds, List<Part> newParts) {
+    return prepareRemoval(state, loadIds, newParts, state.retained().gracePeriodMillis() > 0);
+  }
+
+  private Commit prepareRemoval(
+      CatalogState state, List<String> loadIds, List<Part> newParts, boolean retainsRows) {
+    Table table = getTable(state);
+    // The catalog refuses the removal of an unknown load.
+    List<LoadRecord> loads =
+        loadIds.stream()
+            .map(state.getLoads(table.schema().id())::get)
+            .filter(Objects::nonNull)
+            .toList();
+    RewritePlan removal = RewritePlan.planRemoval(table, loads);
+    List<Part> addedParts = new ArrayList<>(newParts);
+    addedParts.addAll(removal.buildParts(job, state, builtParts, context));
+    Commit commit =
+        Commit.of(job.getWriteId(), table.schema(), removal.getRemovedParts(), addedParts)
+            .withRemovedLoads(loadIds);
+    if (!retainsRows) {
+      return commit;
+    }
+    Set<Long> loadNumbers = loads.stream().map(LoadRecord::loadNumber).collect(Collectors.toSet());
+    return commit.withRetainedParts(
+        extractLoads(state, removal.getRemovedParts(), loadNumbers::contains));
+  }
+
+  private Commit prepareRestoration(CatalogState state, Restoration restoration) {
+    TableSchema schema = getTable(state).schema();
+    List<Part> parts =
+        new ArrayList<>(
+            RewritePlan.planRestoredProjections(schema, restoration)
+                .buildParts(job, state, builtParts, context));
+    Removal removal = restoration.removal();
+    if (removal.kind() != Removal.Kind.RETENTION) {
+      return prepareRemoval(
+          state, removal.listSuccessors(state).stream().map(LoadRecord::loadId).toList(), parts);
+    }
+    Predicate<Long> isRestored = restoration.loadNumbers()::contains;
+    parts.addAll(extractLoads(state, restoration.mixedParts(), isRestored));
+    return Commit.of(job.getWriteId(), schema, List.of(), parts)
+        .withRetainedParts(extractLoads(state, restoration.mixedParts(), isRestored.negate()));
+  }
+
+  private List<Part> extractLoads(
+      CatalogState state, List<Part> parts, Predicate<Long> isSelected) {
+    return RewritePlan.planExtraction(parts, isSelected)
+        .buildParts(job, state, builtParts, context);
+  }
+
+  private Table getTable(CatalogState state) {
+    return state.getTable(job.getSchema().id());
+  }
+}

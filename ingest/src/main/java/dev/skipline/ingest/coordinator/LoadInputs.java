@@ -1,0 +1,74 @@
+package dev.skipline.ingest.coordinator;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.formats.InputReport;
+import dev.skipline.formats.PartitionValue;
+import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
+import dev.skipline.planner.database.QueryContext;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The identities and reports of the inputs of one transaction. */
+final class LoadInputs {
+  /**
+   * @param file null if the input may repeat another
+   */
+  private record PendingInput(InputReport report, @Nullable FileDigest file) {}
+
+  private final List<String> digests = new ArrayList<>();
+  private final List<FileDigest> uniqueFiles = new ArrayList<>();
+  private final List<PendingInput> pendingInputs = new ArrayList<>();
+
+  /** Reads the rest of {@code content}, whose splits may still be decoding. */
+  void addInput(DigestingStream content, String fileName, InputReport report, boolean isUnique)
+      throws IOException {
+    // Equal files in two partitions hold different rows.
+    List<String> partition = new ArrayList<>();
+    for (PartitionValue value : report.getPartitionValues()) {
+      partition.add(value.column().id() + "=" + value.text());
+    }
+    DigestingStream.Digests result = content.finishDigests(partition);
+    digests.add(result.interpreted());
+    pendingInputs.add(
+        new PendingInput(report, isUnique ? new FileDigest(fileName, result.raw()) : null));
+  }
+
+  /** Finishes the reports of the inputs so far, all of whose splits must be decoded. */
+  void finishReports(QueryContext context) {
+    for (PendingInput input : pendingInputs) {
+      input.report.finishReport().forEach(context::addNotice);
+      if (input.file != null && input.report.hasRows()) {
+        uniqueFiles.add(input.file);
+      }
+    }
+    pendingInputs.clear();
+  }
+
+  List<String> getDigests() {
+    return digests;
+  }
+
+  /** Returns the finished inputs that have rows and must not repeat another. */
+  List<FileDigest> getUniqueFiles() {
+    return uniqueFiles;
+  }
+
+  static void checkDistinct(List<FileDigest> files) {
+    Map<String, String> namesByDigest = new HashMap<>();
+    for (FileDigest file : files) {
+      String otherName = namesByDigest.put(file.digest(), file.name());
+      if (otherName != null) {
+        throw SqlException.of(
+            SqlState.UNIQUE_VIOLATION,
+            "%s has the same content as %s; omit one, or use --allow-identical-files to load both",
+            file.name(),
+            otherName);
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.skipline.ingest.coordinator;
+
+import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.CatalogLease;
+import dev.skipline.catalog.files.FileClient;
+import dev.skipline.catalog.files.MissingFile;
+import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.ingest.rewrite.RewritePlan;
+import dev.skipline.ingest.worker.PartFiles;
+import dev.skipline.ingest.worker.WriteJob;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.Table;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Discards the lost files of one table, or prepares the loads that replace them. */
+record LossRecovery(CatalogClient catalog, RpcClient client, long tableId) {
+  /**
+   * Marks the load {@code loadId} as incomplete if one of its files is lost, so that resending it
+   * loads it again. Throws if a resend could neither confirm nor replace its rows.
+   */
+  void prepareResend(String loadId) {
+    try (CatalogLease lease = catalog.readState()) {
+      CatalogState state = lease.getState();
+      LoadRecord load = state.getLoads(tableId).get(loadId);
+      if (load == null || load.removed()) {
+        return;
+      }
+      Table table = state.getTable(tableId);
+      List<MissingFile> missingFiles =
+          findMissingFiles(
+              state,
+              listParts(table, load.listDays(table)).stream()
+                  .filter(part -> part.loadNumbers().contains(load.loadNumber()))
+                  .toList());
+      checkReachable(missingFiles);
+      if (missingFiles.stream()
+          .anyMatch(file -> file.holdsBaseRows() && file.part().loadNumbers().size() > 1)) {
+        throw SqlException.of(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "load \"%s\" shares a lost file with other loads (see system.missing_files); run ALTER TABLE %s DISCARD LOST FILES, then resend the incomplete loads in system.loads",
+            loadId,
+            table.schema().name());
+      }
+      if (!missingFiles.isEmpty() && !load.incomplete()) {
+        markIncomplete(Set.of(load.loadNumber()));
+      }
+    }
+  }
+
+  /** Rewrites each day with a lost file in a commit of its own. */
+  void discardLostFiles(QueryContext context) {
+    List<MissingFile> missingFiles;
+    try (CatalogLease lease = catalog.readState()) {
+      CatalogState state = lease.getState();
+      missingFiles =
+          findMissingFiles(
+              state,
+              state.getTable(tableId).streamDeclaredParts().flatMap(PartSet::streamParts).toList());
+    }
+    checkReachable(missingFiles);
+    for (int day : missingFiles.stream().map(file -> file.part().day()).distinct().toList()) {
+      try (WriteJob job = new WriteJob(catalog, client, tableId, false)) {
+        new LoadCommitter(catalog, job, context).discardLostRows(state -> planDiscard(state, day));
+      }
+    }
+  }
+
+  private RewritePlan planDiscard(CatalogState state, int day) {
+    Table table = state.getTable(tableId);
+    List<MissingFile> lostFiles = findMissingFiles(state, listParts(table, List.of(day)));
+    checkReachable(lostFiles);
+    Set<Long> incompleteLoads =
+        lostFiles.stream()
+            .filter(MissingFile::holdsBaseRows)
+            .flatMap(file -> file.part().loadNumbers().stream())
+            .collect(Collectors.toSet());
+    if (!incompleteLoads.isEmpty()) {
+      markIncomplete(incompleteLoads);
+    }
+    return RewritePlan.planDiscard(
+        table,
+        day,
+        lostFiles.stream().map(lost -> lost.file().id()).collect(Collectors.toSet()),
+        part -> PartFiles.findLoads(client, state, part, part.loadNumbers()));
+  }
+
+  private List<MissingFile> findMissingFiles(CatalogState state, List<Part> parts) {
+    return MissingFile.findMissingFiles(new FileClient(client), state, parts);
+  }
+
+  private void markIncomplete(Set<Long> loadNumbers) {
+    catalog.submitCommand(new CatalogCommand.MarkIncomplete(tableId, loadNumbers));
+  }
+
+  private static List<Part> listParts(Table table, Collection<Integer> days) {
+    return table
+        .streamDeclaredParts()
+        .flatMap(parts ->
+            days.stream()
+                .flatMap(day -> parts.getPartsByDay().getOrDefault(day, List.of()).stream()))
+        .toList();
+  }
+
+  private static void checkReachable(List<MissingFile> missingFiles) {
+    for (MissingFile missing : missingFiles) {
+      if (!missing.isLost()) {
+        throw SqlException.of(
+            SqlState.CLUSTER_UNAVAILABLE,
+            "file %s has no reachable copy on storage nodes %s; start them with their volumes, or give the file up with `skipline admin drain` for a dead node and `skipline admin accept-disks` for a new disk",
+            missing.file().id(),
+            missing.file().replicas());
+      }
+    }
+  }
+}

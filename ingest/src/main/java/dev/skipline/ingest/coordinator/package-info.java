@@ -1,0 +1,2 @@
+/** A load on its broker, from the input stream to the commit. */
+package dev.skipline.ingest.coordinator;

@@ -1,0 +1,286 @@
+package dev.skipline.ingest.rewrite;
+
+import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.CatalogLease;
+import dev.skipline.catalog.maintenance.CompactionPolicy;
+import dev.skipline.catalog.placement.BucketCountPolicy;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.PartReference;
+import dev.skipline.catalog.state.PendingWrite;
+import dev.skipline.core.error.FatalErrors;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.ingest.worker.WriteJob;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts merges as independent jobs, each with its own commit, so that a slow or failed node delays
+ * only the jobs that use it. One thread calls it.
+ */
+final class Compactor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
+  private static final Duration FAILURE_DELAY = Duration.ofSeconds(2);
+  private static final int NODES_PER_JOB = 4;
+  private static final int MIN_JOB_COUNT = 2;
+
+  /** How much faster compaction's timers run; tests raise it to replay months of hourly loads. */
+  private static final int CLOCK_RATE = Integer.getInteger("skipline.compactionClockRate", 1);
+
+  private static final int MIN_PERIODIC_LOAD_COUNT = 4;
+  private static final long MIN_POLL_MILLIS = 5;
+
+  private record DayKey(long tableId, int projectionId, int day) {}
+
+  /**
+   * When this leader first saw the day with its current number of base rows.
+   *
+   * @param minIntervalNanos the shortest time between two of the {@code changeCount} changes
+   */
+  private record DayActivity(
+      long rowCount, long changeNanos, int changeCount, long minIntervalNanos) {
+    DayActivity recordRowCount(long newRowCount, long nowNanos) {
+      return newRowCount == rowCount
+          ? this
+          : new DayActivity(
+              newRowCount,
+              nowNanos,
+              changeCount + 1,
+              Math.min(minIntervalNanos, nowNanos - changeNanos));
+    }
+
+    Duration getLoadInterval() {
+      return Duration.ofNanos(changeCount < MIN_PERIODIC_LOAD_COUNT ? 0 : minIntervalNanos);
+    }
+  }
+
+  private final CatalogClient catalog;
+  private final RpcClient client;
+  private final QueryContext context;
+  private final Semaphore finishedJobs = new Semaphore(0);
+  private final AtomicInteger runningJobCount = new AtomicInteger();
+
+  /** Days that a job is merging, or failed to merge a moment ago. */
+  private final Set<DayKey> claimedDays = ConcurrentHashMap.newKeySet();
+
+  /** Consecutive failures. Such a day is retried alone, so that it cannot fail other days again. */
+  private final Map<DayKey, Integer> failureCounts = new ConcurrentHashMap<>();
+
+  private Map<DayKey, DayActivity> activities = new HashMap<>();
+
+  Compactor(CatalogClient catalog, RpcClient client, QueryContext context) {
+    this.catalog = catalog;
+    this.client = client;
+    this.context = context;
+  }
+
+  /** Starts the jobs that are due and fit, then waits up to {@code timeout} for any job to end. */
+  void runJobs(Duration timeout) throws InterruptedException {
+    CatalogState state = CLOCK_RATE == 1 ? catalog.getCachedState() : readFreshState();
+    int maxJobCount = Math.max(MIN_JOB_COUNT, state.nodes().size() / NODES_PER_JOB);
+    NavigableMap<DayKey, List<Part>> merges = findMerges(state);
+    while (!merges.isEmpty() && runningJobCount.get() < maxJobCount) {
+      // Small merges of one table share a job, and thus its catalog entries.
+      long tableId = merges.firstKey().tableId;
+      RewritePlan plan = new RewritePlan();
+      List<DayKey> days = new ArrayList<>();
+      do {
+        days.add(merges.firstKey());
+        plan.mergeParts(merges.pollFirstEntry().getValue());
+      } while (!merges.isEmpty()
+          && !plan.isFull(1)
+          && canShareJob(state.getTable(tableId), days.getFirst(), merges.firstKey()));
+      claimedDays.addAll(days);
+      runningJobCount.incrementAndGet();
+      Thread.startVirtualThread(() -> runJob(tableId, plan, days));
+    }
+    if (finishedJobs.tryAcquire(
+        Math.max(MIN_POLL_MILLIS, timeout.toMillis() / CLOCK_RATE), TimeUnit.MILLISECONDS)) {
+      finishedJobs.drainPermits();
+    }
+  }
+
+  /** The cached state is up to half a second old, which is hours at a raised clock rate. */
+  private CatalogState readFreshState() {
+    try (CatalogLease lease = catalog.readState()) {
+      return lease.getState();
+    } catch (SqlException _) {
+      return catalog.getCachedState();
+    }
+  }
+
+  /** A learned rollup may be dropped at any time, which must not fail the merge of other parts. */
+  private boolean canShareJob(Table table, DayKey first, DayKey second) {
+    return first.tableId == second.tableId
+        && (table.findLearnedProjection(first.projectionId) == null)
+            == (table.findLearnedProjection(second.projectionId) == null)
+        && !failureCounts.containsKey(first)
+        && !failureCounts.containsKey(second);
+  }
+
+  /** Indexes and rollups are cheap to merge and come first; most queries read the newest days. */
+  private NavigableMap<DayKey, List<Part>> findMerges(CatalogState state) {
+    NavigableMap<DayKey, List<Part>> merges =
+        new TreeMap<>(
+            Comparator.<DayKey, Boolean>comparing(key -> key.projectionId == Projection.BASE_ID)
+                .thenComparing(DayKey::day, Comparator.reverseOrder())
+                .thenComparingLong(DayKey::tableId)
+                .thenComparingInt(DayKey::projectionId));
+    Map<DayKey, DayActivity> previousActivities = activities;
+    activities = new HashMap<>();
+    long nowNanos = System.nanoTime();
+    Set<Long> reservedLoads = state.collectReservedLoads();
+    for (Table table : state.tables().values()) {
+      long tableId = table.schema().id();
+      table
+          .getParts(Projection.BASE_ID)
+          .getPartsByDay()
+          .forEach((day, baseParts) -> {
+            DayKey baseKey = new DayKey(tableId, Projection.BASE_ID, day);
+            long rowCount = baseParts.stream().mapToLong(Part::rowCount).sum();
+            DayActivity previous = previousActivities.get(baseKey);
+            DayActivity activity =
+                previous != null
+                    ? previous.recordRowCount(rowCount, nowNanos)
+                    : new DayActivity(rowCount, nowNanos, 1, Long.MAX_VALUE);
+            activities.put(baseKey, activity);
+            // The removal of a load would fail the merge, or the merge the removal.
+            if (holdsAny(baseParts, reservedLoads)) {
+              return;
+            }
+            table
+                .partsByProjection()
+                .forEach((projectionId, parts) -> {
+                  List<Part> merged =
+                      CompactionPolicy.selectMerge(
+                          parts.getDayParts(day),
+                          Duration.ofNanos(nowNanos - activity.changeNanos)
+                              .multipliedBy(CLOCK_RATE),
+                          activity.getLoadInterval().multipliedBy(CLOCK_RATE));
+                  if (!merged.isEmpty() && areReadable(merged, state)) {
+                    merges.put(new DayKey(tableId, projectionId, day), merged);
+                  }
+                });
+          });
+      for (List<Part> outdated : BucketCountPolicy.listOutdatedParts(table, state.nodes().size())) {
+        Part first = outdated.getFirst();
+        if (areReadable(outdated, state)) {
+          merges.putIfAbsent(new DayKey(tableId, first.projectionId(), first.day()), outdated);
+        }
+      }
+    }
+    claimedDays.forEach(merges::remove);
+    return merges;
+  }
+
+  private static boolean holdsAny(List<Part> parts, Set<Long> loadNumbers) {
+    return !loadNumbers.isEmpty()
+        && !Collections.disjoint(loadNumbers, Part.collectLoadNumbers(parts));
+  }
+
+  static boolean areReadable(List<Part> parts, CatalogState state) {
+    return parts.stream()
+        .flatMap(part -> part.segments().stream())
+        .allMatch(segment ->
+            segment.replicas().stream().anyMatch(nodeId -> state.getNode(nodeId).isLive()));
+  }
+
+  private void runJob(long tableId, RewritePlan plan, List<DayKey> days) {
+    Duration retryDelay = Duration.ZERO;
+    try {
+      mergeParts(tableId, plan);
+      days.forEach(failureCounts::remove);
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      FatalErrors.exitIfFatal(failure);
+      LOGGER.warn(
+          "A compaction of table {} failed and will be retried: {}", tableId, failure.toString());
+      days.forEach(day -> failureCounts.merge(day, 1, Integer::sum));
+      retryDelay = FAILURE_DELAY.multipliedBy(failureCounts.getOrDefault(days.getFirst(), 1));
+    } finally {
+      runningJobCount.decrementAndGet();
+      finishedJobs.release();
+      CompletableFuture.delayedExecutor(retryDelay.toMillis(), TimeUnit.MILLISECONDS)
+          .execute(() -> days.forEach(claimedDays::remove));
+    }
+  }
+
+  /** Whether a DELETE or the removal of a load is about to replace any of {@code parts}. */
+  static boolean isBusy(CatalogState state, long tableId, List<Part> parts) {
+    PendingWrite.DayLock lock = state.findLock(tableId);
+    return holdsAny(parts, state.collectReservedLoads())
+        || (lock != null && parts.stream().anyMatch(part -> lock.containsDay(part.day())));
+  }
+
+  private void mergeParts(long tableId, RewritePlan plan) {
+    long startNanos = System.nanoTime();
+    try (CatalogLease lease = catalog.readState()) {
+      // The plan came from a cached state, whose files were not leased.
+      Table table = lease.getState().getTable(tableId);
+      List<Part> sources = plan.getRemovedParts();
+      if (sources.stream().anyMatch(part -> PartReference.of(part).findPart(table) == null)
+          || isBusy(lease.getState(), tableId, sources)) {
+        return;
+      }
+      try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {
+        List<Part> merged = plan.buildParts(job, lease.getState(), context);
+        job.commitWrite(
+            Commit.of(job.getWriteId(), table.schema(), plan.getRemovedParts(), merged)
+                .withRowRevisions(lease.getState()),
+            context);
+        logMerges(table, sources, merged, System.nanoTime() - startNanos);
+      }
+    }
+  }
+
+  private static String findName(Table table, int projectionId) {
+    return table.createBuildSchema(_ -> true).projections().stream()
+        .filter(projection -> projection.id() == projectionId)
+        .map(Projection::name)
+        .findFirst()
+        .orElse("base");
+  }
+
+  /**
+   * The parts of a single load are as they were loaded, so the log gives the write amplification.
+   */
+  private static void logMerges(Table table, List<Part> sources, List<Part> merged, long nanos) {
+    for (Part part : merged) {
+      List<Part> inputs =
+          sources.stream()
+              .filter(source ->
+                  source.projectionId() == part.projectionId() && source.day() == part.day())
+              .toList();
+      List<Part> loaded = inputs.stream().filter(input -> input.loadNumbers().size() == 1).toList();
+      LOGGER.info(
+          "Merged {} parts of table {}, projection {}, with {} new rows and {} new bytes, into {} rows and {} bytes in {} ms",
+          inputs.size(),
+          table.schema().name(),
+          findName(table, part.projectionId()),
+          loaded.stream().mapToLong(Part::rowCount).sum(),
+          CatalogState.countBytes(loaded),
+          part.rowCount(),
+          CatalogState.countBytes(List.of(part)),
+          TimeUnit.NANOSECONDS.toMillis(nanos));
+    }
+  }
+}

@@ -1,0 +1,361 @@
+package dev.skipline.ingest.rewrite;
+
+import static com.google.common.base.Preconditions.checkState;
+import static dev.skipline.storage.part.Part.collectLoadNumbers;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.Restoration;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.ingest.worker.Shuffle;
+import dev.skipline.ingest.worker.WriteJob;
+import dev.skipline.ingest.worker.WriteProtocol;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Parts of one table to remove, and parts to derive from live ones, in one commit. */
+public final class RewritePlan {
+  private record Target(int projectionId, int day) {}
+
+  /** The rows of {@code loadNumbers} in {@code sources}. */
+  private record Content(List<Part> sources, List<Long> loadNumbers) {}
+
+  private record Derivation(Target target, Content content) {}
+
+  /** The parts that one write has built, which it reuses when it has to plan again. */
+  public static final class BuiltParts {
+    private final Map<Derivation, List<Part>> partsByDerivation = new HashMap<>();
+  }
+
+  private final List<Part> removedParts = new ArrayList<>();
+  private final Map<Target, Content> newParts = new LinkedHashMap<>();
+  private Map<Integer, WriteProtocol.RollupError> rollupErrors = Map.of();
+  private long sourceBytes;
+  private int sourceSegmentCount;
+
+  /**
+   * Returns the plan that removes the rows of {@code loads} from the base layout and projections.
+   */
+  public static RewritePlan planRemoval(Table table, List<LoadRecord> loads) {
+    RewritePlan plan = new RewritePlan();
+    Set<Long> removedLoads = loads.stream().map(LoadRecord::loadNumber).collect(Collectors.toSet());
+    for (int day :
+        loads.stream().flatMap(load -> load.listDays(table).stream()).distinct().toList()) {
+      for (int projectionId : table.schema().collectProjectionIds()) {
+        plan.rewriteWithout(
+            table, selectParts(listParts(table, projectionId, day), removedLoads), removedLoads);
+      }
+    }
+    return plan;
+  }
+
+  /**
+   * Divides the parts of {@code day} that mix any of {@code loadNumbers} with another load. This
+   * plan replaces them with the other loads' rows, and {@code getLoadPlan} gives the plan for each
+   * load's.
+   */
+  public void isolateLoads(
+      Table table, int day, Set<Long> loadNumbers, Function<Long, RewritePlan> getLoadPlan) {
+    for (int projectionId : table.schema().collectProjectionIds()) {
+      List<Part> mixed =
+          selectParts(listParts(table, projectionId, day), loadNumbers).stream()
+              .filter(part -> part.loadNumbers().size() > 1)
+              .toList();
+      rewriteWithout(table, mixed, loadNumbers);
+      for (long load : Sets.intersection(collectLoadNumbers(mixed), loadNumbers)) {
+        getLoadPlan.apply(load).derivePart(projectionId, listSources(table, mixed), Set.of(load));
+      }
+    }
+  }
+
+  /** Replaces {@code parts}, of one projection and day, with their rows of other loads. */
+  private void rewriteWithout(Table table, List<Part> parts, Set<Long> loadNumbers) {
+    if (!parts.isEmpty()) {
+      removeParts(parts);
+      derivePart(
+          parts.getFirst().projectionId(),
+          listSources(table, parts),
+          Sets.difference(collectLoadNumbers(parts), loadNumbers));
+    }
+  }
+
+  /**
+   * Rollup states cannot be subtracted. One part of a projection holds all rows of a load and day,
+   * so it can be derived again from that day's base parts.
+   */
+  private static List<Part> listSources(Table table, List<Part> parts) {
+    Part first = parts.getFirst();
+    return first.projectionId() == Projection.BASE_ID
+        ? parts
+        : listParts(table, Projection.BASE_ID, first.day());
+  }
+
+  /**
+   * Returns the plan that copies the rows of the selected loads out of those base parts among
+   * {@code parts} that also hold other loads.
+   */
+  public static RewritePlan planExtraction(List<Part> parts, Predicate<Long> isSelected) {
+    RewritePlan plan = new RewritePlan();
+    parts.stream()
+        .filter(part ->
+            part.projectionId() == Projection.BASE_ID
+                && !part.loadNumbers().stream().allMatch(isSelected))
+        .collect(Collectors.groupingBy(Part::day))
+        .values()
+        .forEach(sources -> {
+          Set<Long> loadNumbers = collectLoadNumbers(sources);
+          loadNumbers.removeIf(isSelected.negate());
+          plan.derivePart(Projection.BASE_ID, sources, loadNumbers);
+        });
+    return plan;
+  }
+
+  /** Returns the plan that derives the index and rollup rows that the restored parts lack. */
+  public static RewritePlan planRestoredProjections(TableSchema schema, Restoration restoration) {
+    RewritePlan plan = new RewritePlan();
+    Map<Target, List<Part>> restored =
+        restoration.restoredParts().stream()
+            .collect(Collectors.groupingBy(part -> new Target(part.projectionId(), part.day())));
+    restoration
+        .groupSourcesByDay()
+        .forEach((day, sources) -> {
+          for (Projection projection : schema.projections()) {
+            Set<Long> missingLoads = collectLoadNumbers(sources);
+            missingLoads.retainAll(restoration.loadNumbers());
+            missingLoads.removeAll(
+                collectLoadNumbers(
+                    restored.getOrDefault(new Target(projection.id(), day), List.of())));
+            plan.derivePart(projection.id(), sources, missingLoads);
+          }
+        });
+    return plan;
+  }
+
+  /**
+   * Returns the plan that rewrites the parts of {@code day} without their lost files. Base parts
+   * keep the rows of their other segments, and projections are derived again from the remaining
+   * rows.
+   *
+   * @param listLoads gives the loads that have rows in a part
+   */
+  public static RewritePlan planDiscard(
+      Table table, int day, Set<FileId> lostFiles, Function<Part, Set<Long>> listLoads) {
+    Predicate<StoredFile> isLost = file -> lostFiles.contains(file.id());
+    Predicate<Part> hasLostFile = part -> CatalogState.listFiles(part).stream().anyMatch(isLost);
+    RewritePlan plan = new RewritePlan();
+    List<Part> remainingParts = new ArrayList<>();
+    List<Part> salvagedParts = new ArrayList<>();
+    Set<Long> incompleteLoads = new HashSet<>();
+    for (Part part : listParts(table, Projection.BASE_ID, day)) {
+      if (!hasLostFile.test(part)) {
+        remainingParts.add(part);
+        continue;
+      }
+      plan.removeParts(List.of(part));
+      // Without its deletion vector, no row of a part is known to exist.
+      List<StoredFile> segments =
+          part.deletions() != null && isLost.test(part.deletions().file())
+              ? List.of()
+              : part.segments().stream().filter(isLost.negate()).toList();
+      if (segments.size() < part.segments().size()) {
+        incompleteLoads.addAll(part.loadNumbers());
+      }
+      salvagedParts.add(
+          part.withSegments(
+              segments,
+              listLoads.apply(part.withSegments(segments, part.loadNumbers())).stream()
+                  .sorted()
+                  .toList()));
+    }
+    plan.derivePart(Projection.BASE_ID, salvagedParts, collectLoadNumbers(salvagedParts));
+    remainingParts.addAll(salvagedParts);
+    plan.deriveProjections(
+        table,
+        day,
+        remainingParts,
+        hasLostFile.or(part -> !Collections.disjoint(part.loadNumbers(), incompleteLoads)));
+    return plan;
+  }
+
+  /**
+   * Replaces the affected parts of a day's declared projections, from its new {@code baseParts}.
+   */
+  void deriveProjections(Table table, int day, List<Part> baseParts, Predicate<Part> isAffected) {
+    for (int projectionId : table.schema().collectProjectionIds()) {
+      if (projectionId != Projection.BASE_ID) {
+        List<Part> affected =
+            listParts(table, projectionId, day).stream().filter(isAffected).toList();
+        removeParts(affected);
+        Set<Long> loadNumbers = collectLoadNumbers(affected);
+        loadNumbers.retainAll(collectLoadNumbers(baseParts));
+        derivePart(projectionId, baseParts, loadNumbers);
+      }
+    }
+  }
+
+  /** Returns the next step of building a projection; it is the last unless it {@link #isFull}. */
+  static RewritePlan planBackfill(Table table, int projectionId, int nodeCount) {
+    RewritePlan plan = new RewritePlan();
+    boolean isRollup =
+        table.schema().projections().stream()
+            .anyMatch(projection ->
+                projection.id() == projectionId && projection instanceof Projection.Rollup);
+    table
+        .getParts(Projection.BASE_ID)
+        .getPartsByDay()
+        .forEach((day, baseParts) -> {
+          if (!plan.isFull(nodeCount) && !(isRollup && Part.isStrayDay(day))) {
+            plan.derivePart(
+                projectionId,
+                baseParts,
+                Part.collectMissingLoads(baseParts, listParts(table, projectionId, day)));
+          }
+        });
+    return plan;
+  }
+
+  public void removeParts(List<Part> parts) {
+    removedParts.addAll(parts);
+  }
+
+  /** Replaces {@code parts}, which have the same projection and day, with one. */
+  void mergeParts(List<Part> parts) {
+    removeParts(parts);
+    derivePart(parts.getFirst().projectionId(), parts, collectLoadNumbers(parts));
+  }
+
+  /** Adds a part with the rows of {@code loadNumbers} in {@code parts}, which have the same day. */
+  public void derivePart(int projectionId, List<Part> parts, Set<Long> loadNumbers) {
+    List<Part> sources = selectParts(parts, loadNumbers);
+    if (sources.isEmpty()) {
+      return;
+    }
+    Target target = new Target(projectionId, sources.getFirst().day());
+    checkState(
+        newParts.put(target, new Content(sources, loadNumbers.stream().sorted().toList())) == null,
+        "%s is repeated",
+        target);
+    for (Part source : sources) {
+      sourceBytes += source.getSegmentBytes();
+      sourceSegmentCount += source.segments().size();
+    }
+  }
+
+  public boolean isEmpty() {
+    return removedParts.isEmpty() && newParts.isEmpty();
+  }
+
+  public List<Part> getRemovedParts() {
+    return removedParts;
+  }
+
+  /** Returns the day of the first new part, or null if there is none. */
+  @Nullable Integer findFirstDay() {
+    return newParts.keySet().stream().map(Target::day).findFirst().orElse(null);
+  }
+
+  /**
+   * Whether more work belongs in another commit, which bounds temporary disk space and lost work.
+   */
+  public boolean isFull(int nodeCount) {
+    return sourceBytes >= nodeCount * (128L << 20) || sourceSegmentCount >= nodeCount * 64;
+  }
+
+  /** Builds the new parts. The caller must hold a lease on {@code state}. */
+  public List<Part> buildParts(WriteJob job, CatalogState state, QueryContext context) {
+    return buildParts(job, state, new BuiltParts(), context);
+  }
+
+  /** Returns the new parts, and builds only those that {@code built} lacks. */
+  public List<Part> buildParts(
+      WriteJob job, CatalogState state, BuiltParts built, QueryContext context) {
+    List<Part> parts = new ArrayList<>();
+    Set<Integer> projectionIds =
+        newParts.keySet().stream().map(Target::projectionId).collect(Collectors.toSet());
+    TableSchema schema =
+        state.getTable(job.getSchema().id()).createBuildSchema(projectionIds::contains);
+    Shuffle shuffle = new Shuffle(job, schema);
+    newParts.forEach((target, content) -> {
+      List<Part> reused = built.partsByDerivation.get(new Derivation(target, content));
+      if (reused != null) {
+        parts.addAll(reused);
+      } else if (findAggregatedRollup(schema, target, content)
+          instanceof Projection.Rollup rollup) {
+        var groups = new ScanOutput.Groups(rollup.keys(), rollup.aggregates());
+        shuffle.addAggregation(
+            content.sources,
+            content.loadNumbers,
+            List.of(new WriteProtocol.Derivation(rollup.id(), groups, List.of())),
+            state,
+            context);
+      } else {
+        content.sources.forEach(source ->
+            shuffle.addPart(source, content.loadNumbers, target.projectionId, state, context));
+      }
+    });
+    for (Part part :
+        shuffle.buildParts(
+            (projectionId, day) ->
+                requireNonNull(newParts.get(new Target(projectionId, day))).loadNumbers,
+            false,
+            context)) {
+      Target target = new Target(part.projectionId(), part.day());
+      built
+          .partsByDerivation
+          .computeIfAbsent(
+              new Derivation(target, requireNonNull(newParts.get(target))), _ -> new ArrayList<>())
+          .add(part);
+      parts.add(part);
+    }
+    rollupErrors = shuffle.collectRollupErrors();
+    return parts;
+  }
+
+  /** Returns the target if it is a rollup of base rows, which the kernels of queries compute. */
+  private static Projection.@Nullable Rollup findAggregatedRollup(
+      TableSchema schema, Target target, Content content) {
+    Part source = content.sources.getFirst();
+    return source.projectionId() != Projection.BASE_ID || source.isStray()
+        ? null
+        : schema.projections().stream()
+            .filter(projection ->
+                projection.id() == target.projectionId && projection instanceof Projection.Rollup)
+            .map(Projection.Rollup.class::cast)
+            .findFirst()
+            .orElse(null);
+  }
+
+  /** Returns, by projection ID, the errors of the rollups for which the last build made no part. */
+  public Map<Integer, WriteProtocol.RollupError> getRollupErrors() {
+    return rollupErrors;
+  }
+
+  private static List<Part> listParts(Table table, int projectionId, int day) {
+    return table.getParts(projectionId).getDayParts(day);
+  }
+
+  private static List<Part> selectParts(List<Part> parts, Set<Long> loadNumbers) {
+    return parts.stream()
+        .filter(part -> part.loadNumbers().stream().anyMatch(loadNumbers::contains))
+        .toList();
+  }
+}

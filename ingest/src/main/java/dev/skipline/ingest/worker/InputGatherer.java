@@ -1,0 +1,77 @@
+package dev.skipline.ingest.worker;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.ingest.worker.WriteProtocol.GatherRequest;
+import dev.skipline.ingest.worker.WriteProtocol.GatherResult;
+import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves GATHER. A member counts only while its call is pending. Thread-safe. */
+final class InputGatherer {
+  private record Member(GatherRequest request, CompletableFuture<GatherResult> result) {
+    String describeOptions() {
+      return "%d shards, replacing %s".formatted(request.count(), request.replacedLoadIds());
+    }
+  }
+
+  private final Map<List<String>, NavigableMap<Integer, Member>> groups = new HashMap<>();
+
+  CompletableFuture<GatherResult> addMember(GatherRequest request) {
+    Member member = new Member(request, new CompletableFuture<>());
+    Member replaced;
+    Optional<Member> conflicting;
+    List<Member> members = List.of();
+    synchronized (this) {
+      NavigableMap<Integer, Member> group =
+          groups.computeIfAbsent(request.key(), _ -> new TreeMap<>());
+      conflicting =
+          group.values().stream()
+              .filter(other -> !other.describeOptions().equals(member.describeOptions()))
+              .findFirst();
+      replaced = group.put(request.index(), member);
+      if (group.size() == request.count() || conflicting.isPresent()) {
+        groups.remove(request.key());
+        members = List.copyOf(group.values());
+      }
+    }
+    var _ = member.result.whenComplete((_, _) -> removeMember(request, member));
+    if (replaced != null) {
+      replaced.result.completeExceptionally(
+          SqlException.of(
+              SqlState.QUERY_CANCELED,
+              "another connection has sent shard or stream %d/%d of this load",
+              request.index(),
+              request.count()));
+    }
+    if (conflicting.isPresent()) {
+      SqlException error =
+          SqlException.of(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "the commands of this load disagree: one has %s and another %s",
+              conflicting.get().describeOptions(),
+              member.describeOptions());
+      members.forEach(each -> each.result.completeExceptionally(error));
+      return member.result;
+    }
+    List<SortedInput> inputs = members.stream().map(each -> each.request.input()).toList();
+    List<SortedInput> headers = inputs.stream().map(SortedInput::withoutRuns).toList();
+    for (int index = 0; index < members.size(); index++) {
+      members.get(index).result.complete(new GatherResult(index == 0 ? inputs : headers));
+    }
+    return member.result;
+  }
+
+  private synchronized void removeMember(GatherRequest request, Member member) {
+    NavigableMap<Integer, Member> group = groups.get(request.key());
+    if (group != null && group.remove(request.index(), member) && group.isEmpty()) {
+      groups.remove(request.key());
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.skipline.ingest.worker;
+
+import dev.skipline.catalog.Catalog;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Discards the rollup rows that other functions or time zone rules than this release's computed.
+ */
+public final class OutdatedRollups {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OutdatedRollups.class);
+
+  private OutdatedRollups() {}
+
+  /**
+   * Replaces each outdated rollup of {@code table} with an empty one, which the catalog leader then
+   * builds. Several nodes may call it at once.
+   */
+  public static void replaceRollups(Catalog catalog, TableSchema table) {
+
+    for (Projection projection : table.projections()) {
+      if (projection instanceof Projection.Rollup rollup && rollup.isOutdated()) {
+        replaceRollup(catalog, table.id(), rollup);
+      }
+    }
+  }
+
+  private static void replaceRollup(Catalog catalog, long tableId, Projection.Rollup rollup) {
+    Projection.Rollup replacement =
+        Projection.Rollup.create(
+            rollup.name(),
+            rollup.keys(),
+            rollup.aggregates(),
+            rollup.definition(),
+            rollup.timeZone());
+    try {
+      catalog.changeSchema(
+          new SchemaChange.ChangeAll(
+              List.of(
+                  new SchemaChange.DropProjection(tableId, rollup.id()),
+                  new SchemaChange.CreateProjection(tableId, replacement))));
+      LOGGER.info(
+          "Rebuilding {}, because its functions or time zone rules have changed", rollup.name());
+    } catch (SqlException failure) {
+      // Another node has already replaced or dropped it.
+      if (failure.getState() != SqlState.UNDEFINED_OBJECT) {
+        throw failure;
+      }
+    }
+  }
+}

@@ -1,0 +1,340 @@
+package dev.skipline.ingest.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.formats.CodeSelection;
+import dev.skipline.formats.ColumnLimit;
+import dev.skipline.formats.ColumnSource;
+import dev.skipline.formats.DecodeFindings;
+import dev.skipline.formats.InputSplit;
+import dev.skipline.formats.PackedBits;
+import dev.skipline.formats.ParquetSplit;
+import dev.skipline.formats.RangedRows;
+import dev.skipline.formats.RecordSplit;
+import dev.skipline.ingest.worker.WriteProtocol.DayRange;
+import dev.skipline.ingest.worker.WriteProtocol.InputRows;
+import dev.skipline.ingest.worker.WriteProtocol.RunSummary;
+import dev.skipline.ingest.worker.WriteProtocol.SegmentRows;
+import dev.skipline.ingest.worker.WriteProtocol.SortRequest;
+import dev.skipline.ingest.worker.WriteProtocol.SortResult;
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.storage.part.KeyHash;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.segment.ReadPlan;
+import dev.skipline.storage.segment.Segment;
+import dev.skipline.worker.store.FileStore;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Runs one SORT request: decodes a split and writes a sorted {@link Run} per projection. */
+final class SplitSorter {
+  /** The arrays of one column in flight, the sort, and a few retained key columns. */
+  private static final int BYTES_PER_ROW = 160;
+
+  /** An index's rows are read in random order, which is fast while a column fits the CPU cache. */
+  private static final int INDEX_RANGE_ROW_COUNT = 1 << 18;
+
+  private final NodeAddress address;
+  private final WorkerSession session;
+  private final FileStore store;
+  private final SortRequest request;
+  private final TableSchema schema;
+
+  private final ColumnPacker packer = new ColumnPacker();
+  private final BitOutput output = new BitOutput();
+  private final List<RunSummary> runs = new ArrayList<>();
+  private final int maxRangeRowCount;
+  private int nextRunIndex;
+  private long rowCount;
+  private DecodeFindings findings = DecodeFindings.NONE;
+
+  SplitSorter(NodeAddress address, WorkerSession session, FileStore store, SortRequest request) {
+    this.address = address;
+    this.session = session;
+    this.store = store;
+    this.request = request;
+    schema = request.schema();
+    maxRangeRowCount =
+        request.projectionIds().stream().allMatch(id -> ProjectionLayout.of(schema, id).isIndex())
+            ? INDEX_RANGE_ROW_COUNT
+            : RangedRows.MAX_RANGE_ROW_COUNT;
+  }
+
+  static long estimateMemoryBytes(SortRequest request) {
+    return switch (request.source()) {
+      case InputRows rows -> rows.split().estimateMemoryBytes(BYTES_PER_ROW);
+      case WriteProtocol.AggregatedRows _ -> RollupScan.MEMORY_BYTES;
+      case SegmentRows rows ->
+          3 * ColumnLimit.computeReservedBytes(rows.file().byteCount())
+              + Math.min(rows.estimatedRowCount(), RangedRows.MAX_RANGE_ROW_COUNT) * BYTES_PER_ROW;
+    };
+  }
+
+  SortResult sortSplit() throws IOException {
+    switch (request.source()) {
+      case InputRows rows ->
+          sortInput(rows.split(), session.removeUploads(request.splitId(), rows.byteCount()));
+      case WriteProtocol.AggregatedRows rows -> sortGroups(rows);
+      case SegmentRows rows -> {
+        try (Segment segment = store.openSegment(rows.file().id())) {
+          var _ =
+              ReadPlan.readAllRows(
+                  segment,
+                  () -> {
+                    sortRanges(
+                        Part.isStrayDay(rows.days().day())
+                            ? StoredSource.openStrayRows(
+                                segment,
+                                rows,
+                                schema.getColumn(requireNonNull(schema.timeColumnId())))
+                            : StoredSource.openRows(segment, rows),
+                        source -> sortSegment(rows, new CachingSource(source)));
+                    return Empty.INSTANCE;
+                  });
+        }
+      }
+    }
+    return new SortResult(rowCount, runs, findings);
+  }
+
+  private void sortGroups(WriteProtocol.AggregatedRows rows) throws IOException {
+    List<DayRange> days =
+        List.of(
+            rows.segments().stream().map(SegmentRows::days).reduce(DayRange::merge).orElseThrow());
+    new RollupScan(
+            rows,
+            session,
+            store,
+            (projectionId, groups) ->
+                writeRun(ProjectionLayout.of(schema, projectionId), groups, days))
+        .writeRuns()
+        .forEach(this::addError);
+  }
+
+  private void addError(int projectionId, WriteProtocol.RollupError error) {
+    runs.add(new RunSummary(projectionId, 0, List.of(), List.of(), List.of(), error));
+  }
+
+  private void sortInput(InputSplit split, Collection<CheckedRange> uploads) throws IOException {
+    Path path = session.resolvePath("split", request.splitId());
+    try (Arena arena = Arena.ofConfined();
+        FileChannel channel = FileChannel.open(path, StandardOpenOption.DELETE_ON_CLOSE)) {
+      MemorySegment data = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+      switch (split) {
+        case ParquetSplit parquet ->
+            sortRanges(parquet.openRows(data, this::addFindings), this::sortNewRows);
+        case RecordSplit records -> {
+          RecordSource rows = new RecordSource(records, data, session::checkOpen);
+          addFindings(rows.getFindings());
+          sortNewRows(split.input().addPartitionColumns(rows));
+        }
+      }
+      CheckedRange.verifyRanges(data, uploads);
+    }
+  }
+
+  /** The load numbers stay NULL, since another connection's write may commit the rows. */
+  private void sortNewRows(ColumnSource rows) {
+    for (int columnId : schema.notNullColumnIds()) {
+      Column column = schema.getColumn(columnId);
+      schema.checkNotNull(column, rows.copyColumn(column));
+    }
+    CachingSource source = new CachingSource(rows);
+    for (Column column : schema.columns()) {
+      if (column.fractionDigits() != null) {
+        source.putColumn(column, roundTimes(column, column.fractionDigits(), source));
+      }
+    }
+    sortTableRows(source);
+  }
+
+  private static Vector roundTimes(Column column, long digitCount, ColumnSource source) {
+    var rounding =
+        new Expression.Call(
+            "round_timestamp",
+            List.of(column.toReference(), new Expression.Constant(digitCount, DataType.INTEGER)),
+            column.type());
+    Vector times = source.copyColumn(column);
+    return ExpressionEvaluator.evaluate(rounding, _ -> times, source.getRowCount());
+  }
+
+  /** The runs of a range that turns out too large stay unused until the session ends. */
+  private void sortRanges(RangedRows rows, Consumer<ColumnSource> sorter) {
+    rows.forEachRange(
+        maxRangeRowCount,
+        source -> {
+          int runCount = runs.size();
+          try {
+            sorter.accept(source);
+          } catch (ColumnLimit.ExceededException exceeded) {
+            runs.subList(runCount, runs.size()).clear();
+            throw exceeded;
+          }
+        });
+  }
+
+  private void addFindings(DecodeFindings added) {
+    findings = findings.merge(added);
+  }
+
+  private void sortSegment(SegmentRows rows, CachingSource source) {
+    WriteProtocol.Conversion conversion = request.conversion();
+    if (conversion != null) {
+      Map<Integer, Vector> inputs = new HashMap<>();
+      Expressions.collectColumns(conversion.value())
+          .forEach(input ->
+              inputs.put(
+                  input.column(), source.copyColumn(new Column(input.column(), "", input.type()))));
+      source.putColumn(
+          conversion.column(),
+          ExpressionEvaluator.evaluate(
+              conversion.value(), id -> requireNonNull(inputs.get(id)), source.getRowCount()));
+    }
+    ProjectionLayout layout = ProjectionLayout.of(schema, rows.projectionId());
+    if (layout.rollup() == null) {
+      sortTableRows(source);
+    } else {
+      source.putColumn(
+          TimeSlots.COLUMN, TimeSlots.fillDay(rows.days().day(), source.getRowCount()));
+      writeRun(layout, source, List.of(rows.days()));
+    }
+  }
+
+  /** Writes the runs of rows whose columns are those of the table. */
+  private void sortTableRows(CachingSource source) {
+    int count = source.getRowCount();
+    if (count == 0) {
+      return;
+    }
+
+    Column timeColumn =
+        schema.timeColumnId() == null ? null : schema.getColumn(schema.timeColumnId());
+    LongVector times =
+        timeColumn == null
+            ? LongVector.of(new long[count])
+            : (LongVector) source.copyColumn(timeColumn);
+    int sourceDay = request.source() instanceof SegmentRows rows ? rows.days().day() : Part.NO_DAY;
+    LongVector hours =
+        timeColumn == null || Part.isStrayDay(sourceDay)
+            ? TimeSlots.fillDay(sourceDay, count)
+            : TimeSlots.computeSlots(times, timeColumn.type());
+    LongVector daySlots = TimeSlots.truncateToDays(hours);
+    List<DayRange> days = findDayRanges(daySlots, times);
+    // The base layout comes last, when the columns that the others need are already cached.
+    for (int projectionId :
+        request.projectionIds().stream().sorted(Comparator.reverseOrder()).toList()) {
+      ProjectionLayout layout = ProjectionLayout.of(schema, projectionId);
+      source.putColumn(TimeSlots.COLUMN, projectionId == Projection.BASE_ID ? hours : daySlots);
+      if (layout.isIndex()) {
+        source.putColumn(
+            ProjectionLayout.HASH_COLUMN,
+            KeyHash.hashRows(source.copyColumn(layout.keys().getFirst())));
+      }
+      try {
+        writeRun(
+            layout,
+            layout.rollup() == null
+                ? source
+                : RollupAggregation.aggregateRows(layout, schema, source),
+            days);
+      } catch (RollupAggregation.EvaluationException failure) {
+        addError(projectionId, failure.getError());
+      }
+    }
+    rowCount += count;
+  }
+
+  private static List<DayRange> findDayRanges(LongVector daySlots, LongVector times) {
+    Map<Integer, long[]> boundsByDay = new HashMap<>();
+    long[] bounds = {};
+    for (int row = 0; row < daySlots.size(); row++) {
+      long slot = daySlots.values()[row];
+      if (row == 0 || slot != daySlots.values()[row - 1]) {
+        bounds =
+            boundsByDay.computeIfAbsent(
+                TimeSlots.toDay(slot), _ -> new long[] {Long.MAX_VALUE, Long.MIN_VALUE, 0});
+      }
+      bounds[0] = Math.min(bounds[0], times.values()[row]);
+      bounds[1] = Math.max(bounds[1], times.values()[row]);
+      bounds[2]++;
+    }
+    RunSet.checkDayCount(boundsByDay.size());
+    return boundsByDay.entrySet().stream()
+        .map(day ->
+            new DayRange(day.getKey(), day.getValue()[0], day.getValue()[1], day.getValue()[2]))
+        .toList();
+  }
+
+  private void writeRun(ProjectionLayout layout, ColumnSource source, List<DayRange> days) {
+    int[] order = layout.sortRunRows(source);
+    CodeSelection selection = new CodeSelection(order);
+    long runId = ((long) request.splitId() << Integer.SIZE) | nextRunIndex++;
+    List<Column> columns = layout.listRunColumns();
+    List<CheckedRange> ranges = new ArrayList<>();
+    RunFile runFile = session.acquireRunFile();
+    try (FileChannel channel = runFile.openAtEnd()) {
+      OutputStream file = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
+      long offset = 0;
+      for (Column column : columns) {
+        session.checkOpen();
+        output.clear();
+        packer.packColumn(source, column, selection, output);
+        RunColumn.appendCheckpoints(output, order.length);
+        int length = output.alignToByte();
+        file.write(output.getBytes(), 0, length);
+        ranges.add(CheckedRange.of(offset, ByteBuffer.wrap(output.getBytes(), 0, length)));
+        offset += length;
+      }
+      file.write(new byte[PackedBits.PADDING_BYTES]);
+      file.flush();
+      MemorySegment data = session.finishRun(runFile, channel);
+      Run run =
+          new Run(
+              runId,
+              layout,
+              order.length,
+              data,
+              ranges.stream().mapToLong(CheckedRange::offset).toArray());
+      session.addRun(runId, run, () -> CheckedRange.verifyRanges(data, ranges));
+      runs.add(
+          new RunSummary(
+              layout.id(),
+              order.length,
+              List.of(run.createLocation(request.writeId(), address)),
+              days,
+              run.takeSamples(),
+              null));
+    } catch (ColumnLimit.ExceededException exceeded) {
+      session.abandonRun(runFile);
+      throw exceeded;
+    } catch (IOException failure) {
+      throw SqlException.from(failure);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.skipline.ingest.worker;
+
+import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcMethod;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds the nodes that a load should not wait for, by pinging all while one of its calls is slow.
+ * It counts rounds, not time, so that a pause of this process blames no node. Thread-safe.
+ */
+final class StallDetector {
+  static final Duration ROUND_INTERVAL = Duration.ofMillis(250);
+
+  private static final int STALLED_ROUND_COUNT = 5;
+  private static final Duration PING_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final class Probe {
+    CompletableFuture<Empty> ping = CompletableFuture.completedFuture(Empty.INSTANCE);
+    int failedRoundCount;
+    boolean hasAnswered;
+  }
+
+  private final RpcClient client;
+  private final Map<Integer, Probe> probes = new HashMap<>();
+  private long roundNanos = System.nanoTime() - ROUND_INTERVAL.toNanos();
+
+  StallDetector(RpcClient client) {
+    this.client = client;
+  }
+
+  /**
+   * Runs a round if one is due. Returns the stalled among {@code nodes}, unless fewer than {@code
+   * requiredCount} others answer, in which case waiting is the load's only chance.
+   */
+  synchronized List<StorageNodeInfo> findStalledNodes(
+      List<StorageNodeInfo> nodes, int requiredCount) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - roundNanos < ROUND_INTERVAL.toNanos() * 9 / 10) {
+      return List.of();
+    }
+    roundNanos = nowNanos;
+    for (StorageNodeInfo node : nodes) {
+      boolean isNew = !probes.containsKey(node.id());
+      Probe probe = getProbe(node);
+      probe.hasAnswered = !isNew && probe.ping.isDone() && !probe.ping.isCompletedExceptionally();
+      probe.failedRoundCount = isNew || probe.hasAnswered ? 0 : probe.failedRoundCount + 1;
+      if (probe.ping.isDone()) {
+        probe.ping = client.call(node.address(), RpcMethod.PING, Empty.INSTANCE, PING_TIMEOUT);
+      }
+    }
+    return nodes.stream().filter(node -> getProbe(node).hasAnswered).count() < requiredCount
+        ? List.of()
+        : nodes.stream()
+            .filter(node -> getProbe(node).failedRoundCount >= STALLED_ROUND_COUNT)
+            .toList();
+  }
+
+  private Probe getProbe(StorageNodeInfo node) {
+    return probes.computeIfAbsent(node.id(), _ -> new Probe());
+  }
+}

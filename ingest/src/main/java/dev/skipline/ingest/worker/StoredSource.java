@@ -1,0 +1,176 @@
+package dev.skipline.ingest.worker;
+
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.Representation;
+import dev.skipline.core.vector.DoubleVector;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ObjectVector;
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.formats.CodedColumn;
+import dev.skipline.formats.ColumnLimit;
+import dev.skipline.formats.ColumnSource;
+import dev.skipline.formats.RangedRows;
+import dev.skipline.formats.VectorBuffer;
+import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.segment.Segment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Some rows of a stored segment. */
+final class StoredSource implements ColumnSource {
+  private final Segment segment;
+  private final int[][] rowsByChunk;
+  private final int rowCount;
+
+  private final Supplier<ColumnLimit> limits;
+
+  private StoredSource(
+      Segment segment, int[][] rowsByChunk, int rowCount, Supplier<ColumnLimit> limits) {
+    this.segment = segment;
+    this.rowsByChunk = rowsByChunk;
+    this.rowCount = rowCount;
+    this.limits = limits;
+  }
+
+  /** Returns the rows of {@code segment} that {@code rows} selects. */
+  static RangedRows openRows(Segment segment, WriteProtocol.SegmentRows rows) {
+    return createRows(segment, rows.file().byteCount(), selectRows(segment, rows));
+  }
+
+  /** Returns the rows of a stray part's segment that {@code rows} selects by load and by time. */
+  static RangedRows openStrayRows(Segment segment, WriteProtocol.SegmentRows rows, Column time) {
+    int[][] rowsByChunk = selectRows(segment, rows);
+    for (int chunk = 0; chunk < rowsByChunk.length; chunk++) {
+      long[] times = readLongs(segment, chunk, time);
+      rowsByChunk[chunk] =
+          Arrays.stream(rowsByChunk[chunk])
+              .filter(
+                  row -> times[row] >= rows.days().minTime() && times[row] <= rows.days().maxTime())
+              .toArray();
+    }
+    return createRows(segment, rows.file().byteCount(), rowsByChunk);
+  }
+
+  private static RangedRows createRows(Segment segment, long fileBytes, int[][] rowsByChunk) {
+    long totalCount = Stream.of(rowsByChunk).mapToLong(rows -> rows.length).sum();
+    return new RangedRows() {
+      @Override
+      public long getRowCount() {
+        return totalCount;
+      }
+
+      @Override
+      public ColumnSource openRange(long firstRow, int rowCount) {
+        int[][] selected = new int[rowsByChunk.length][];
+        long start = firstRow;
+        for (int chunk = 0; chunk < selected.length; start -= rowsByChunk[chunk++].length) {
+          int[] rows = rowsByChunk[chunk];
+          selected[chunk] =
+              Arrays.copyOfRange(
+                  rows,
+                  Math.clamp(start, 0, rows.length),
+                  Math.clamp(start + rowCount, 0, rows.length));
+        }
+        return new StoredSource(
+            segment, selected, rowCount, () -> new ColumnLimit(fileBytes, totalCount));
+      }
+    };
+  }
+
+  private static int[][] selectRows(Segment segment, WriteProtocol.SegmentRows selection) {
+    List<Long> loadNumbers = selection.loadNumbers();
+    Set<Long> keptLoads = loadNumbers == null ? null : Set.copyOf(loadNumbers);
+    int[][] rowsByChunk = new int[segment.getChunkCount()][];
+    for (int chunk = 0; chunk < rowsByChunk.length; chunk++) {
+      IntStream rows =
+          IntStream.of(
+              selection.deletedRows().listRemainingRows(chunk, segment.getRowCount(chunk)));
+      if (keptLoads != null) {
+        long[] loads = readLoadNumbers(segment, chunk);
+        rows = rows.filter(row -> keptLoads.contains(loads[row]));
+      }
+      rowsByChunk[chunk] = rows.toArray();
+    }
+    return rowsByChunk;
+  }
+
+  static long[] readLoadNumbers(Segment segment, int chunk) {
+    return readLongs(segment, chunk, Column.LOAD_NUMBER);
+  }
+
+  private static long[] readLongs(Segment segment, int chunk, Column column) {
+    ColumnChunk values = segment.openColumn(chunk, column.id(), column.type());
+    return ((LongVector) values.readVector(0, segment.getRowCount(chunk))).values();
+  }
+
+  @Override
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  @Override
+  public @Nullable CodedColumn readCodes(Column column, VectorBuffer buffer) {
+    return column.type().getRepresentation() == Representation.TEXT
+        ? StoredCodes.readCodes(segment, rowsByChunk, rowCount, column, buffer)
+        : null;
+  }
+
+  @Override
+  public Vector readColumn(Column column, VectorBuffer buffer) {
+    long[] words = buffer.getLongs(rowCount);
+    boolean[] nulls = buffer.getNulls(rowCount);
+    boolean hasNulls = false;
+    int firstRow = 0;
+    long textLength = 0;
+    ColumnLimit limit = limits.get();
+    for (int chunk = 0; chunk < rowsByChunk.length; chunk++) {
+      int count = rowsByChunk[chunk].length;
+      if (count == 0) {
+        continue;
+      }
+      ColumnChunk reader = segment.openColumn(chunk, column.id(), column.type());
+      Vector vector =
+          count == segment.getRowCount(chunk)
+              ? reader.readVector(0, count)
+              : reader.readVector(rowsByChunk[chunk], count);
+      boolean[] chunkNulls = vector.nulls();
+      if (chunkNulls != null) {
+        hasNulls = true;
+        System.arraycopy(chunkNulls, 0, nulls, firstRow, count);
+      } else {
+        Arrays.fill(nulls, firstRow, firstRow + count, false);
+      }
+      switch (vector) {
+        case LongVector longs -> System.arraycopy(longs.values(), 0, words, firstRow, count);
+        case DoubleVector doubles -> {
+          for (int row = 0; row < count; row++) {
+            words[firstRow + row] = Double.doubleToRawLongBits(doubles.values()[row]);
+          }
+        }
+        case TextVector text -> {
+          int length = text.bytes().length;
+          limit.checkBytes(textLength + length, firstRow);
+          for (int row = 0; row < count; row++) {
+            words[firstRow + row] =
+                ((textLength + text.starts()[row]) << Integer.SIZE)
+                    | (textLength + text.ends()[row]);
+          }
+          limit.addValues(words, firstRow, firstRow + count);
+          System.arraycopy(
+              text.bytes(), 0, buffer.getBytes(textLength + length), (int) textLength, length);
+          textLength += length;
+        }
+        case ObjectVector _ -> throw new IllegalArgumentException("object vectors are not stored");
+      }
+      firstRow += count;
+    }
+    return buffer.convertWords(
+        column.type().getRepresentation(), words, rowCount, hasNulls ? nulls : null);
+  }
+}

@@ -1,0 +1,170 @@
+package dev.skipline.ingest.worker;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The temporary files of one write on one storage node. None is fsynced. Thread-safe. */
+final class WorkerSession implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerSession.class);
+  private static final Duration EXPIRY = Duration.ofSeconds(60);
+
+  private final Path directory;
+  private final @Nullable CpuPacer pacer;
+  private final Arena arena = Arena.ofShared();
+  private final Map<Long, Run> runs = new ConcurrentHashMap<>();
+  private final Map<Integer, Queue<CheckedRange>> uploadsBySplit = new ConcurrentHashMap<>();
+  private final Map<Long, Runnable> runVerifiers = new ConcurrentHashMap<>();
+  private volatile long renewalNanos = System.nanoTime();
+  private volatile boolean isClosed;
+
+  // Guarded by this.
+  private final Queue<RunFile> idleRunFiles = new ArrayDeque<>();
+  private int runFileCount;
+
+  WorkerSession(Path temporaryDirectory, long writeId, @Nullable CpuPacer pacer) {
+    this.pacer = pacer;
+    try {
+      directory = Files.createTempDirectory(temporaryDirectory, "write-" + writeId + "-");
+    } catch (IOException failure) {
+      throw SqlException.from(failure);
+    }
+  }
+
+  /** Reports a session that has expired, or that a restart has lost. */
+  static SqlException createMissingError() {
+    return new SqlException(
+        SqlState.CLUSTER_UNAVAILABLE, "the node no longer has the write's temporary files");
+  }
+
+  /** Whether the write's tasks have a CPU budget instead of a low priority. */
+  boolean isPaced() {
+    return pacer != null;
+  }
+
+  void renew() {
+    renewalNanos = System.nanoTime();
+  }
+
+  boolean isExpired() {
+    return System.nanoTime() - renewalNanos > EXPIRY.toNanos();
+  }
+
+  /** Ends the calling task if the write has been aborted. A paced task may also pause here. */
+  void checkOpen() {
+    requireOpen();
+    if (pacer != null) {
+      pacer.pauseIfAhead(this::requireOpen);
+    }
+  }
+
+  private void requireOpen() {
+    if (isClosed) {
+      throw createMissingError();
+    }
+  }
+
+  /** Work on a session's files. */
+  interface Task<T> {
+    T run(WorkerSession session) throws IOException;
+  }
+
+  /** Runs {@code task}. If the session closes meanwhile, its unmapped runs are not a bug. */
+  <T> T runTask(Task<T> task) throws IOException {
+    try {
+      return task.run(this);
+    } catch (IllegalStateException | IOException failure) {
+      requireOpen();
+      throw failure;
+    }
+  }
+
+  Path resolvePath(String kind, long id) {
+    return directory.resolve(kind + "-" + id);
+  }
+
+  /** Returns a file to which only the caller appends until it calls {@link #finishRun}. */
+  synchronized RunFile acquireRunFile() {
+    RunFile file = idleRunFiles.poll();
+    return file != null ? file : new RunFile(resolvePath("runs", runFileCount++));
+  }
+
+  /** Returns the run that was written through {@code channel}, and releases {@code file}. */
+  synchronized MemorySegment finishRun(RunFile file, FileChannel channel) throws IOException {
+    requireOpen();
+    MemorySegment run = file.mapRun(channel, arena);
+    idleRunFiles.add(file);
+    return run;
+  }
+
+  /** Releases {@code file} without a new run. */
+  synchronized void abandonRun(RunFile file) {
+    idleRunFiles.add(file);
+  }
+
+  void addUpload(int splitId, CheckedRange range) {
+    uploadsBySplit.computeIfAbsent(splitId, _ -> new ConcurrentLinkedQueue<>()).add(range);
+  }
+
+  /** Returns the split's ranges, or throws if a restart during the upload has lost some. */
+  Collection<CheckedRange> removeUploads(int splitId, long byteCount) {
+    Queue<CheckedRange> ranges = uploadsBySplit.remove(splitId);
+    if (ranges == null || ranges.stream().mapToLong(CheckedRange::length).sum() != byteCount) {
+      throw createMissingError();
+    }
+    return ranges;
+  }
+
+  void addRun(long runId, Run run, Runnable verifier) {
+    runs.put(runId, run);
+    runVerifiers.put(runId, verifier);
+  }
+
+  /** Fetches read parts of columns, so the checksums are verified after the last of them. */
+  void verifyRun(long runId) {
+    Runnable verifier = runVerifiers.get(runId);
+    if (verifier == null) {
+      throw createMissingError();
+    }
+    verifier.run();
+  }
+
+  Run getRun(long runId) {
+    Run run = runs.get(runId);
+    if (run == null) {
+      throw createMissingError();
+    }
+    return run;
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    arena.close();
+    try {
+      // After the rename, a task that is still running cannot add a file.
+      Path renamed =
+          Files.move(directory, directory.resolveSibling(directory.getFileName() + "-closed"));
+      MoreFiles.deleteRecursively(renamed, RecursiveDeleteOption.ALLOW_INSECURE);
+    } catch (IOException failure) {
+      LOGGER.warn("Cannot delete {}: {}", directory, failure.toString());
+    }
+  }
+}

@@ -1,0 +1,516 @@
+package dev.skipline.ingest.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.skipline.catalog.Catalog;
+import dev.skipline.catalog.CatalogLease;
+import dev.skipline.catalog.OpenWrite;
+import dev.skipline.catalog.files.FileClient;
+import dev.skipline.catalog.files.LocalFile;
+import dev.skipline.catalog.placement.Bucket;
+import dev.skipline.catalog.placement.BucketCountPolicy;
+import dev.skipline.catalog.placement.BucketPlacement;
+import dev.skipline.catalog.placement.Placement;
+import dev.skipline.catalog.placement.PlacementInput;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.ingest.worker.WriteProtocol.Capacity;
+import dev.skipline.ingest.worker.WriteProtocol.NodeFailure;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcMethod;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.part.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A coordinator's state of one load or rewrite: its catalog write, its sessions on storage nodes,
+ * the tasks in flight there, and the nodes that have failed. Closing it aborts an uncommitted
+ * write. Thread-safe.
+ */
+public final class WriteJob implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WriteJob.class);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
+  private static final int MAX_REFRESH_COUNT = 4;
+  private static final Duration REFRESH_DELAY = Duration.ofMillis(500);
+  private static final long MIN_USABLE_DISK_BYTES = 1 << 20;
+
+  /** The nodes as the catalog last listed them, after {@code refreshCount} earlier listings. */
+  private record NodeView(
+      Placement placement,
+      BucketPlacement buckets,
+      List<StorageNodeInfo> writable,
+      int refreshCount) {
+    static NodeView of(PlacementInput input, int refreshCount) {
+      List<StorageNodeInfo> writable = new ArrayList<>(input.listWritableNodes());
+      Collections.shuffle(writable);
+      return new NodeView(
+          new Placement(input, ThreadLocalRandom.current().nextLong()),
+          new BucketPlacement(input),
+          writable,
+          refreshCount);
+    }
+  }
+
+  private final Catalog catalog;
+  private final RpcClient client;
+  private final boolean isBackground;
+  private final OpenWrite write;
+
+  /** A node that has not registered since this position still has what the write uploaded. */
+  private final long uploadPosition;
+
+  private final AtomicInteger nextSplitId = new AtomicInteger();
+  private final AtomicInteger nextFileIndex = new AtomicInteger();
+  private final Set<NodeAddress> contactedNodes = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Capacity> capacities = new ConcurrentHashMap<>();
+  private final Map<Integer, NodeFailure> failures = new ConcurrentHashMap<>();
+  private final Set<NodeAddress> stalledNodes = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable StallDetector stallDetector;
+  private final Thread renewer;
+  private final Object refreshLock = new Object();
+  private volatile NodeView nodes;
+  private volatile Supplier<WriteProtocol.@Nullable CpuShare> cpuShare = () -> null;
+
+  // Guarded by this.
+  private final Map<Integer, Integer> runningCounts = new HashMap<>();
+  private final Map<Integer, Integer> assignedCounts = new HashMap<>();
+  private boolean isClosed;
+
+  /**
+   * Begins a write.
+   *
+   * @param isBackground whether it leaves half of each node's threads to other writes
+   */
+  public WriteJob(Catalog catalog, RpcClient client, long tableId, boolean isBackground) {
+    this.catalog = catalog;
+    this.client = client;
+    this.isBackground = isBackground;
+    uploadPosition = catalog.getCachedState().position();
+    write = beginWrite(catalog, tableId);
+    nodes = NodeView.of(write.placement(), 0);
+    renewer = Thread.startVirtualThread(this::renewSessions);
+  }
+
+  /** No rollup may mix rows that were computed under different semantics. */
+  private static OpenWrite beginWrite(Catalog catalog, long tableId) {
+    Table table = catalog.getCachedState().findTable(tableId);
+    if (table != null) {
+      OutdatedRollups.replaceRollups(catalog, table.schema());
+    }
+    return catalog.beginWrite(tableId);
+  }
+
+  /**
+   * Runs the write's tasks at normal priority, but within {@code share} of each node's cores
+   * together with those of other such writes. Call it before the first task. Nodes learn of a new
+   * value with the next renewal.
+   */
+  public void setCpuShare(Supplier<WriteProtocol.@Nullable CpuShare> share) {
+    cpuShare = share;
+  }
+
+  /** Makes the write give up on a node within two seconds of silence, if it has others. */
+  public void detectStalls() {
+    stallDetector = new StallDetector(client);
+  }
+
+  /** Returns the ID that names the write's files, and that is a load's number. */
+  public long getWriteId() {
+    return write.writeId();
+  }
+
+  /** Returns the table's schema when the write began. */
+  public TableSchema getSchema() {
+    return write.schema();
+  }
+
+  /** Throws unless enough nodes are writable for one file. A write that adds none needs none. */
+  public void checkWritable() {
+    write.placement().checkWritable(Set.of());
+  }
+
+  /** Returns how many tasks a coordinator keeps running or waiting for a node. */
+  int getMaxTaskCount() {
+    return Math.clamp(32L * nodes.writable.size(), 1, 2048);
+  }
+
+  RpcClient getClient() {
+    return client;
+  }
+
+  List<StorageNodeInfo> getWritableNodes() {
+    return nodes.writable;
+  }
+
+  /** Returns the nodes through which the coordinator may reach another. */
+  public List<NodeAddress> listRelays() {
+    return nodes.writable.stream()
+        .filter(node -> !failures.containsKey(node.id()))
+        .map(StorageNodeInfo::address)
+        .toList();
+  }
+
+  int allocateSplitId() {
+    return nextSplitId.getAndIncrement();
+  }
+
+  int allocateFileIndexes(int count) {
+    return nextFileIndex.getAndAdd(count);
+  }
+
+  /** Returns the least memory that a node of this write has for its tasks. */
+  long getWorkerMemoryBytes() {
+    return capacities.values().stream().mapToLong(Capacity::memoryBytes).min().orElse(0);
+  }
+
+  /**
+   * Waits until one of {@code candidates} can take a task, and returns it with an open session, or
+   * null if all have failed. The caller must {@linkplain #releaseNode release} it.
+   */
+  @Nullable StorageNodeInfo acquireNode(List<StorageNodeInfo> candidates) {
+    for (StorageNodeInfo node = reserveNode(candidates);
+        node != null;
+        node = reserveNode(candidates)) {
+      if (capacities.containsKey(node.id())) {
+        return node;
+      }
+      try {
+        Capacity capacity =
+            awaitCall(
+                client.call(node.address(), WriteProtocol.RENEW, getSession(), RENEWAL_INTERVAL),
+                List.of(node.address()));
+        if (capacity.usableDiskBytes() < MIN_USABLE_DISK_BYTES) {
+          throw new SqlException(SqlState.DISK_FULL, "its disk is full");
+        }
+        recordCapacity(node, capacity);
+        return node;
+      } catch (SqlException failure) {
+        releaseNode(node);
+        Cancellation.checkCurrent();
+        excludeNode(new NodeFailure(node.id(), failure.getState(), failure.getMessage()));
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the result of {@code call}. Cancels it and throws CLUSTER_UNAVAILABLE as soon as one of
+   * its {@code dependencies} has stalled; that node is then excluded.
+   */
+  <R> R awaitCall(CompletableFuture<R> call, Collection<NodeAddress> dependencies) {
+    try {
+      while (true) {
+        try {
+          return call.get(StallDetector.ROUND_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException _) {
+          Cancellation.checkCurrent();
+          checkDependencies(dependencies);
+        }
+      }
+    } catch (ExecutionException failure) {
+      throw SqlException.from(requireNonNull(failure.getCause()));
+    } catch (InterruptedException interruption) {
+      Thread.currentThread().interrupt();
+      throw new SqlException(SqlState.QUERY_CANCELED, "the write was interrupted", interruption);
+    } finally {
+      call.cancel(false);
+    }
+  }
+
+  private void checkDependencies(Collection<NodeAddress> dependencies) {
+    StallDetector detector = stallDetector;
+    if (detector == null) {
+      return;
+    }
+    // A node that was excluded for another reason may still hold runs.
+    List<StorageNodeInfo> candidates =
+        nodes.writable.stream().filter(node -> !stalledNodes.contains(node.address())).toList();
+    for (StorageNodeInfo node :
+        detector.findStalledNodes(candidates, write.placement().replicaCount())) {
+      recordFailure(
+          new NodeFailure(node.id(), SqlState.CLUSTER_UNAVAILABLE, "it does not answer pings"));
+      stalledNodes.add(node.address());
+    }
+    for (NodeAddress node : stalledNodes) {
+      if (dependencies.contains(node)) {
+        throw new StalledNodeException(node);
+      }
+    }
+  }
+
+  Set<NodeAddress> listStalledNodes() {
+    return stalledNodes;
+  }
+
+  private synchronized void recordCapacity(StorageNodeInfo node, Capacity capacity) {
+    capacities.put(node.id(), capacity);
+    notifyAll();
+  }
+
+  private synchronized @Nullable StorageNodeInfo reserveNode(List<StorageNodeInfo> candidates) {
+    while (!isClosed) {
+      List<StorageNodeInfo> usable =
+          candidates.stream().filter(node -> !failures.containsKey(node.id())).toList();
+      if (usable.isEmpty()) {
+        return null;
+      }
+      StorageNodeInfo chosen =
+          usable.stream()
+              .filter(node -> runningCounts.getOrDefault(node.id(), 0) < getTaskLimit(node))
+              .min(
+                  Comparator.<StorageNodeInfo>comparingInt(
+                          node -> runningCounts.getOrDefault(node.id(), 0))
+                      .thenComparingInt(node -> assignedCounts.getOrDefault(node.id(), 0)))
+              .orElse(null);
+      if (chosen != null) {
+        runningCounts.merge(chosen.id(), 1, Integer::sum);
+        assignedCounts.merge(chosen.id(), 1, Integer::sum);
+        contactedNodes.add(chosen.address());
+        return chosen;
+      }
+      try {
+        wait();
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        break;
+      }
+    }
+    throw SqlException.of(SqlState.QUERY_CANCELED, "write %d was aborted", getWriteId());
+  }
+
+  /** One task more than threads overlaps transfers with computation. */
+  private int getTaskLimit(StorageNodeInfo node) {
+    Capacity capacity = capacities.get(node.id());
+    if (capacity == null) {
+      return 1;
+    }
+    WriteProtocol.CpuShare share = cpuShare.get();
+    if (share != null) {
+      return Math.ceilDiv(capacity.threadCount() * share.maxPercent(), 100) + 1;
+    }
+    return isBackground ? Math.ceilDiv(capacity.threadCount(), 2) + 1 : capacity.threadCount() + 1;
+  }
+
+  synchronized void releaseNode(StorageNodeInfo node) {
+    runningCounts.merge(node.id(), -1, Integer::sum);
+    notifyAll();
+  }
+
+  /**
+   * Gives the node no further task or file of this write, and likewise those that the catalog has
+   * since marked down: after the loss of a zone, each would cost a timeout of its own.
+   */
+  void excludeNode(NodeFailure failure) {
+    if (failures.containsKey(failure.nodeId())) {
+      return;
+    }
+    recordFailure(failure);
+    try (CatalogLease lease = catalog.readState()) {
+      for (StorageNodeInfo node : nodes.writable) {
+        StorageNodeInfo current = lease.getState().nodes().get(node.id());
+        if (current == null || !current.isLive()) {
+          recordFailure(new NodeFailure(node.id(), SqlState.CLUSTER_UNAVAILABLE, "it is down"));
+        }
+      }
+    } catch (SqlException readFailure) {
+      LOGGER.info("Write {} keeps its list of nodes: {}", getWriteId(), readFailure.getMessage());
+    }
+  }
+
+  private synchronized void recordFailure(NodeFailure failure) {
+    if (failures.putIfAbsent(failure.nodeId(), failure) == null && !isClosed) {
+      LOGGER.warn(
+          "Write {} continues without storage node {}: {}",
+          getWriteId(),
+          failure.nodeId(),
+          failure.message());
+    }
+    notifyAll();
+  }
+
+  /** Returns the table in the latest known state; null if it is dropped or not committed. */
+  @Nullable Table findCurrentTable() {
+    return catalog.getCachedState().findTable(getSchema().id());
+  }
+
+  /** Returns the bucket count of the new parts of an index; see {@link BucketCountPolicy}. */
+  int chooseBucketCount(int projectionId, long addedDayRows) {
+    Table table = findCurrentTable();
+    return BucketCountPolicy.chooseBucketCount(
+        table != null ? table : new Table(getSchema(), Map.of()),
+        projectionId,
+        addedDayRows,
+        write.placement().nodes().size());
+  }
+
+  /**
+   * Returns a replica set without failed nodes, or throws with the reason that there is none.
+   *
+   * @param bucket null unless the file is a segment of an index
+   */
+  List<StorageNodeInfo> chooseReplicas(long byteCount, @Nullable Bucket bucket) {
+    while (true) {
+      NodeView view = nodes;
+      try {
+        Set<Integer> failedIds = Set.copyOf(failures.keySet());
+        return bucket == null
+            ? view.placement.chooseReplicas(byteCount, failedIds)
+            : view.buckets.chooseReplicas(bucket, failedIds);
+      } catch (SqlException shortage) {
+        if (view.refreshCount == MAX_REFRESH_COUNT) {
+          throw createShortageError(shortage.getMessage());
+        }
+        refreshNodes(view);
+      }
+    }
+  }
+
+  /** Gives failed nodes another chance and adds returned ones, as a rolling restart requires. */
+  private void refreshNodes(NodeView stale) {
+    synchronized (refreshLock) {
+      if (nodes.refreshCount == stale.refreshCount) {
+        Uninterruptibles.sleepUninterruptibly(REFRESH_DELAY.multipliedBy(stale.refreshCount));
+        try (CatalogLease lease = catalog.readState()) {
+          capacities.keySet().removeAll(failures.keySet());
+          failures.clear();
+          stalledNodes.clear();
+          nodes = NodeView.of(PlacementInput.of(lease.getState()), stale.refreshCount + 1);
+        }
+      }
+    }
+  }
+
+  SqlException createShortageError(String reason) {
+    boolean isDiskFull =
+        !failures.isEmpty()
+            && failures.values().stream()
+                .allMatch(failure -> failure.state() == SqlState.DISK_FULL);
+    return new SqlException(
+        isDiskFull ? SqlState.DISK_FULL : SqlState.CLUSTER_UNAVAILABLE,
+        reason
+            + failures.values().stream()
+                .limit(3)
+                .map(failure -> "; node " + failure.nodeId() + ": " + failure.message())
+                .collect(Collectors.joining()));
+  }
+
+  /** Stores {@code content} durably on a full replica set. */
+  public StoredFile storeFile(byte[] content) {
+    FileClient files = new FileClient(client);
+    while (true) {
+      List<StorageNodeInfo> replicas = chooseReplicas(content.length, null);
+      LocalFile file = LocalFile.of(new FileId(getWriteId(), allocateFileIndexes(1)), content);
+      ReplicaWriter.Transfer transfer =
+          ReplicaWriter.retryOnRoutes(
+              client, listRelays(), (node, _) -> files.uploadFile(node, file, content));
+      List<NodeFailure> replicaFailures;
+      try {
+        replicaFailures =
+            awaitCall(
+                CompletableFuture.supplyAsync(
+                    () -> ReplicaWriter.storeFiles(List.of(file), replicas, transfer),
+                    Thread::startVirtualThread),
+                replicas.stream().map(StorageNodeInfo::address).toList());
+      } catch (StalledNodeException _) {
+        continue;
+      }
+      if (replicaFailures.isEmpty()) {
+        return new StoredFile(
+            file.id(),
+            file.byteCount(),
+            file.checksum(),
+            replicas.stream().map(StorageNodeInfo::id).toList());
+      }
+      replicaFailures.forEach(this::excludeNode);
+    }
+  }
+
+  /**
+   * Confirms the replicas of the new files, and then commits; see {@link Catalog#commitWrite}.
+   * Nodes that are restarting get a few seconds to return.
+   */
+  public long commitWrite(Commit commit, QueryContext context) {
+    return catalog.commitWrite(confirmReplicas(catalog, client, commit, uploadPosition, context));
+  }
+
+  /**
+   * Returns {@code commit} with replicas that have the files uploaded since {@code uploadPosition}.
+   */
+  public static Commit confirmReplicas(
+      Catalog catalog, RpcClient client, Commit commit, long uploadPosition, QueryContext context) {
+    for (int attempt = 1; ; attempt++) {
+      CatalogLease lease = catalog.readState();
+      try (lease) {
+        return new ReplicaConfirmer(new FileClient(client), lease.getState(), uploadPosition)
+            .confirmReplicas(commit, context);
+      } catch (SqlException failure) {
+        if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE || attempt > MAX_REFRESH_COUNT) {
+          throw failure;
+        }
+      }
+      context.awaitResult(
+          new CompletableFuture<Empty>()
+              .completeOnTimeout(
+                  Empty.INSTANCE, attempt * REFRESH_DELAY.toMillis(), TimeUnit.MILLISECONDS));
+    }
+  }
+
+  private WriteProtocol.Session getSession() {
+    return new WriteProtocol.Session(getWriteId(), cpuShare.get());
+  }
+
+  private void renewSessions() {
+    try {
+      while (true) {
+        Thread.sleep(RENEWAL_INTERVAL);
+        notifyNodes(WriteProtocol.RENEW);
+      }
+    } catch (InterruptedException _) {
+      notifyNodes(WriteProtocol.CLOSE);
+    }
+  }
+
+  /** A session that misses these messages expires. */
+  private void notifyNodes(RpcMethod<WriteProtocol.Session, ?> method) {
+    for (NodeAddress node : contactedNodes) {
+      var _ = client.call(node, method, getSession(), RENEWAL_INTERVAL);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    isClosed = true;
+    notifyAll();
+    renewer.interrupt();
+    catalog.abortWrite(getWriteId());
+  }
+}

@@ -1,0 +1,313 @@
+package dev.skipline.ingest.worker;
+
+import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.formats.DecodeFindings;
+import dev.skipline.formats.InputSplit;
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.RelayRouter;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcMethod;
+import dev.skipline.storage.part.DeletedRows;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.segment.SegmentSummary;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages with which a coordinator has storage nodes build segments.
+ *
+ * <pre>
+ * coordinator -> node  RENEW   opens the write's session on the node, or keeps it open
+ * coordinator -> node  UPLOAD  stores the bytes of an input split
+ * coordinator -> node  SORT    decodes a split into a sorted run per projection; returns key samples
+ * coordinator -> node  GATHER  passes the runs of a load's other connections to its first
+ * coordinator -> node  BUILD   merges one key range of all runs into segments, and replicates them
+ * node        -> node  FETCH   returns that key range of the callee's runs
+ * coordinator -> node  VERIFY  checks that the runs were not corrupted on disk
+ * coordinator -> node  CHECKSUM  sums the checksums of what FETCH would return
+ * coordinator -> coordinator  RELOCATE  sorts the splits of a lost node again on others
+ * coordinator -> node  CLOSE   deletes the session's temporary files
+ * </pre>
+ */
+public final class WriteProtocol {
+  static final RpcMethod<Session, Capacity> RENEW =
+      new RpcMethod<>("write.renew", Session.class, Capacity.class).asBulk();
+  static final RpcMethod<Upload, Empty> UPLOAD =
+      new RpcMethod<>("write.upload", Upload.class, Empty.class).asTransfer();
+  static final RpcMethod<SortRequest, SortResult> SORT =
+      new RpcMethod<>("write.sort", SortRequest.class, SortResult.class).asBulk();
+  public static final RpcMethod<GatherRequest, GatherResult> GATHER =
+      new RpcMethod<>("write.gather", GatherRequest.class, GatherResult.class).asBulk();
+  static final RpcMethod<BuildRequest, BuildResult> BUILD =
+      new RpcMethod<>("write.build", BuildRequest.class, BuildResult.class).asBulk();
+  static final RpcMethod<FetchRequest, FetchResult> FETCH =
+      new RpcMethod<>("write.fetch", FetchRequest.class, FetchResult.class).asTransfer();
+  static final RpcMethod<FetchRequest, SliceChecksum> CHECKSUM =
+      new RpcMethod<>("write.checksum", FetchRequest.class, SliceChecksum.class).asBulk();
+  public static final RpcMethod<RelocateRequest, Relocation> RELOCATE =
+      new RpcMethod<>("write.relocate", RelocateRequest.class, Relocation.class).asBulk();
+  static final RpcMethod<VerifyRequest, Empty> VERIFY =
+      new RpcMethod<>("write.verify", VerifyRequest.class, Empty.class).asBulk();
+  static final RpcMethod<Session, Empty> CLOSE =
+      new RpcMethod<>("write.close", Session.class, Empty.class).asBulk();
+
+  /** Work may wait in a queue. The RPC layer detects a paused or dead peer much sooner. */
+  static final Duration WORK_TIMEOUT = Duration.ofMinutes(30);
+
+  private static final int READ_ROUTE_SEARCH_COUNT = 2;
+
+  private WriteProtocol() {}
+
+  /**
+   * Calls a method that only reads runs. They have no other copy, so a failed call is repeated,
+   * through one of {@code relays} if necessary.
+   */
+  static <Q, R> R readRuns(
+      RpcClient client,
+      NodeAddress node,
+      Collection<NodeAddress> relays,
+      RpcMethod<Q, R> method,
+      Q request) {
+    RelayRouter router = client.getRelayRouter();
+    return router.retryOnRoutes(
+        node,
+        relays,
+        READ_ROUTE_SEARCH_COUNT,
+        () -> router.callBlocking(node, method, request, WORK_TIMEOUT));
+  }
+
+  /**
+   * Names a write's state on a node.
+   *
+   * @param cpuShare applies to all writes that set one together
+   */
+  public record Session(long writeId, @Nullable CpuShare cpuShare) {}
+
+  /** The share of a node's cores that tasks get while it is busy, and while it is idle. */
+  public record CpuShare(int minPercent, int maxPercent) {}
+
+  /** What a node devotes to all writes together. */
+  public record Capacity(int threadCount, long memoryBytes, long usableDiskBytes) {}
+
+  /** Bytes of a split. */
+  public record Upload(long writeId, int splitId, long offset, ByteBuffer bytes) {}
+
+  /** The rows of a split. */
+  public sealed interface RowSource {}
+
+  /** Uploaded input. */
+  public record InputRows(InputSplit split, long byteCount) implements RowSource {}
+
+  /**
+   * A segment on the node.
+   *
+   * @param days the day and times of the segment's part; of a stray part, only the rows within
+   *     these times are kept
+   * @param loadNumbers the loads whose rows to keep; null for all
+   * @param deletedRows the rows to omit
+   */
+  public record SegmentRows(
+      int projectionId,
+      StoredFile file,
+      long estimatedRowCount,
+      DayRange days,
+      @Nullable List<Long> loadNumbers,
+      DeletedRows deletedRows)
+      implements RowSource {}
+
+  /** The groups of some rollups over segments on the node, which have one projection and day. */
+  public record AggregatedRows(List<SegmentRows> segments, List<Derivation> derivations)
+      implements RowSource {}
+
+  /**
+   * How the groups of a rollup follow from the rows of a source.
+   *
+   * @param coarser the rollups whose source these groups are
+   */
+  public record Derivation(int projectionId, ScanOutput output, List<Derivation> coarser) {}
+
+  /**
+   * The least and greatest event time among the rows of one day.
+   *
+   * @param rowCount the table's rows of that day, in the summary of a run; otherwise 0
+   */
+  public record DayRange(int day, long minTime, long maxTime, long rowCount) {
+    DayRange(int day, long minTime, long maxTime) {
+      this(day, minTime, maxTime, 0);
+    }
+
+    DayRange merge(DayRange other) {
+      return new DayRange(
+          day,
+          Math.min(minTime, other.minTime),
+          Math.max(maxTime, other.maxTime),
+          rowCount + other.rowCount);
+    }
+  }
+
+  /** Asks for a sorted run of {@code source} for each of {@code projectionIds}. */
+  public record SortRequest(
+      long writeId,
+      int splitId,
+      TableSchema schema,
+      List<Integer> projectionIds,
+      RowSource source,
+      @Nullable Conversion conversion) {}
+
+  /** A column that base segments lack, and the expression over their columns that computes it. */
+  public record Conversion(Column column, Expression value) {}
+
+  /** The runs made of {@code rowCount} source rows. */
+  public record SortResult(long rowCount, List<RunSummary> runs, DecodeFindings findings) {}
+
+  /** Names a run. Within a write, {@code index} follows the order of the input. */
+  public record RunId(long writeId, long index) implements Comparable<RunId> {
+    @Override
+    public int compareTo(RunId other) {
+      return writeId != other.writeId
+          ? Long.compare(writeId, other.writeId)
+          : Long.compare(index, other.index);
+    }
+  }
+
+  /** Where a run is, and inclusive bounds of its days and keys. */
+  public record RunLocation(
+      RunId id, NodeAddress node, int firstDay, int lastDay, byte[] minKey, byte[] maxKey) {}
+
+  /** What a rollup's expression raised for a row. */
+  public record RollupError(SqlState state, String message) {}
+
+  /**
+   * Some runs of one projection.
+   *
+   * @param error if set, the runs lack rows, and the write must not cover its loads with them
+   */
+  public record RunSummary(
+      int projectionId,
+      long rowCount,
+      List<RunLocation> locations,
+      List<DayRange> days,
+      List<Sample> samples,
+      @Nullable RollupError error) {}
+
+  /**
+   * What one stream or shard of a load has uploaded.
+   *
+   * @param writeId the write that stays open until the load has committed or failed
+   * @param schemaIds the column IDs and the projection IDs with which the runs were written
+   * @param uniqueFiles the inputs that no other input of the load may equal
+   * @param brokersByWriteId the brokers that keep the input of the runs
+   */
+  public record SortedInput(
+      long writeId,
+      List<List<Integer>> schemaIds,
+      List<String> digests,
+      List<FileDigest> uniqueFiles,
+      List<RunSummary> runs,
+      Map<Long, NodeAddress> brokersByWriteId,
+      List<String> fileNames) {
+    SortedInput withoutRuns() {
+      return new SortedInput(
+          writeId, schemaIds, digests, List.of(), List.of(), Map.of(), List.of());
+    }
+  }
+
+  /** Identifies the bytes and the partition of an input, whatever the options of its load. */
+  public record FileDigest(String name, String digest) {}
+
+  /**
+   * Waits until {@code count} requests with the same {@code key} and distinct indexes are pending.
+   */
+  public record GatherRequest(
+      List<String> key, int index, int count, SortedInput input, List<String> replacedLoadIds) {}
+
+  /** The inputs by index. They have runs only in the response to index 0. */
+  public record GatherResult(List<SortedInput> inputs) {}
+
+  /** A row that stands for {@code weight} bytes of its run; see {@link Run#readKey}. */
+  public record Sample(long slot, byte[] key, long weight) {}
+
+  /**
+   * Rows in any of some {@linkplain TimeSlots slots} whose key is in {@code [lowKey, highKey)}.
+   *
+   * @param slotBounds ascending pairs of an inclusive and an exclusive bound
+   */
+  public record Selection(long[] slotBounds, byte @Nullable [] lowKey, byte @Nullable [] highKey) {}
+
+  /**
+   * Asks for one segment per day of the selected rows.
+   *
+   * @param isNewLoad whether the rows get {@code writeId} as their load number
+   * @param strayDay if not null, all selected rows form one segment of this day, or none of a
+   *     rollup
+   * @param firstFileIndex the file index of the first day's segment; the others follow
+   */
+  public record BuildRequest(
+      long writeId,
+      TableSchema schema,
+      int projectionId,
+      Selection selection,
+      long weight,
+      int partSegmentCount,
+      boolean isNewLoad,
+      @Nullable Integer strayDay,
+      Map<NodeAddress, List<RunId>> runIdsByNode,
+      int firstFileIndex,
+      List<StorageNodeInfo> replicas) {}
+
+  /**
+   * The segments, which are durable on every replica if {@code failures} is empty.
+   *
+   * @param fetchedRowCount the rows taken from runs, before a rollup's groups were merged
+   * @param checksumsByNode the {@link SliceChecksum} of what each node has sent
+   * @param lostSource if set, nothing was built
+   */
+  public record BuildResult(
+      long fetchedRowCount,
+      List<BuiltSegment> segments,
+      List<NodeFailure> failures,
+      Map<NodeAddress, Long> checksumsByNode,
+      @Nullable LostSource lostSource) {}
+
+  /** A node whose runs a builder cannot fetch. */
+  public record LostSource(NodeAddress node, String reason) {}
+
+  /** The sum of the CRC32C values of slices. */
+  public record SliceChecksum(long sum) {}
+
+  /** Asks the broker of an open write to replace its runs on {@code lostNode}. */
+  public record RelocateRequest(long writeId, NodeAddress lostNode) {}
+
+  public record Relocation(List<RunLocation> runs) {}
+
+  /** A segment; {@code days} has no times for a rollup. */
+  public record BuiltSegment(StoredFile file, DayRange days, SegmentSummary summary) {}
+
+  /** Why a node did not store a file. */
+  public record NodeFailure(int nodeId, SqlState state, String message) {}
+
+  /** Asks whether the runs match their checksums. */
+  public record VerifyRequest(List<RunId> runIds) {}
+
+  /**
+   * Asks for the selected rows of the runs, except the first {@code skippedRowCount} of the first.
+   */
+  public record FetchRequest(List<RunId> runIds, Selection selection, int skippedRowCount) {}
+
+  /**
+   * The rows of as many leading runs of the request as fit one message, and at least one.
+   *
+   * @param isLastRunFinished false if the last slice's run has further selected rows
+   */
+  public record FetchResult(List<ShuffledRows> slices, boolean isLastRunFinished) {}
+}

@@ -1,0 +1,167 @@
+package dev.skipline.integration;
+
+import static dev.skipline.integration.TestCluster.executeSql;
+import static dev.skipline.integration.TestCluster.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.DataOutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+
+/** Groups, limits, defaults and activity, on two brokers. */
+class WorkloadGroupTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.start(1, 2);
+    cluster.waitUntilResult("SELECT count(*) FROM system.nodes WHERE role = 'broker'", "2");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  private static Connection connect(String brokerId, String user) throws Exception {
+    return cluster.connect(brokerId, Map.of("user", user, "password", "secret"));
+  }
+
+  private static void assertFails(String sqlState, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo(sqlState));
+  }
+
+  @Test
+  void userDefaultsOverrideGroupDefaultsAndSurviveReset() throws Exception {
+    cluster.executeSql("CREATE WORKLOAD GROUP reports WITH (weight = 300, memory_percent = 50)");
+    cluster.executeSql("CREATE USER ann PASSWORD 'secret' WORKLOAD GROUP reports");
+    cluster.executeSql("ALTER USER ALL SET lock_timeout = '7s'");
+    cluster.executeSql("ALTER WORKLOAD GROUP reports SET statement_timeout = '5min'");
+    cluster.executeSql("ALTER WORKLOAD GROUP reports SET skipline.cache = off");
+    String show =
+        "SELECT current_setting('statement_timeout'), current_setting('skipline.cache'), current_setting('lock_timeout')";
+    try (Connection ann = connect("broker-1", "ann")) {
+      executeSql(ann, "ALTER USER ann SET statement_timeout TO '2min'");
+      assertThat(queryRows(ann, show)).containsExactly("5min|off|7s");
+      assertFails("42501", () -> executeSql(ann, "ALTER USER ann WORKLOAD GROUP DEFAULT"));
+      assertFails("42501", () -> executeSql(ann, "ALTER USER ann CONNECTION LIMIT 9"));
+      assertFails("42501", () -> executeSql(ann, "ALTER USER ALL RESET ALL"));
+    }
+    try (Connection ann = connect("broker-2", "ann")) {
+      executeSql(ann, "SET statement_timeout = 0; RESET statement_timeout");
+      assertThat(queryRows(ann, show)).containsExactly("2min|off|7s");
+    }
+    assertThat(cluster.queryRows("SELECT * FROM system.workload_groups WHERE name = 'reports'"))
+        .containsExactly("reports|300|50|-1|0|skipline.cache=off, statement_timeout=5min");
+    assertThat(
+            cluster.queryRows(
+                "SELECT query FROM system.queries WHERE query LIKE 'CREATE USER ann%'"))
+        .containsExactly("CREATE USER ann PASSWORD '<redacted>'");
+
+    assertFails("55000", () -> cluster.executeSql("DROP WORKLOAD GROUP reports"));
+    cluster.executeSql("DROP USER ann");
+    cluster.executeSql("DROP WORKLOAD GROUP reports");
+    cluster.executeSql("CREATE USER ann PASSWORD 'secret'");
+    try (Connection ann = connect("broker-2", "ann")) {
+      assertThat(queryRows(ann, show)).containsExactly("0|on|7s");
+    }
+  }
+
+  @Test
+  void invalidDefinitionChangesNothing() throws Exception {
+    assertFails("22023", () -> cluster.executeSql("CREATE WORKLOAD GROUP bad WITH (weight = 0)"));
+    assertFails("22023", () -> cluster.executeSql("CREATE WORKLOAD GROUP bad WITH (cores = 1)"));
+    assertFails(
+        "42704", () -> cluster.executeSql("CREATE USER eve WORKLOAD GROUP bad PASSWORD 'secret'"));
+    assertFails("42704", () -> cluster.executeSql("ALTER USER eve SET statement_timeout = 1"));
+    assertFails("22023", () -> cluster.executeSql("ALTER USER admin SET TimeZone = 'Nowhere'"));
+    assertFails("22023", () -> cluster.executeSql("ALTER USER admin SET skipline.load_id = 'a'"));
+    cluster.executeSql("DROP WORKLOAD GROUP IF EXISTS bad");
+  }
+
+  @Test
+  void limitsCountTheSessionsOfAllBrokers() throws Exception {
+    cluster.executeSql(
+        "CREATE WORKLOAD GROUP small WITH (connection_limit = 2, max_statement_timeout = '1s')");
+    cluster.executeSql("CREATE USER bob CONNECTION LIMIT 1 WORKLOAD GROUP small PASSWORD 'secret'");
+    cluster.executeSql("CREATE USER cyd WORKLOAD GROUP small PASSWORD 'secret'");
+    assertThat(cluster.queryRows("SELECT rolconnlimit FROM pg_roles WHERE rolname = 'bob'"))
+        .containsExactly("1");
+    try (Connection bob = connect("broker-1", "bob")) {
+      assertFails("53300", () -> connect("broker-2", "bob").close());
+      try (Connection _ = connect("broker-2", "cyd")) {
+        assertFails("53300", () -> connect("broker-1", "cyd").close());
+      }
+      executeSql(bob, "SET statement_timeout = 0");
+      assertFails("57014", () -> executeSql(bob, "SELECT pg_sleep(100)"));
+    }
+  }
+
+  @Test
+  void anotherBrokerListsCancelsAndTerminatesASession() throws Exception {
+    cluster.executeSql("CREATE USER dan PASSWORD 'secret'");
+    cluster.executeSql("CREATE USER fay PASSWORD 'secret'");
+    try (Connection dan = connect("broker-2", "dan");
+        Connection fay = connect("broker-1", "fay")) {
+      int processId = dan.unwrap(PGConnection.class).getBackendPID();
+      String activity = "SELECT state, query FROM pg_stat_activity WHERE pid = " + processId;
+      CompletableFuture<String> outcome = startSleep(dan);
+      cluster.waitUntilResult(activity, "active|SELECT pg_sleep(100)");
+      assertThat(queryRows(fay, activity)).isEmpty();
+      assertFails("42501", () -> executeSql(fay, "SELECT pg_cancel_backend(" + processId + ")"));
+      sendCancelRequest(processId, 12_345);
+      assertThat(outcome).isNotDone();
+
+      assertThat(cluster.queryRows("SELECT pg_cancel_backend(" + processId + ")"))
+          .containsExactly("t");
+      assertThat(outcome).succeedsWithin(TIMEOUT).isEqualTo("57014");
+      cluster.waitUntilResult(
+          "SELECT sqlstate FROM system.queries WHERE query LIKE '%sleep%' AND pid = " + processId,
+          "57014");
+      executeSql(dan, "BEGIN");
+      assertThat(cluster.queryRows(activity)).containsExactly("idle in transaction|BEGIN");
+      cluster.executeSql("SELECT pg_terminate_backend(" + processId + ")");
+      cluster.waitUntilResult("SELECT count(*) FROM pg_stat_activity WHERE usename = 'dan'", "0");
+    }
+  }
+
+  private static CompletableFuture<String> startSleep(Connection connection) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            executeSql(connection, "SELECT pg_sleep(100)");
+            return "00000";
+          } catch (SQLException failure) {
+            return failure.getSQLState();
+          }
+        },
+        Thread.ofPlatform().daemon()::start);
+  }
+
+  /** Sends PostgreSQL's CancelRequest to the first broker, and waits until it is handled. */
+  private static void sendCancelRequest(int processId, int secretKey) throws Exception {
+    int port = URI.create(cluster.getUrl()).getPort();
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      for (int word : new int[] {16, 80_877_102, processId, secretKey}) {
+        output.writeInt(word);
+      }
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+}

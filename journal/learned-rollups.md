@@ -1,0 +1,77 @@
+# Learned rollups
+
+## Problem
+
+Partial aggregates are cached only while every literal repeats, and nobody declares rollups for 250 columns. The rollup
+lifecycle could not carry learned ones: loads built every projection and failed with it, each CREATE or DROP changed the
+schema epoch, and the planner split a query by time alone, so a lagging rollup would have omitted late rows.
+
+## Planning by coverage
+
+A rollup takes its whole buckets only for the (day, load) pairs of its parts. A day with no part stays open for the next
+rollup. A day with some loads missing leaves those loads to the base layout, as a filter on the hidden load number. The
+pruner decides that filter from a part's load list, so a fresh load's part has the same residual filter and cache key as
+without any rollup, and only a compacted part reads the column.
+
+- Using only fully covered days is simpler, but then one late row costs a scan of its whole day until the next build.
+- Passing missing loads on to other rollups needs a time range per set of loads in every step. Rollups lag together, so it
+  would rarely find anything.
+
+A declared rollup that raises an error loses all its runs of that write. Input is decoded before the aggregation starts,
+or a bad CSV value would be taken for the rollup's error. CREATE still fails, as in PostgreSQL.
+
+## Lifecycle
+
+Learned parts are in the table's ordinary part map, so repair, compaction and garbage collection needed no new code.
+Writers that remove or restore rows ignore them, and the commit discards the learned parts of each day whose row revision
+it increments. Discarding only the parts with a removed load would save little, since compaction leaves one part a day.
+A lost learned file would keep new disks from being accepted, so the builder removes its part.
+
+## The first advisor
+
+This section and the next describe the version with plain keys. journal/rollup-selection.md has what replaced its
+selection, sampling and log, and journal/rollup-building.md has the builder.
+
+| Choice | Alternative, and why not |
+|---|---|
+| Cost is the rows in scan tasks, by part | A statement's total cannot tell whole days from edges, so it asks for daily rollups where only the edges are ever rescanned. CPU time is not reported per query. |
+| Rows read from a learned rollup count as the base rows that they represent | Otherwise a frequent narrow query stays on the first wide rollup for ever. |
+| Sizes come from 65,536 sampled rows of one day | A trial build costs a day's scan per candidate, and merging tries hundreds. |
+| Groups are the geometric mean of Chao's estimate and a power law | The first is too low for skewed keys, the second too high for uniform ones. |
+| The budget is enforced on real bytes | The first day built is often partial, so a projection from it would drop good rollups. |
+| The log is in the leader's memory | Only the rollups are expensive to lose. A checkpoint would keep the savings through a failover; it is not built. |
+
+The factor 3 for a rollup row's cost, the merge limits and the threshold are judgments, not measurements.
+
+Estimated against built bytes, on 19.2M rows of 40 columns: 59 and 53 MB, 52 and 52, 94 and 83, 155 and 112, 63 and 59.
+
+**A wrong first rule.** Merging accepted any template that raised the total saving. Every one of the first five rollups
+then held a set for `count(DISTINCT subscriber_id)`, at 52 to 112 MB, and they took three quarters of the budget. Such a
+state now joins only if the saving per byte at most halves. Rollups of like row counts without it take 7 to 10 MB.
+
+## Measurements
+
+19.2M rows of 40 columns over 8 days, only `time_column` and `cluster_by` declared, 3 storage nodes with 3 replicas on
+one 32-core machine, data in memory, result caches off, no loads. The load average was 110 to 230 from other work. Each
+run has about 600 queries with a seed that learning had not seen, after building had stopped. All runs with rollups came
+before those without, because turning learning off drops them, so JIT warm-up favors the latter.
+
+| Mix | Learned | CPU ms per query without | With |
+|---|---|---|---|
+| Reference, after 80 s of traffic | 12 rollups, 392 MB (37% of the base layout) | 13.2, 11.4 | 10.5, 8.4 |
+| Drill-down, after 200 s of traffic | 10 rollups, 433 MB (41%) | 17.3, 28.3, 24.1 | 19.6, 31.7, 22.5 |
+
+Reference dashboards read 2.5 and 2.6% of the rows instead of 9.7 and 11.6%. While it was building, that mix cost 21 ms a
+query in a closed loop.
+
+**Drill-down gained nothing**; its long queries read 20, 32 and 22% of the rows instead of 21, 32 and 25%. Likely causes,
+none of them isolated:
+
+- Its popular columns change every 1,024 queries, which was every 15 s, and the low-priority builder needed about 12 s a
+  rollup on this machine.
+- A day has only 2.4M rows, so eight keys leave one row in 6 to 60, and ten rollups fill the budget. Greedy admission gave
+  the first ones up to 122 MB each. The gain should be measured again at production density.
+- Filters on measures, such as `signal_dbm` or `bytes_downloaded`, need derived keys.
+
+`bench faults` now learns for 40 s of each minute. One run of four scenarios checked 2,748 queries with no violation; at
+least 50 of them read a learned rollup.

@@ -1,0 +1,84 @@
+# Choosing learned rollups
+
+## Problem
+
+The first advisor merged repeated templates with plain keys. It gained nothing on the drill-down mix, whose column sets
+hardly repeat, and could not serve CASE bins, prefixes, local time on a `timestamp` column, or buckets under an hour.
+
+The setting of the local figures is in journal/rollup-building.md. Result caches are off. CPU per query is the storage nodes'
+own account plus the broker's process time, over queries sent one at a time.
+
+## Design
+
+| Choice | Alternative, and why not |
+|---|---|
+| A template keeps derived expressions with their literals, and the advisor generalizes them | The broker cannot know whether a literal recurs or how many values a column has. Equalities are the exception: they become the column at once, or they would flood the log. |
+| A bin's key is its first value, and a prefix is itself a value | The query's own expression is then evaluated on the key, so no comparison is rewritten. Only the test that it is constant within a bin is new. |
+| A join is served through its key column | A dimension's attribute as a key would be smaller, but needs the dimension's version in the catalog and a join in the builder. 50,000 towers leave one row in 40 here. For millions of subscribers that fails; see below. |
+| The log is a priority sample of 8,192 templates | Evicting the cheapest biases against many cheap templates that one rollup serves together. |
+| Templates seen once count, if a rollup serves eight queries | Ignoring them leaves almost nothing of drill-down traffic. |
+| Keys are added greedily by saving per (bytes + build cost + 1/64 of the budget) | By bytes alone, the selector chose a rollup with 0.29 rows per base row, whose build took 65 s. |
+| Groups of an hour come from the whole day's sample, scaled to an hour's rows | Hashing the hour leaves 2,700 sampled rows per hour. A column that follows the time is overestimated instead. |
+| Rows count up to six times by the query's CPU time | A grouping by tower took 8 ns a row, and one by small keys 2.5. |
+| The checkpoint is a file on every catalog member | It is 1.7 MB and changes constantly, which the Raft log should not carry. |
+
+Estimated against built MB for six drill-down rollups: 10 and 9, 64 and 61, 174 and 147, 197 and 231, 22 and 24, 49 and 31.
+
+## Wrong guesses and bugs
+
+- **`greatest(bin, minimum)`** kept the lowest bin within the type, and turned NULL into the minimum. The property test of
+  the matcher found it before it was used.
+- **A literal seen twice is not recurring.** A drill-down session repeats its threshold up to eight times, and nine of the first
+  fourteen rollups had such a key. A predicate now needs more than 15 queries.
+- **One threshold made bins** of its own width, 709,409, on the slice. Two variants are now required.
+- **Small sets are slow to merge**: about 95 ns per stored row, against under 10 for plain states. Such rollups were slower than the base layout until the price was raised from 5 to 40 rows.
+- **Keys that are unique but mostly NULL**, beside the tower, made an estimate of 5 GB for a rollup of over 16 GB on the slice. An
+  estimate is now at least that of each key alone.
+- A pause of ten times the last search's duration stopped learning for four minutes, because that search had waited for a sample. It is now at most 20 s.
+- Two thirds of a search went into a hash table of sampled groups. It now walks the rows in the order of the known groups.
+
+## Results
+
+| Mix | Learned | CPU ms per query without | With | Rows read per query |
+|---|---|---|---|---|
+| BI, 11 of its 13 tuning templates, 300 queries | 11 rollups, 101 MB (about 3% of the base layout), within 80 s | 253, 269 | 20.7, 15.3 | 36.6M, then 0.3M |
+| Drill-down, 500 queries of a new seed | 20 rollups, 1,073 MB, after 8,800 queries in 200 s | 57.8 | 55.1, 72.5 | 17.9M, then 15.7M |
+
+The runs could not alternate freely, since turning learning off drops the rollups: BI ran off, on, on, off. 100 answers from
+rollups equalled those with pruning off.
+
+| BI template | Served by | Without | With |
+|---|---|---|---|
+| Exact percentiles | A histogram per hour | 585, 792 | 34 |
+| Heat map in a local time zone | Half-hour buckets | 612, 601 | 10 |
+| Exact distinct subscribers | A set per day and segment | 777, 768 | 32 |
+| Wrapped join to towers | The join key | 271, 306 | 28 |
+| Series limit | Hours by handset model | 429, 443 | 39 |
+| CASE bins joined to handsets | The CASE as a key | 272, 272 | 25 |
+
+**Drill-down gained nothing measurable.** Only 17% of its queries found a rollup. Its 21 dimensions become popular in turn,
+and a query needs two to six of them and one of twelve measures. Of the remaining CPU time, 34% was groupings by tower or host,
+which leave no fewer rows in a rollup, and 26% had a fresh threshold on a measure; the two overlap. The log had seen only nine
+changes of popularity, and a day has a tenth of the rows of the standard slice, so this is the unfavorable end.
+
+**The two other BI templates are not served.** A join to 6.4M subscribers and an aggregate of per-subscriber aggregates took 8 to
+21 s of CPU each on the slice, far more than all others together. A daily rollup by subscriber keeps up to a third of the rows, and the cost is
+in the groups. Plans that use the exchange now have their whole result cached, which helps exact repeats only. Its gain was not measured.
+
+## The simulation that this design followed
+
+| It assumed or predicted | Measured here |
+|---|---|
+| A backfill of about 19 ns per row and rollup | 126 ns for a narrow rollup, and 400 to 1,700 for wide ones on a busy machine |
+| 128 rollups for drill-down, built in 5.5 minutes on a quarter of the cores | On the 48-core slice under load, about one wide rollup a minute |
+| Rollups cut drill-down to a quarter | 12% fewer rows, with 20 rollups |
+| BI at 5 ms with caches and 47 without, with all templates served | 15 to 21 ms without caches at a tenth of the rows, 11 of it on the broker; two templates unserved |
+| Estimated sizes within 0.7 to 1.6 times the true ones | 0.85 to 1.6 in the sample above |
+| Merging a set costs 0.5 ns a byte | That may hold for large sets; each set also has a fixed cost near 100 ns |
+
+## The month partials and the shared cache stay
+
+They were to be deleted if rollups measured as well. No run compared them directly. Rollups take minutes to cover a new
+pattern, and never cover a saved report with its own threshold on a measure before its 16th miss, or a grouping by a nearly unique key. The
+caches serve those from their second run. At the end of the cold start on the slice, 1,944 of 18,922 queries had hit the shared
+cache, and 1,116 of those had read no learned projection.

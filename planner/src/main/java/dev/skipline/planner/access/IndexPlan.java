@@ -1,0 +1,37 @@
+package dev.skipline.planner.access;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.filter.Domain;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.storage.part.Table;
+import java.util.List;
+
+/**
+ * Index scans that find the rows of a filter, within the loads that all of the indexes cover.
+ *
+ * @param probes each on another index
+ * @param clusterFilter restricts the cluster key, and admits the matching rows that no probe finds
+ * @param isCovering whether the indexes store every column of the query, and replace the base
+ *     layout
+ */
+record IndexPlan(List<Probe> probes, Filter clusterFilter, boolean isCovering) {
+  /** The rows of {@code index} that match {@code filter}. */
+  record Probe(Projection.Index index, Filter filter) {
+    int getKeyColumnId() {
+      return index.keyColumnIds().getFirst();
+    }
+
+    Domain getKeys() {
+      return requireNonNull(Filters.findDomain(filter, getKeyColumnId()));
+    }
+  }
+
+  IndexCoverage getCoverage(Table table) {
+    return probes.stream()
+        .map(probe -> IndexCoverage.of(table, probe.index))
+        .reduce(IndexCoverage::intersect)
+        .orElseThrow();
+  }
+}

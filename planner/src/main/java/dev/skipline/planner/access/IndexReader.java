@@ -1,0 +1,293 @@
+package dev.skipline.planner.access;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.LongMath;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.filter.Domain;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.SortKey;
+import dev.skipline.planner.access.IndexPlan.Probe;
+import dev.skipline.planner.database.QueryStatistics.Counter;
+import dev.skipline.storage.part.Table;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the base reads of one query by reads through indexes. An index that stores every column
+ * of the query replaces the base layout, and any other narrows its scan to the hits. The loads that
+ * a learned index lacks go to the next best index, and at last to the base layout.
+ */
+final class IndexReader {
+  private final PartPruner pruner;
+  private final Table table;
+  private final ScanOutput output;
+
+  /** Has domains for key sets. Base reads keep the sets, which scans test faster. */
+  private final Filter filter;
+
+  private final Set<Integer> queryColumnIds;
+  private final List<Projection.Index> unusedIndexes = new ArrayList<>();
+  private final @Nullable LookupRecorder recorder;
+  private boolean hasUsedIndex;
+  private boolean hasUsedLearnedIndex;
+
+  IndexReader(
+      PartPruner pruner,
+      Filter filter,
+      ScanOutput output,
+      boolean allowsLearnedIndexes,
+      @Nullable LookupRecorder recorder) {
+    this.pruner = pruner;
+    table = pruner.table();
+    this.output = output;
+    this.filter = IndexedKeySets.expandKeySets(filter, table);
+    this.recorder = recorder;
+    for (Projection.Index index : table.listIndexes()) {
+      if (allowsLearnedIndexes || table.findLearnedProjection(index.id()) == null) {
+        unusedIndexes.add(index);
+      }
+    }
+    queryColumnIds = unusedIndexes.isEmpty() ? Set.of() : collectColumnIds(filter, output);
+  }
+
+  static Set<Integer> collectColumnIds(Filter filter, ScanOutput output) {
+    Set<Integer> columnIds = Filters.collectColumns(filter);
+    output
+        .streamExpressions()
+        .forEach(expression ->
+            Expressions.collectColumns(expression)
+                .forEach(column -> columnIds.add(column.column())));
+    return columnIds;
+  }
+
+  boolean hasUsedLearnedIndex() {
+    return hasUsedLearnedIndex;
+  }
+
+  /** Returns the next plan for {@code baseReads}, or null if the base layout is to answer them. */
+  @Nullable IndexPlan choosePlan(List<PartRead> baseReads) {
+    long startNanos = System.nanoTime();
+    // A later index would repeat the loads of the first, unless it only narrows the base reads.
+    IndexPlan plan =
+        new IndexPlanner(pruner, unusedIndexes, baseReads, hasUsedIndex ? null : queryColumnIds)
+            .choosePlan(filter);
+    if (plan != null) {
+      hasUsedIndex = true;
+      for (Probe probe : plan.probes()) {
+        unusedIndexes.remove(probe.index());
+        hasUsedLearnedIndex |= table.findLearnedProjection(probe.index().id()) != null;
+      }
+    }
+    pruner
+        .context()
+        .getStatistics()
+        .addCount(Counter.PLANNING_NANOS, System.nanoTime() - startNanos);
+    return plan;
+  }
+
+  /**
+   * Returns reads that give the same rows as {@code baseReads}, which are all that the filter has.
+   */
+  List<PartRead> selectReads(List<PartRead> baseReads) {
+    IndexPlan plan = choosePlan(baseReads);
+    if (plan == null) {
+      if (recorder != null) {
+        recorder.addUnindexedReads(baseReads);
+      }
+      return baseReads;
+    }
+    IndexCoverage coverage = plan.getCoverage(table);
+    List<PartRead> coveredReads = coverage.selectReads(baseReads, true);
+    List<PartRead> otherReads = coverage.selectReads(baseReads, false);
+    List<PartRead> reads =
+        plan.isCovering()
+            ? selectCoveringReads(plan, coverage, coveredReads, !otherReads.isEmpty())
+            : locateHits(plan, coveredReads);
+    return otherReads.isEmpty()
+        ? reads
+        : Stream.concat(reads.stream(), selectReads(otherReads).stream()).toList();
+  }
+
+  /**
+   * Each index returns the matching rows that have one of its keys and none of an earlier index.
+   */
+  private List<PartRead> selectCoveringReads(
+      IndexPlan plan, IndexCoverage coverage, List<PartRead> coveredReads, boolean hasOtherReads) {
+    List<PartRead> reads = new ArrayList<>();
+    List<Filter> conjuncts = new ArrayList<>(List.of(filter));
+    for (Probe probe : plan.probes()) {
+      Expression.ColumnReference key =
+          table.schema().getColumn(probe.getKeyColumnId()).toReference();
+      Domain keys = probe.getKeys();
+      Filter restricted =
+          plan.probes().size() == 1
+              ? filter
+              : Filter.allOf(List.of(new Filter.InDomain(key, keys), Filter.allOf(conjuncts)));
+      conjuncts.add(new Filter.InDomain(key, keys.complement()));
+      List<PartRead> indexReads =
+          coverage.selectReads(pruner.selectParts(probe.index().id(), restricted), true);
+      reads.addAll(
+          HashedKeys.countKeys(keys) < 0 && !hasOtherReads && plan.probes().size() == 1
+              ? indexReads
+              : markLookups(indexReads, keys));
+    }
+    recordPlan(plan, coveredReads, 0);
+    return reads;
+  }
+
+  /** The expected rows make the first round of a LIMIT read about as many parts as it needs. */
+  private List<PartRead> markLookups(List<PartRead> reads, Domain keys) {
+    long limit = output.getRowLimit();
+    long rowCount =
+        RowCursor.FIRST_ROUND_ROWS
+            / Math.clamp(
+                LongMath.saturatedMultiply(2, limit),
+                LookupPolicy.MIN_FIRST_ROUND_PARTS,
+                LookupPolicy.MAX_FIRST_ROUND_PARTS);
+    int keyCount = HashedKeys.countKeys(keys);
+    List<PartRead> marked = new ArrayList<>(reads.size());
+    for (PartRead read : reads) {
+      marked.add(
+          new PartRead(
+              read.part(),
+              read.filter(),
+              keyCount < 0
+                  ? read.expectedRowCount()
+                  : Math.min(read.expectedRowCount(), keyCount * rowCount),
+              true));
+    }
+    return marked;
+  }
+
+  /** Runs the probes and narrows {@code baseReads} to their hits, unless these are too many. */
+  private List<PartRead> locateHits(IndexPlan plan, List<PartRead> baseReads) {
+    IntOpenHashSet days = new IntOpenHashSet();
+    baseReads.forEach(read -> days.add(read.part().day()));
+    List<PartRead> indexReads = new ArrayList<>();
+    for (Probe probe : plan.probes()) {
+      indexReads.addAll(
+          markLookups(pruner.selectParts(probe.index().id(), probe.filter()), probe.getKeys()));
+    }
+    indexReads.removeIf(read -> !days.contains(read.part().day()));
+    int hitLimit =
+        Math.clamp(
+            PartRead.sumRows(baseReads) / LookupPolicy.ROWS_PER_HIT,
+            LookupPolicy.MIN_HIT_LIMIT,
+            LookupPolicy.MAX_HIT_LIMIT);
+    Batch hits = collectLeadingHits(plan, indexReads, hitLimit);
+    hits = hits != null ? hits : collectAllHits(indexReads, hitLimit);
+    if (hits == null) {
+      return baseReads;
+    }
+    recordPlan(plan, baseReads, hits.rowCount());
+    try (MemoryReservation memory = new MemoryReservation(pruner.context().getMemory())) {
+      // The filters hold each value twice, as the bounds of a range. A scan charges them once it
+      // starts.
+      memory.setBytes(3 * hits.estimateBytes());
+      pruner.context().checkCancellation();
+      return new HitLocator(table.schema(), hits).narrowReads(baseReads, plan.clusterFilter());
+    }
+  }
+
+  private void recordPlan(IndexPlan plan, List<PartRead> baseReads, int hitCount) {
+    plan.probes()
+        .forEach(probe -> pruner.context().getStatistics().addProjection(probe.index().name()));
+    if (recorder != null) {
+      recorder.addIndexedReads(plan, baseReads, hitCount);
+    }
+  }
+
+  /**
+   * Returns the hits that a LIMIT in time order can return, or null if the index does not tell.
+   * Every hit must be a matching row for that, so the index must store the whole filter.
+   */
+  private @Nullable Batch collectLeadingHits(
+      IndexPlan plan, List<PartRead> indexReads, int hitLimit) {
+    if (!(output instanceof ScanOutput.Rows rows)
+        || rows.limit() == 0
+        || rows.limit() > hitLimit
+        || !RowCursor.isOrderedByTime(rows, table.schema())
+        || plan.probes().size() > 1
+        || !plan.probes().getFirst().filter().equals(filter)) {
+      return null;
+    }
+    SortKey key = rows.order().getFirst();
+    int fetchedCount = (int) rows.limit() + LookupPolicy.SPARE_HIT_COUNT;
+    Batch hits =
+        concatenateHits(
+            RowCursor.open(
+                pruner,
+                indexReads,
+                new ScanOutput.Rows(
+                    HitLocator.listColumns(table.schema()),
+                    List.of(new SortKey(0, key.descending(), key.nullsFirst())),
+                    fetchedCount)),
+            fetchedCount);
+    Vector times = requireNonNull(hits).getColumn(0);
+    int count = (int) Math.min(rows.limit(), hits.rowCount());
+    while (count < hits.rowCount()
+        && Objects.equals(times.getValue(count), times.getValue(count - 1))) {
+      count++;
+    }
+    return count < fetchedCount ? hits.sliceRows(0, count) : null;
+  }
+
+  /** Returns null if there are more than {@code hitLimit}. */
+  private @Nullable Batch collectAllHits(List<PartRead> indexReads, int hitLimit) {
+    List<ScanTask> tasks = pruner.planTasks(indexReads, _ -> 0);
+    if (ScanTask.sumRows(tasks.stream().filter(task -> task.filter().equals(Filter.ALL)).toList())
+        > hitLimit) {
+      return null;
+    }
+    try (ScanStream stream =
+        pruner
+            .storage()
+            .startScan(
+                tasks,
+                new ScanOutput.Rows(
+                    HitLocator.listColumns(table.schema()), List.of(), hitLimit + 1L),
+                pruner.context())) {
+      return concatenateHits(
+          () -> {
+            ScanStream.Partial partial = stream.readPartial();
+            return partial == null ? null : partial.batch();
+          },
+          hitLimit);
+    }
+  }
+
+  /** Closes {@code cursor}, and returns null if it has more than {@code hitLimit} rows. */
+  private @Nullable Batch concatenateHits(BatchCursor cursor, int hitLimit) {
+    List<VectorBuilder> builders =
+        HitLocator.listColumns(table.schema()).stream()
+            .map(column -> new VectorBuilder(column.type(), 16))
+            .toList();
+    int hitCount = 0;
+    try (cursor) {
+      for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
+        hitCount += batch.rowCount();
+        if (hitCount > hitLimit) {
+          return null;
+        }
+        for (int i = 0; i < builders.size(); i++) {
+          builders.get(i).appendVector(batch.getColumn(i));
+        }
+      }
+    }
+    return new Batch(hitCount, builders.stream().map(VectorBuilder::build).toList());
+  }
+}

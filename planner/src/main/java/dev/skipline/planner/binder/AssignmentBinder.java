@@ -1,0 +1,135 @@
+package dev.skipline.planner.binder;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.DataType;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.sql.Node;
+import dev.skipline.sql.Query;
+import dev.skipline.sql.QueryBody;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the queries whose rows a statement stores. */
+public final class AssignmentBinder {
+  private AssignmentBinder() {}
+
+  /**
+   * Binds {@code query} with each output converted to the type of its target column.
+   *
+   * @param needsAllTargets false if the query may fill only the leading {@code targets}
+   */
+  public static BoundQuery bindRows(
+      Query query, List<Column> targets, boolean needsAllTargets, BindContext context) {
+    if (query.body() instanceof QueryBody.Values(var nodes)
+        && query.commonTables().isEmpty()
+        && query.order().isEmpty()
+        && query.limit() == null
+        && query.offset() == null) {
+      // Each value takes the type of its column, not one that is common to the rows.
+      ExpressionBinder binder =
+          new ExpressionBinder(context, Relation.SINGLE_ROW, EnclosingScope.NONE, "VALUES");
+      List<List<Expression>> rows = new ArrayList<>(nodes.size());
+      for (List<Node> row : nodes) {
+        if (row.size() != nodes.getFirst().size()) {
+          throw new SqlException(SqlState.SYNTAX_ERROR, "VALUES lists must all be the same length");
+        }
+        rows.add(coerceValues(binder.bindAll(row), targets, needsAllTargets, context));
+      }
+      return nameOutputs(
+          new Plan.Values(rows, context.plans.allocateColumns(rows.getFirst())), targets);
+    }
+    // Unlike a statement's results, assigned CHAR(n) values are not padded.
+    BoundQuery source = new QueryBinder(context).bindQuery(query, EnclosingScope.NONE);
+    List<Expression> values =
+        coerceValues(QueryBinder.listOutputValues(source), targets, needsAllTargets, context);
+    return nameOutputs(context.plans.createProject(source.plan(), values), targets);
+  }
+
+  /**
+   * Returns the WHERE clause of {@code query}, a SELECT from one table, over that table's column
+   * IDs; null if it needs more than a row's own values.
+   */
+  public static @Nullable Expression bindRowPredicate(Query query, BindContext context) {
+    Plan plan = context.bindQuery(query).plan();
+    while (plan instanceof Plan.Project project) {
+      plan = project.input();
+    }
+    if (!(plan instanceof Plan.Selection(Plan.Scan scan, List<Expression> conjuncts))
+        || !conjuncts.stream().allMatch(RollupBinder::dependsOnRowAlone)) {
+      return null;
+    }
+    return Expressions.rewrite(
+        Expressions.combineConjuncts(conjuncts),
+        node ->
+            node instanceof ColumnReference(int id, DataType type)
+                ? new ColumnReference(id - scan.idOffset(), type)
+                : null);
+  }
+
+  /**
+   * Whether the pass of {@code context} has bound a call that differs from row to row by chance.
+   */
+  public static boolean hasVolatileCall(BindContext context) {
+    return context.getVolatileCount() > 0;
+  }
+
+  /**
+   * Like {@link #bindRows}, for a query that must give one row for each row of its FROM and WHERE.
+   */
+  public static BoundQuery bindUpdatedRows(Query query, List<Column> targets, BindContext context) {
+    BoundQuery bound = bindRows(query, targets, true, context);
+    Plan plan = bound.plan();
+    while (plan instanceof Plan.Project project) {
+      plan = project.input();
+    }
+    if (plan instanceof Plan.Aggregate
+        || plan instanceof Plan.Window
+        || plan instanceof Plan.Unnest) {
+      throw new SqlException(
+          SqlState.GROUPING_ERROR,
+          "aggregate, window and set-returning functions are not allowed in UPDATE");
+    }
+    return bound;
+  }
+
+  private static BoundQuery nameOutputs(Plan plan, List<Column> targets) {
+    return new BoundQuery(
+        plan, targets.stream().limit(plan.outputs().size()).map(Column::name).toList(), Map.of());
+  }
+
+  private static List<Expression> coerceValues(
+      List<Expression> values, List<Column> targets, boolean needsAllTargets, BindContext context) {
+    if (values.size() > targets.size()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "INSERT has more expressions than target columns");
+    }
+    if (values.isEmpty() || (needsAllTargets && values.size() < targets.size())) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "INSERT has more target columns than expressions");
+    }
+    List<Expression> coerced = new ArrayList<>(values.size());
+    for (Expression value : values) {
+      Column target = targets.get(coerced.size());
+      try {
+        coerced.add(context.coerceToType(value, target.type()));
+      } catch (SqlException failure) {
+        throw failure.getState() != SqlState.DATATYPE_MISMATCH
+            ? failure
+            : SqlException.of(
+                SqlState.DATATYPE_MISMATCH,
+                "column \"%s\" is of type %s but expression is of type %s",
+                target.name(),
+                target.type(),
+                value.type());
+      }
+    }
+    return coerced;
+  }
+}

@@ -1,0 +1,171 @@
+package dev.skipline.planner.binder;
+
+import com.google.common.collect.Lists;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.plan.BrokerFunction;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.plan.PlanExpressions;
+import dev.skipline.sql.FromItem;
+import dev.skipline.sql.SqlErrors;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a join whose right input reads columns of the left, as a {@link Correlation}. */
+final class LateralJoin {
+  /** A row travels between two operators as one opaque value. */
+  private static final DataType ROW_TYPE = DataType.ofArray(DataType.TEXT);
+
+  private final BindContext context;
+  private final FromItem.Join join;
+  private final Relation left;
+  private final Correlation correlation;
+  private final BiFunction<BindContext, EnclosingScope.ColumnResolver, Relation> rightBinder;
+  private final EnclosingScope enclosing;
+
+  /** {@code rightBinder} binds the right input, given the columns of the left. */
+  LateralJoin(
+      BindContext context,
+      EnclosingScope enclosing,
+      FromItem.Join join,
+      Relation left,
+      BiFunction<BindContext, EnclosingScope.ColumnResolver, Relation> rightBinder) {
+    this.context = context;
+    this.enclosing = enclosing;
+    this.join = join;
+    this.left = left;
+    this.rightBinder = rightBinder;
+    correlation = new Correlation(context, left::findColumn);
+  }
+
+  /** Whether {@code item} has a part that may read the FROM items before it. */
+  static boolean mayBeLateral(FromItem item) {
+    return switch (item) {
+      case FromItem.Lateral _, FromItem.TableFunction _ -> true;
+      case FromItem.Aliased aliased -> mayBeLateral(aliased.item());
+      case FromItem.Join join -> mayBeLateral(join.left()) || mayBeLateral(join.right());
+      case FromItem.Named _, FromItem.Derived _ -> false;
+    };
+  }
+
+  /** Returns null if the right input reads no column of the left. */
+  @Nullable Relation bindJoin() {
+    Relation checked = correlation.checkQuery(rightBinder);
+    if (correlation.getOuterColumns().isEmpty()) {
+      return null;
+    }
+    if (join.kind().preservesRight()) {
+      throw new SqlException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "the join type must be INNER or LEFT for a LATERAL reference");
+    }
+    if (!join.usingColumns().isEmpty()) {
+      throw SqlErrors.createUnsupportedError("USING with a LATERAL reference");
+    }
+    FromBinder.checkDistinctRelations(left, checked);
+    List<DataType> types = Lists.transform(checked.columns(), column -> column.value().type());
+    var _ = correlation.checkQuery((pass, resolver) -> bindMatches(pass, resolver, types));
+    Function<List<@Nullable Object>, Batch> results =
+        correlation.cacheResults(values ->
+            correlation.runQuery(values, (pass, resolver) -> bindMatches(pass, resolver, types)));
+    Expression matches =
+        correlation.bindCall(
+            DataType.ofArray(ROW_TYPE),
+            List.of(),
+            arguments -> viewRows(results.apply(arguments.values())));
+
+    ColumnReference row = context.plans.allocateColumn(ROW_TYPE);
+    // Unnest pads to its longest array, so an array of one element keeps a row without matches.
+    Plan pairs =
+        join.kind().preservesLeft()
+            ? new Plan.Unnest(
+                left.plan(),
+                List.of(matches, new Constant(List.of(1L), DataType.ofArray(DataType.INTEGER))),
+                List.of(row, context.plans.allocateColumn(DataType.INTEGER)))
+            : new Plan.Unnest(left.plan(), List.of(matches), List.of(row));
+    List<Expression> fields = new ArrayList<>();
+    for (DataType type : types) {
+      int index = fields.size();
+      fields.add(
+          context.plans.createBrokerCall(
+              checked.columns().get(index).name(),
+              BrokerFunction.of(type, arguments -> arguments.getArray(0).get(index), ROW_TYPE),
+              List.of(row)));
+    }
+    List<ColumnReference> outputs = context.plans.allocateColumns(fields);
+    List<Relation.NamedColumn> columns = new ArrayList<>(left.columns());
+    Iterator<ColumnReference> values = outputs.iterator();
+    for (Relation.NamedColumn column : checked.columns()) {
+      columns.add(
+          new Relation.NamedColumn(
+              column.relation(),
+              column.name(),
+              values.next(),
+              column.qualifiedOnly(),
+              column.deniedRelation()));
+    }
+    List<ColumnReference> leftOutputs = left.plan().outputs();
+    Relation joined =
+        new Relation(
+            new Plan.Project(
+                pairs,
+                PlanExpressions.concatenate(leftOutputs, fields),
+                PlanExpressions.concatenate(leftOutputs, outputs)),
+            columns);
+    if (join.condition() != null) {
+      // Reports a name that both inputs have.
+      var _ =
+          new ExpressionBinder(context.startCheckingPass(), joined, enclosing, "JOIN conditions")
+              .bindPredicate(join.condition());
+    }
+    return joined;
+  }
+
+  /** Returns the right input's rows that satisfy the join condition, converted to {@code types}. */
+  private Plan bindMatches(
+      BindContext pass, EnclosingScope.ColumnResolver leftColumns, List<DataType> types) {
+    Relation right = rightBinder.apply(pass, leftColumns);
+    Plan plan = right.plan();
+    if (join.condition() != null) {
+      EnclosingScope scope =
+          enclosing.withOuterColumns(leftColumns.orElse(enclosing.outerColumns()));
+      plan =
+          new Plan.Selection(
+              plan,
+              Expressions.splitConjuncts(
+                  new ExpressionBinder(pass, right, scope, "JOIN conditions")
+                      .bindPredicate(join.condition())));
+    }
+    List<Expression> values = new ArrayList<>();
+    right
+        .columns()
+        .forEach(column -> values.add(pass.createCast(column.value(), types.get(values.size()))));
+    return pass.plans.createProject(plan, values);
+  }
+
+  /** Returns a view that boxes values on demand, so that left rows share {@code rows}. */
+  private static List<List<@Nullable Object>> viewRows(Batch rows) {
+    return new AbstractList<>() {
+      @Override
+      public List<@Nullable Object> get(int row) {
+        return RowSet.boxRow(rows, row);
+      }
+
+      @Override
+      public int size() {
+        return rows.rowCount();
+      }
+    };
+  }
+}

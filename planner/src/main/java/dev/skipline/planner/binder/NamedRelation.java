@@ -1,0 +1,27 @@
+package dev.skipline.planner.binder;
+
+import dev.skipline.core.access.ViewDefinition;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.sql.RelationName;
+import dev.skipline.storage.part.Table;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** What a name in a FROM clause denotes, unless that is a CTE. */
+public sealed interface NamedRelation {
+  /** Returns the name with its schema. */
+  RelationName name();
+
+  /** A table whose rows the broker computes when an operator reads it. */
+  record Computed(RelationName name, List<Column> columns, Supplier<Batch> rows)
+      implements NamedRelation {}
+
+  record Stored(RelationName name, Table table) implements NamedRelation {}
+
+  record MaterializedView(RelationName name, Table table, Projection.Rollup rollup)
+      implements NamedRelation {}
+
+  record View(RelationName name, ViewDefinition definition) implements NamedRelation {}
+}

@@ -1,0 +1,312 @@
+package dev.skipline.planner.binder;
+
+import static dev.skipline.engine.plan.PlanExpressions.mapExpressions;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.AggregateFunction;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.Call;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.Expression.Parameter;
+import dev.skipline.core.expression.ExpressionFactory;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.engine.plan.BrokerExpressions;
+import dev.skipline.engine.plan.JoinKind;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.optimizer.RowEstimates;
+import dev.skipline.sql.Node;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An attempt to bind one subquery as a join with the rows of its outer query. The methods return
+ * null or false if the subquery has a form that needs a {@link Correlation}.
+ */
+final class SubqueryJoin {
+  /** Below this estimate, the values of a NOT IN are a list. */
+  private static final double MIN_ANTI_JOIN_ROWS = 100_000;
+
+  private static final Set<AggregateFunction> COUNTS =
+      Set.of(
+          AggregateFunction.COUNT,
+          AggregateFunction.APPROX_COUNT_DISTINCT,
+          AggregateFunction.REGR_COUNT);
+
+  private final ExpressionBinder outer;
+  private final BindContext context;
+  private final Node.Subquery subquery;
+  private final SubqueryJoins joins;
+  private final Map<Expression, Expression> valuesByPlaceholder = new HashMap<>();
+  private final Map<Expression, Expression> placeholdersByValue = new HashMap<>();
+  private final Decorrelation decorrelation;
+
+  /** The subquery below its select list, and that list. */
+  private record Body(Plan rows, List<Expression> values) {}
+
+  SubqueryJoin(ExpressionBinder outer, Node.Subquery subquery, SubqueryJoins joins) {
+    this.outer = outer;
+    this.subquery = subquery;
+    this.joins = joins;
+    context = outer.context;
+    decorrelation = new Decorrelation(context.plans, valuesByPlaceholder.keySet());
+  }
+
+  private @Nullable Body bindBody() {
+    int volatileCount = context.getVolatileCount();
+    int commonTableCount = context.getCommonTableCount();
+    Plan plan =
+        new QueryBinder(context)
+            .bindQuery(
+                subquery.query(),
+                outer.enclosing.withOuterColumns(name -> {
+                  Expression column = outer.findColumn(name);
+                  return column == null ? null : hideOuterValue(column);
+                }))
+            .plan();
+    // Only an executing pass sees into the CTEs that it inlines.
+    if (context.getVolatileCount() > volatileCount
+        || (context.getCommonTableCount() > commonTableCount && !valuesByPlaceholder.isEmpty())) {
+      return null;
+    }
+    if (subquery.kind() == Node.SubqueryKind.EXISTS
+        && plan instanceof Plan.Limit(Plan input, long offset, long count)
+        && offset == 0
+        && count > 0) {
+      plan = input;
+    }
+    return plan instanceof Plan.Project project
+        ? new Body(project.input(), project.expressions())
+        : new Body(plan, List.copyOf(plan.outputs()));
+  }
+
+  private Expression hideOuterValue(Expression value) {
+    return value instanceof Constant
+        ? value
+        : placeholdersByValue.computeIfAbsent(
+            value,
+            _ -> {
+              Expression placeholder = context.createPlaceholder(value.type());
+              valuesByPlaceholder.put(placeholder, value);
+              return placeholder;
+            });
+  }
+
+  private Expression restoreOuterValues(Expression expression) {
+    return Expressions.rewrite(
+        expression, node -> node instanceof Parameter ? valuesByPlaceholder.get(node) : null);
+  }
+
+  private void addJoin(JoinKind kind, Plan rows) {
+    joins.addJoin(
+        kind, rows, mapExpressions(decorrelation.getConditions(), this::restoreOuterValues));
+  }
+
+  private boolean canEvaluateForAllKeys(Plan rows) {
+    return !Decorrelation.callsBrokerPerRow(rows)
+        && (!Decorrelation.canFail(rows) || context.getSubqueryResults().trySpeculation());
+  }
+
+  private @Nullable Plan decorrelateRows(@Nullable Body body) {
+    return body == null || !canEvaluateForAllKeys(body.rows)
+        ? null
+        : decorrelation.pullUpConditions(body.rows);
+  }
+
+  /** Returns the distinct join keys of {@code rows}, or null if a condition is no equality. */
+  private Plan.@Nullable Aggregate selectKeys(Plan rows) {
+    return decorrelation.addConditionKeys(
+        new Plan.Aggregate(rows, new ScanOutput.Groups(List.of(), List.of()), List.of()), 0);
+  }
+
+  private boolean addFilter(@Nullable Plan rows, boolean keepsMatches) {
+    if (rows == null || !decorrelation.canJoin()) {
+      return false;
+    }
+    addJoin(
+        keepsMatches ? JoinKind.SEMI : JoinKind.ANTI, requireNonNullElse(selectKeys(rows), rows));
+    return true;
+  }
+
+  /** Binds the conjunct {@code [NOT] EXISTS}. */
+  boolean bindExistsFilter(boolean isNegated) {
+    return addFilter(decorrelateRows(bindBody()), !isNegated);
+  }
+
+  /** Binds the conjunct {@code [NOT] left operator ANY|ALL (subquery)}. */
+  boolean bindQuantifiedFilter(Node.Quantified node, boolean isNegated) {
+    boolean isNotIn = node.all() && node.operator().equals("<>");
+    String operator = isNotIn ? "=" : node.operator();
+    boolean all = node.all() && !isNotIn;
+    boolean keepsMatches = (isNegated != isNotIn) == all;
+    List<Node> fields =
+        node.left() instanceof Node.RowConstructor row ? row.fields() : List.of(node.left());
+    int unrepeatableCount = context.getUnrepeatableCount();
+    Body body = bindBody();
+    boolean isRepeatable = context.getUnrepeatableCount() == unrepeatableCount;
+    Plan rows = decorrelateRows(body);
+    if (body == null
+        || rows == null
+        || body.values.size() != fields.size()
+        || body.values.stream().anyMatch(Decorrelation::canFail)
+        || (fields.size() > 1 && (all || !operator.equals("=")))) {
+      return false;
+    }
+    List<Expression> operands = outer.bindAll(fields);
+    if (operands.stream()
+        .anyMatch(operand ->
+            operand instanceof Constant
+                || BrokerExpressions.requiresBroker(operand)
+                || operand.type().elementType() != null)) {
+      return false;
+    }
+    boolean isCorrelated = !valuesByPlaceholder.isEmpty();
+    List<Expression> tests = new ArrayList<>();
+    for (Expression operand : operands) {
+      tests.add(
+          context.factory.coerceToBoolean(
+              context.createCall(
+                  operator, List.of(hideOuterValue(operand), body.values.get(tests.size())))));
+    }
+    Expression test = Expressions.combineConjuncts(tests);
+    if (keepsMatches && !all) {
+      decorrelation.getConditions().addAll(tests);
+    } else if (isCorrelated) {
+      // ANY is false, and ALL is true, only if no comparison is NULL.
+      Expression outcome =
+          context.createCall(all && !keepsMatches ? "is_true" : "is_false", List.of(test));
+      decorrelation
+          .getConditions()
+          .add(keepsMatches ? outcome : context.createCall("not", List.of(outcome)));
+    } else if (!all
+        && tests.size() == 1
+        && operator.equals("=")
+        && isRepeatable
+        && new RowEstimates(context.plans).estimateGroups(rows, body.values) > MIN_ANTI_JOIN_ROWS) {
+      decorrelation.getConditions().add(test);
+      excludeNulls(operands.getFirst());
+    }
+    return addFilter(rows, keepsMatches);
+  }
+
+  /**
+   * NOT IN rejects every row if the subquery has a NULL, and a NULL operand unless it has no row.
+   */
+  private void excludeNulls(Expression operand) {
+    Body body = requireNonNull(bindBody());
+    List<ColumnReference> counts =
+        List.of(
+            context.plans.allocateColumn(DataType.BIGINT),
+            context.plans.allocateColumn(DataType.BIGINT));
+    var groups =
+        new ScanOutput.Groups(
+            List.of(),
+            List.of(
+                AggregateCall.COUNT_ROWS,
+                context.factory.createAggregate("count", body.values, false, Expression.TRUE)));
+    ExpressionFactory factory = context.factory;
+    joins.addJoin(
+        JoinKind.INNER,
+        new Plan.Aggregate(body.rows, groups, counts),
+        List.of(
+            factory.createCall("=", counts.getFirst(), counts.getLast()),
+            factory.createCall(
+                "or",
+                factory.createCall("=", counts.getFirst(), new Constant(0L, DataType.BIGINT)),
+                testNotNull(operand))));
+  }
+
+  private Expression testNotNull(Expression value) {
+    return context.factory.createCall("not", context.factory.createCall("is_null", value));
+  }
+
+  /** Binds a correlated EXISTS or scalar subquery in any position, as a left join. */
+  @Nullable Expression bindValue() {
+    Body body = bindBody();
+    if (body == null || !canEvaluateForAllKeys(body.rows)) {
+      return null;
+    }
+    if (subquery.kind() == Node.SubqueryKind.EXISTS) {
+      Plan rows = decorrelateRows(body);
+      Plan keys = rows == null || !decorrelation.canJoin() ? null : selectKeys(rows);
+      return keys == null ? null : joinValue(keys, testNotNull(keys.outputs().getFirst()));
+    }
+    Expression value = body.values.getFirst();
+    if (!(body.rows instanceof Plan.Aggregate aggregate && aggregate.groups().keys().isEmpty())) {
+      return bindSingleRow(body, value);
+    }
+    Plan groups = decorrelation.groupByConditions(aggregate);
+    if (groups == null || !decorrelation.canJoin()) {
+      return null;
+    }
+    // Without a matching row, a count is 0 and any other aggregate is NULL.
+    return joinValue(
+        groups,
+        Expressions.rewrite(
+            value,
+            node -> {
+              int index = node instanceof ColumnReference ? aggregate.outputs().indexOf(node) : -1;
+              return index >= 0
+                      && COUNTS.contains(aggregate.groups().aggregates().get(index).function())
+                  ? context.factory.createCall("coalesce", node, new Constant(0L, node.type()))
+                  : null;
+            }));
+  }
+
+  /** Counts the rows per key, so that the query fails only if it reads a key with several. */
+  private @Nullable Expression bindSingleRow(Body body, Expression value) {
+    TypeKind kind = value.type().kind();
+    Plan rows = decorrelateRows(body);
+    if (rows == null
+        || !decorrelation.canJoin()
+        || Decorrelation.canFail(value)
+        || decorrelation.readsOuterColumn(value)
+        || !(kind.isNumeric()
+            || kind.isDateTime()
+            || kind == TypeKind.TEXT
+            || kind.isEncodedAsString())) {
+      return null;
+    }
+    AggregateCall minimum =
+        context.factory.createAggregate("min", List.of(value), false, Expression.TRUE);
+    List<ColumnReference> results =
+        List.of(
+            context.plans.allocateColumn(DataType.BIGINT),
+            context.plans.allocateColumn(minimum.type()));
+    Plan groups =
+        decorrelation.addConditionKeys(
+            new Plan.Aggregate(
+                rows,
+                new ScanOutput.Groups(List.of(), List.of(AggregateCall.COUNT_ROWS, minimum)),
+                results),
+            0);
+    if (groups == null) {
+      return null;
+    }
+    Expression failure =
+        BrokerCalls.createFailingCall(
+            "subquery", SubqueryBinder.createCardinalityError(), value.type(), context);
+    Expression hasSeveralRows =
+        context.factory.createCall(">", results.getFirst(), new Constant(1L, DataType.BIGINT));
+    return joinValue(
+        groups,
+        new Call(
+            "case",
+            List.of(hasSeveralRows, failure, context.createCast(results.getLast(), value.type())),
+            value.type()));
+  }
+
+  private Expression joinValue(Plan groups, Expression value) {
+    addJoin(JoinKind.LEFT, groups);
+    return restoreOuterValues(value);
+  }
+}

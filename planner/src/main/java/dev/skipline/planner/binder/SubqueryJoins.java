@@ -1,0 +1,95 @@
+package dev.skipline.planner.binder;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.engine.plan.JoinKind;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.sql.Node;
+import dev.skipline.sql.SqlLimits;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The joins that replace subqueries in the WHERE clause and the select list of one SELECT. */
+final class SubqueryJoins {
+  /** More subqueries run by themselves, which bounds the depth of the plan. */
+  private static final int MAX_JOIN_COUNT = 32;
+
+  private final List<Plan.Join> joins = new ArrayList<>();
+  private final boolean allowsOutputJoins;
+
+  /**
+   * @param allowsOutputJoins whether the select list is evaluated for each of the rows that WHERE
+   *     leaves
+   */
+  SubqueryJoins(boolean allowsOutputJoins) {
+    this.allowsOutputJoins = allowsOutputJoins;
+  }
+
+  boolean acceptsJoin(ExpressionBinder.Stage stage) {
+    return joins.size() < MAX_JOIN_COUNT
+        && (allowsOutputJoins || stage == ExpressionBinder.Stage.INPUT);
+  }
+
+  void addJoin(JoinKind kind, Plan right, List<Expression> conditions) {
+    joins.add(new Plan.Join(kind, Plan.Values.SINGLE_ROW, right, conditions));
+  }
+
+  boolean producesColumn(ColumnReference column) {
+    return joins.stream().anyMatch(join -> join.outputs().contains(column));
+  }
+
+  /** Returns {@code input} with the joins added so far. */
+  Plan joinInput(Plan input) {
+    Plan plan = input;
+    for (Plan.Join join : joins) {
+      plan = join.withInputs(List.of(plan, join.right()));
+    }
+    return plan;
+  }
+
+  /** Returns the rows of {@code input} that satisfy {@code predicate}. */
+  Plan bindWhere(Plan input, Node predicate, ExpressionBinder binder) {
+    List<Node> conjuncts = new ArrayList<>();
+    collectConjuncts(predicate, conjuncts, 0);
+    Node rest = predicate;
+    if (binder.context.executing
+        && conjuncts.removeIf(conjunct -> bindFilter(conjunct, false, binder))) {
+      conjuncts.add(new Node.Literal(Expression.TRUE));
+      rest = conjuncts.size() == 1 ? conjuncts.getFirst() : new Node.Operation("and", conjuncts);
+    }
+    List<Expression> bound = Expressions.splitConjuncts(binder.bindPredicate(rest));
+    return new Plan.Selection(joinInput(input), bound);
+  }
+
+  private static void collectConjuncts(Node predicate, List<Node> conjuncts, int depth) {
+    if (predicate instanceof Node.Operation(String name, List<Node> operands)
+        && name.equals("and")
+        && depth < SqlLimits.MAX_DEPTH) {
+      operands.forEach(operand -> collectConjuncts(operand, conjuncts, depth + 1));
+    } else {
+      conjuncts.add(predicate);
+    }
+  }
+
+  private boolean bindFilter(Node conjunct, boolean isNegated, ExpressionBinder binder) {
+    return acceptsJoin(ExpressionBinder.Stage.INPUT)
+        && switch (conjunct) {
+          case Node.Operation(String name, List<Node> operands)
+              when name.equals("not") && !isNegated ->
+              bindFilter(operands.getFirst(), true, binder);
+          case Node.Subquery subquery when subquery.kind() == Node.SubqueryKind.EXISTS -> {
+            SubqueryBinder checked = new SubqueryBinder(binder, subquery);
+            yield checked.isCorrelated()
+                && checked.mayBecomeJoin()
+                && new SubqueryJoin(binder, subquery, this).bindExistsFilter(isNegated);
+          }
+          case Node.Quantified node
+              when node.array() instanceof Node.Subquery subquery
+                  && subquery.kind() == Node.SubqueryKind.SET ->
+              new SubqueryBinder(binder, subquery).mayBecomeJoin()
+                  && new SubqueryJoin(binder, subquery, this).bindQuantifiedFilter(node, isNegated);
+          default -> false;
+        };
+  }
+}

@@ -1,0 +1,130 @@
+package dev.skipline.planner.optimizer;
+
+import static dev.skipline.engine.plan.PlanExpressions.collectColumnIds;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.join.JoinPolicy;
+import dev.skipline.core.join.KeySet;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.planner.database.ColumnStatistics;
+import dev.skipline.planner.plan.PlanContext;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the join input to read next, ahead of the rest of the plan. Its rows replace an estimate,
+ * its keys prune other scans, and storage nodes can then evaluate its join.
+ */
+final class StageFinder {
+  private final PlanContext context;
+  private final RowEstimates estimates;
+  private @Nullable Candidate best;
+
+  /**
+   * A join, and those columns of its right input that the plan reads.
+   *
+   * @param maxRowCount the stage is abandoned beyond this many rows
+   */
+  record Candidate(
+      Plan.Join join, List<ColumnReference> columns, double rowCount, int maxRowCount) {}
+
+  private StageFinder(PlanContext context, RowEstimates estimates) {
+    this.context = context;
+    this.estimates = estimates;
+  }
+
+  /** Returns the smallest candidate that contains no other, or null if there is none. */
+  static @Nullable Candidate findStage(Plan plan, PlanContext context, RowEstimates estimates) {
+    StageFinder finder = new StageFinder(context, estimates);
+    finder.visitPlan(plan, collectColumnIds(plan.outputs()));
+    return finder.best;
+  }
+
+  /** Returns whether {@code plan} contains a candidate. */
+  private boolean visitPlan(Plan plan, BitSet required) {
+    if (plan instanceof Plan.Aggregate aggregate
+        && aggregate.groups().keys().isEmpty()
+        && !collectColumnIds(aggregate.outputs()).intersects(required)) {
+      return false;
+    }
+    BitSet inputColumns = RequiredColumns.collectInputColumns(plan, required);
+    if (!(plan instanceof Plan.Join join)) {
+      boolean hasCandidate = false;
+      for (Plan input : plan.getInputs()) {
+        hasCandidate |= visitPlan(input, inputColumns);
+      }
+      return hasCandidate;
+    }
+    boolean hasLeftCandidate = visitPlan(join.left(), inputColumns);
+    if (visitPlan(join.right(), inputColumns)) {
+      return true;
+    }
+    Plan build = join.right();
+    double rowCount = estimates.estimateRows(build);
+    if (build instanceof Plan.Rows || context.isOversized(build)) {
+      return hasLeftCandidate;
+    }
+    List<ColumnReference> columns =
+        ScanFolding.retainRequired(build.outputs(), build.outputs(), inputColumns);
+    boolean isLookupTable = isCachedLookupTable(join, columns);
+    if (!isLookupTable && rowCount > computeRowLimit(join.left())) {
+      return hasLeftCandidate;
+    }
+    if (best == null || rowCount < best.rowCount) {
+      best =
+          new Candidate(
+              join,
+              columns,
+              rowCount,
+              isLookupTable ? JoinPolicy.MAX_KEY_RANGE : OptimizerPolicy.MAX_STAGE_ROWS);
+    }
+    return true;
+  }
+
+  private double computeRowLimit(Plan probe) {
+    double prunedLimit =
+        Math.min(
+            OptimizerPolicy.MEDIUM_STAGE_ROWS,
+            estimates.countStreamedRows(probe) / OptimizerPolicy.MIN_TABLE_ROWS_PER_STAGE_ROW);
+    return Math.clamp(
+        Math.max(prunedLimit, estimates.estimateRows(probe) / OptimizerPolicy.MIN_PROBE_RATIO),
+        OptimizerPolicy.SMALL_STAGE_ROWS,
+        OptimizerPolicy.MAX_STAGE_ROWS);
+  }
+
+  /**
+   * Whether the right input of {@code join} is probably cached, and becomes a few bits per key on
+   * the storage nodes. It may then have any size.
+   */
+  private boolean isCachedLookupTable(Plan.Join join, List<ColumnReference> columns) {
+    Plan build = join.right();
+    List<Expression> keys = JoinConditions.of(join).rightKeys();
+    if (join.kind().readsBuildMatches()
+        || keys.size() != 1
+        || !keys.getFirst().type().kind().isInteger()
+        || !estimates.isReused(build)
+        || estimates.countStreamedRows(join.left()) == 0) {
+      return false;
+    }
+    Plan.Scan scan =
+        (Plan.Scan) (build instanceof Plan.Selection selection ? selection.input() : build);
+    Estimate table = estimates.estimatePlan(scan);
+    ColumnStatistics key = table.describeValues(keys.getFirst());
+    double rangeLength = key.maximum() - key.minimum() + 1;
+    return rangeLength >= table.rowCount()
+        && rangeLength
+            <= Math.min(
+                JoinPolicy.MAX_KEY_RANGE,
+                OptimizerPolicy.MAX_REUSED_KEY_SPARSITY * table.rowCount())
+        && table.rowCount() * Estimate.estimateRowBytes(columns)
+            <= context.getMaxCachedInputBytes(scan.table())
+        && columns.stream()
+            .allMatch(column ->
+                keys.contains(column)
+                    || (KeySet.supportsType(column.type())
+                        && table.describeValues(column).distinctCount()
+                            <= JoinPolicy.MAX_DICTIONARY_SIZE));
+  }
+}

@@ -1,0 +1,2 @@
+/** Plan nodes and their EXPLAIN text. */
+package dev.skipline.planner.plan;

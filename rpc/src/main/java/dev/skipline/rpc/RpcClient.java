@@ -1,0 +1,128 @@
+package dev.skipline.rpc;
+
+import dev.skipline.core.codec.EncodedMessage;
+import dev.skipline.core.codec.RecordCodec;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.task.TaskContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** Calls other nodes over persistent connections, which it opens on demand. Thread-safe. */
+public final class RpcClient implements AutoCloseable {
+  /** The pending calls at which a transfer prefers another connection. */
+  private static final int BUSY_CALL_COUNT = 2;
+
+  private record Route(NodeAddress address, TrafficClass trafficClass, int connectionIndex) {}
+
+  private final Map<Route, ClientConnection> connections = new ConcurrentHashMap<>();
+  private final EventLoops eventLoops = new EventLoops("rpc-client");
+  private final RelayRouter relayRouter = new RelayRouter(this);
+  private final SslContext tls;
+  private volatile Supplier<String> getIncarnationId = () -> "";
+
+  public RpcClient(ClusterSecret secret) {
+    tls =
+        FrameHandler.buildTlsContext(
+            SslContextBuilder.forClient().keyManager(secret.getKeyManager()), secret);
+  }
+
+  /**
+   * Sends one request. The future may complete on an event loop, so its dependents must not block.
+   * It fails with the handler's {@code SqlException}, or with CLUSTER_UNAVAILABLE after a timeout
+   * or connection failure, in which case the handler may have run. Cancelling it cancels the
+   * handler.
+   */
+  public <Q, R> CompletableFuture<R> call(
+      NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    EncodedMessage payload = RecordCodec.encodeMessage(method.requestType(), request);
+    return chooseConnection(address, method.trafficClass())
+        .startCall(method, getIncarnationId.get(), null, payload, timeout);
+  }
+
+  /**
+   * Like {@link #call}, for a method that is registered as a task. It fails with
+   * INSUFFICIENT_RESOURCES if the node has no memory for it.
+   */
+  public <R> CompletableFuture<R> callTask(
+      NodeAddress address, TaskRequest<R> request, TaskContext context, Duration timeout) {
+    EncodedMessage message = request.message();
+    var task = new Frame.TaskHeader(context, message.byteCount() + message.decodedBytes());
+    return chooseConnection(address, request.method().trafficClass())
+        .startCall(request.method(), getIncarnationId.get(), task, message, timeout);
+  }
+
+  /** Makes calls name the catalog incarnation that {@code source} gives; it must not block. */
+  public void setIncarnationSource(Supplier<String> source) {
+    getIncarnationId = source;
+  }
+
+  public RelayRouter getRelayRouter() {
+    return relayRouter;
+  }
+
+  /** Opens a further connection only while all earlier ones are busy. */
+  private ClientConnection chooseConnection(NodeAddress address, TrafficClass trafficClass) {
+    ClientConnection chosen = getConnection(new Route(address, trafficClass, 0));
+    for (int index = 1;
+        index < trafficClass.maxConnectionCount && chosen.getTransferCount() >= BUSY_CALL_COUNT;
+        index++) {
+      ClientConnection candidate = getConnection(new Route(address, trafficClass, index));
+      if (candidate.getTransferCount() < chosen.getTransferCount()) {
+        chosen = candidate;
+      }
+    }
+    return chosen;
+  }
+
+  /** Begins to connect unless connected, so that a later call needs no handshake. */
+  public void openConnection(NodeAddress address) {
+    getConnection(new Route(address, TrafficClass.QUERY, 0));
+  }
+
+  private ClientConnection getConnection(Route route) {
+    return connections.compute(
+        route,
+        (_, existing) ->
+            existing != null && !existing.isClosed()
+                ? existing
+                : new ClientConnection(
+                    route.address,
+                    route.trafficClass,
+                    eventLoops.getGroup(route.trafficClass).next(),
+                    tls));
+  }
+
+  /** Like {@link #call}, but waits for the response and throws the {@code SqlException}. */
+  public <Q, R> R callBlocking(
+      NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    return SqlException.joinFuture(call(address, method, request, timeout));
+  }
+
+  /**
+   * Returns how long a ping to {@code address} has gone unanswered; 0 for a responsive or idle
+   * peer.
+   */
+  public long getSilenceNanos(NodeAddress address) {
+    return measureSilence(new Route(address, TrafficClass.QUERY, 0));
+  }
+
+  /** Like {@link #getSilenceNanos(NodeAddress)}, for the connection that carries bulk methods. */
+  public long getBulkSilenceNanos(NodeAddress address) {
+    return measureSilence(new Route(address, TrafficClass.BULK, 0));
+  }
+
+  private long measureSilence(Route route) {
+    ClientConnection connection = connections.get(route);
+    return connection == null ? 0 : connection.getSilenceNanos();
+  }
+
+  @Override
+  public void close() {
+    eventLoops.close();
+  }
+}

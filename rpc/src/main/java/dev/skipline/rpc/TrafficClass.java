@@ -1,0 +1,31 @@
+package dev.skipline.rpc;
+
+/** Each class has its own connections and event loops, so that it does not wait behind another. */
+public enum TrafficClass {
+  /** Small messages. */
+  QUERY(0, 1),
+
+  /** Messages that may be large, such as the results of queries. */
+  BULK(1, 1),
+
+  /** File data. Packet loss and one core's encryption limit a single TCP connection. */
+  TRANSFER(2, 8);
+
+  /** The length of the HELLO payload that announces the class. */
+  final int helloLength;
+
+  final int maxConnectionCount;
+
+  TrafficClass(int helloLength, int maxConnectionCount) {
+    this.helloLength = helloLength;
+    this.maxConnectionCount = maxConnectionCount;
+  }
+
+  static TrafficClass fromHello(Frame hello) {
+    return switch (hello.payload().remaining()) {
+      case 0 -> QUERY;
+      case 1 -> BULK;
+      default -> TRANSFER;
+    };
+  }
+}

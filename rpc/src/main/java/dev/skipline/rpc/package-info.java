@@ -1,0 +1,2 @@
+/** Calls between nodes, multiplexed over mutually authenticated TLS. */
+package dev.skipline.rpc;

@@ -1,0 +1,108 @@
+package dev.skipline.server.node;
+
+import dev.skipline.backup.transfer.BackupService;
+import dev.skipline.catalog.files.FileClient;
+import dev.skipline.engine.spill.SpillSpace;
+import dev.skipline.ingest.rewrite.ErasureTracker;
+import dev.skipline.ingest.worker.ColumnProfiler;
+import dev.skipline.ingest.worker.LoadWorker;
+import dev.skipline.ingest.worker.PartFiles;
+import dev.skipline.rpc.NodeConfig;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcServer;
+import dev.skipline.worker.membership.StorageMembership;
+import dev.skipline.worker.read.ReadProtocol;
+import dev.skipline.worker.read.ReadService;
+import dev.skipline.worker.read.ScanWarmUp;
+import dev.skipline.worker.store.DriveOptions;
+import dev.skipline.worker.store.FileService;
+import dev.skipline.worker.store.FileStore;
+import dev.skipline.worker.store.Scrubber;
+import java.io.IOException;
+import java.time.Duration;
+
+/** The storage role: holds segments, scans them, and builds segments for loads. */
+public final class StorageNode implements AutoCloseable {
+  private final RpcClient client;
+  private final RpcServer server;
+  private final Scrubber scrubber;
+  private final FileStore store;
+  private final ScanWarmUp warmUp;
+  private final ReadService reads;
+  private final LoadWorker loadWorker;
+  private final StorageMembership membership;
+
+  private StorageNode(
+      NodeConfig config, DriveOptions drives, SpillSpace spillSpace, Duration warmUpLimit)
+      throws IOException {
+    client = new RpcClient(config.secret());
+    server = new RpcServer(config.secret());
+    store = new FileStore(config.dataDirectory(), drives);
+    store.getDrives().startProbes();
+    warmUp = new ScanWarmUp(config.dataDirectory(), warmUpLimit);
+    scrubber = new Scrubber(store);
+    FileService.registerHandlers(server, store, scrubber, new FileClient(client));
+
+    loadWorker = new LoadWorker(config.address(), store, client, server);
+    PartFiles.registerHandlers(server, store);
+    ErasureTracker.registerHandler(server);
+    BackupService.registerHandlers(server, client, store);
+    ColumnProfiler.registerHandler(server, store);
+    membership = new StorageMembership(config, server, client, store);
+    reads =
+        new ReadService(
+            server,
+            client,
+            store,
+            scrubber,
+            spillSpace,
+            ReadProtocol.HELD_RESULT_TIMEOUT,
+            warmUp,
+            scan -> membership.recordScan(scan.segment(), scan.chunks().length));
+  }
+
+  /** Returns once the node is registered, waiting for as long as the catalog is unavailable. */
+  public static StorageNode start(
+      NodeConfig config, DriveOptions drives, SpillSpace spillSpace, Duration warmUpLimit)
+      throws IOException {
+    StorageNode node = new StorageNode(config, drives, spillSpace, warmUpLimit);
+    node.server.listen(config.bindHost(), config.bindPort());
+    node.membership.joinCluster();
+    return node;
+  }
+
+  /** Replays recent scans, while the node already serves the few requests that brokers send it. */
+  public void warmUp(NodeConfig config) {
+    warmUp.replayScans(client, config.address(), store);
+  }
+
+  RpcServer getServer() {
+    return server;
+  }
+
+  FileStore getStore() {
+    return store;
+  }
+
+  Scrubber getScrubber() {
+    return scrubber;
+  }
+
+  /** Throws if the node was removed or the catalog refuses its identity. */
+  public void checkReady() {
+    membership.checkReady();
+  }
+
+  @Override
+  public void close() {
+    loadWorker.close();
+    membership.close();
+    server.close();
+
+    reads.close();
+    warmUp.close();
+    scrubber.close();
+    store.getDrives().close();
+    client.close();
+  }
+}

@@ -1,0 +1,2 @@
+/** The PostgreSQL protocol. */
+package dev.skipline.server.pgwire;

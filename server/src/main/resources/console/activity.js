@@ -1,0 +1,32 @@
+import { runMonitorQuery, runQuery } from "./api.js";
+import { createButton, createTable, getElement } from "./elements.js";
+
+const COLUMNS =
+  "start_time, duration_ms, storage_cpu_ms, user_name, rows_read, disk_bytes, nodes_contacted, query";
+
+export async function refreshActivity() {
+  const [running, costly] = await Promise.all([
+    runMonitorQuery(`
+      SELECT pid, ${COLUMNS} FROM system.queries
+      WHERE state = 'running' AND (rows_total > 0 OR duration_ms > 1000)
+      ORDER BY duration_ms DESC LIMIT 200`),
+    runMonitorQuery(`
+      SELECT sqlstate, ${COLUMNS} FROM system.queries
+      WHERE state <> 'running' ORDER BY storage_cpu_ms DESC, duration_ms DESC LIMIT 50`),
+  ]);
+  const rows = running.rows.map((row) => [createCancelButton(row[0]), ...row]);
+  const columns = [{ name: "", type: "text" }, ...running.columns];
+  getElement("running").replaceChildren(rows.length > 0 ? createTable({ columns, rows }) : "None");
+  getElement("costly").replaceChildren(createTable(costly));
+}
+
+function createCancelButton(pid) {
+  return createButton("", "Cancel", async () => {
+    try {
+      await runQuery("SELECT pg_cancel_backend($1)", { parameters: [pid] });
+      await refreshActivity();
+    } catch (error) {
+      getElement("page-error").textContent = error.message;
+    }
+  });
+}

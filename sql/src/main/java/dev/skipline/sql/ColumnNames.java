@@ -1,0 +1,71 @@
+package dev.skipline.sql;
+
+import com.google.common.collect.Sets;
+import java.lang.reflect.RecordComponent;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the column names in an expression, including those of its subqueries. */
+public final class ColumnNames {
+  /** Stands for {@code alias.*}. */
+  public static final String ALL = "*";
+
+  private final Set<String> names = new HashSet<>();
+  private final Set<Object> visited = Sets.newIdentityHashSet();
+
+  private final boolean includesImplicitNames;
+
+  private ColumnNames(boolean includesImplicitNames) {
+    this.includesImplicitNames = includesImplicitNames;
+  }
+
+  /**
+   * Returns a superset of the names of the table columns that {@code query} reads; {@link #ALL} if
+   * it selects or renames columns by position.
+   */
+  public static Set<String> collectReadNames(Query query) {
+    ColumnNames collector = new ColumnNames(true);
+    collector.visitValue(query);
+    return collector.names;
+  }
+
+  public static Set<String> collectNames(Node node) {
+    ColumnNames collector = new ColumnNames(false);
+    collector.visitValue(node);
+    return collector.names;
+  }
+
+  /** Follows record components, so that no clause that the syntax tree gains can be missed. */
+  private void visitValue(@Nullable Object value) {
+    if (includesImplicitNames) {
+      if (value instanceof FromItem.Join join) {
+        names.addAll(join.usingColumns());
+      } else if (value instanceof QueryBody.SelectItem(Node.Star _, _)
+          || (value instanceof FromItem.Aliased(FromItem inner, _, var columnNames)
+              && !columnNames.isEmpty()
+              && (inner instanceof FromItem.Named || inner instanceof FromItem.Join))) {
+        names.add(ALL);
+      }
+    }
+    switch (value) {
+      case Node.ColumnName column -> names.add(column.name());
+      case Node.Star star when star.qualifier() != null -> names.add(ALL);
+      case Node.Literal _ -> {}
+      case Collection<?> elements -> elements.forEach(this::visitValue);
+      case Map<?, ?> entries -> visitValue(entries.values());
+      case Record record when visited.add(record) -> {
+        for (RecordComponent component : record.getClass().getRecordComponents()) {
+          try {
+            visitValue(component.getAccessor().invoke(record));
+          } catch (ReflectiveOperationException failure) {
+            throw new LinkageError(failure.getMessage(), failure);
+          }
+        }
+      }
+      case null, default -> {}
+    }
+  }
+}

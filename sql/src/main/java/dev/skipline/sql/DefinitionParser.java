@@ -1,0 +1,340 @@
+package dev.skipline.sql;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Strings;
+import com.google.common.primitives.Longs;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.LearnedProjection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Parses CREATE, ALTER, DROP, COMMENT, RESTORE and PURGE, each after its first keyword. */
+final class DefinitionParser {
+  private static final int MAX_COMMENT_LENGTH = 4096;
+
+  private final TokenStream tokens;
+  private final QueryParser queries;
+  private final AccessParser access;
+
+  DefinitionParser(TokenStream tokens, QueryParser queries) {
+    this.tokens = tokens;
+    this.queries = queries;
+    access = new AccessParser(tokens, queries);
+  }
+
+  SqlStatement parseCreate() {
+    if (tokens.accept("table") || tokens.accept("unlogged", "table")) {
+      return parseCreateTable(false);
+    }
+    boolean hasScope = tokens.acceptAny("local", "global");
+    if (tokens.accept("temporary", "table") || tokens.accept("temp", "table")) {
+      return parseCreateTable(true);
+    }
+    if (hasScope) {
+      throw tokens.createSyntaxError();
+    }
+    if (tokens.accept("index")) {
+      return parseCreateIndex();
+    }
+    if (tokens.accept("materialized", "view")) {
+      return parseCreateMaterializedView();
+    }
+    boolean replaces = tokens.accept("or", "replace", "view");
+    if (replaces || tokens.accept("view")) {
+      return access.parseCreateView(replaces);
+    }
+    if (tokens.accept("schema")) {
+      return access.parseCreateSchema();
+    }
+    boolean isUser = tokens.accept("user");
+    if (isUser || tokens.accept("role")) {
+      return new UserParser(tokens).parseCreateUser(isUser);
+    }
+    if (tokens.accept("workload", "group")) {
+      return new UserParser(tokens).parseCreateGroup();
+    }
+    throw tokens.createUnsupportedError("CREATE ");
+  }
+
+  SqlStatement parseAlter() {
+    if (tokens.acceptAny("user", "role")) {
+      return new UserParser(tokens).parseAlterUser();
+    }
+    if (tokens.accept("workload", "group")) {
+      return new UserParser(tokens).parseAlterGroup();
+    }
+    if (tokens.accept("system", "set")) {
+      String name = tokens.readRelationName().toString();
+      if (!tokens.accept("to")) {
+        tokens.expect("=");
+      }
+      return new SqlStatement.AlterSystem(name, OptionParser.parseValue(tokens));
+    }
+    if (tokens.accept("view") || tokens.accept("materialized", "view")) {
+      return access.parseAlterView();
+    }
+    if (tokens.accept("schema")) {
+      return access.parseAlterSchema();
+    }
+    if (tokens.accept("default", "privileges")) {
+      return access.parseDefaultPrivileges();
+    }
+    if (!tokens.accept("table")) {
+      throw tokens.createUnsupportedError("ALTER ");
+    }
+    boolean ifExists = tokens.accept("if", "exists");
+    RelationName table = tokens.readRelationName();
+    SqlStatement statement = access.parseRelationAction(table, ifExists);
+    if (statement == null) {
+      statement = new SqlStatement.AlterTable(table, ifExists, parseTableAction());
+    }
+    if (tokens.isAt(",")) {
+      throw SqlErrors.createUnsupportedError("ALTER TABLE with more than one action");
+    }
+    return statement;
+  }
+
+  SqlStatement parseDrop() {
+    if (tokens.acceptAny("user", "role")) {
+      return new SqlStatement.DropUsers(
+          tokens.accept("if", "exists"), tokens.readList(tokens::readIdentifier));
+    }
+    if (tokens.accept("workload", "group")) {
+      return new UserParser(tokens).parseDropGroup();
+    }
+    if (tokens.accept("schema")) {
+      return access.parseDropSchemas();
+    }
+    RelationKind kind;
+    if (tokens.accept("table")) {
+      kind = RelationKind.TABLE;
+    } else if (tokens.accept("index")) {
+      kind = RelationKind.INDEX;
+      tokens.accept("concurrently");
+    } else if (tokens.accept("materialized", "view")) {
+      kind = RelationKind.MATERIALIZED_VIEW;
+    } else if (tokens.accept("view")) {
+      kind = RelationKind.VIEW;
+    } else {
+      throw tokens.createUnsupportedError("DROP ");
+    }
+    // A table's indexes and materialized views are always dropped with it.
+    boolean ifExists = tokens.accept("if", "exists");
+    List<RelationName> names = tokens.readList(tokens::readRelationName);
+    if (kind == RelationKind.TABLE) {
+      tokens.rejectKeywords("restrict");
+    }
+    return new SqlStatement.DropRelations(kind, ifExists, names, access.parseCascade());
+  }
+
+  SqlStatement parseRestore() {
+    tokens.expect("removal");
+    return new SqlStatement.RestoreRemoval(parseRemovalId());
+  }
+
+  SqlStatement parsePurge() {
+    tokens.expect("removal");
+    return new SqlStatement.PurgeRemovals(tokens.readList(this::parseRemovalId));
+  }
+
+  private long parseRemovalId() {
+    Long id = tokens.isAt(Token.Kind.NUMBER) ? Longs.tryParse(tokens.peekToken(0).text()) : null;
+    if (id == null) {
+      throw tokens.createSyntaxError();
+    }
+    tokens.readToken();
+    return id;
+  }
+
+  SqlStatement parseComment() {
+    tokens.expect("on");
+    RelationName table;
+    String columnName = null;
+    if (tokens.accept("schema")) {
+      return new SqlStatement.CommentOnSchema(tokens.readIdentifier(), parseCommentText());
+    } else if (tokens.acceptAny("table", "view") || tokens.accept("materialized", "view")) {
+      table = tokens.readRelationName();
+    } else if (tokens.accept("column")) {
+      List<String> names = tokens.readList(tokens::readLabel, ".");
+      if (names.size() < 2 || names.size() > 3) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR,
+            "COMMENT ON COLUMN needs the name table.column or schema.table.column");
+      }
+      columnName = names.removeLast();
+      table = new RelationName(names.size() == 2 ? names.getFirst() : null, names.getLast());
+    } else {
+      throw tokens.createUnsupportedError("COMMENT ON ");
+    }
+    return new SqlStatement.Comment(table, columnName, parseCommentText());
+  }
+
+  private @Nullable String parseCommentText() {
+    tokens.expect("is");
+    String text = tokens.accept("null") ? "" : tokens.readString();
+    SqlLimits.checkCount(text.length(), MAX_COMMENT_LENGTH, "characters in a comment");
+    return Strings.emptyToNull(text);
+  }
+
+  private SqlStatement parseCreateTable(boolean isTemporary) {
+    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    RelationName name = tokens.readRelationName();
+    if (isTemporary) {
+      if (name.schema() != null && !name.isTemporary()) {
+        throw SqlErrors.createUnsupportedError("a temporary table outside the schema pg_temp");
+      }
+      name = new RelationName(RelationName.TEMPORARY_SCHEMA, name.name());
+    }
+    if (tokens.isAt("(") && !Set.of(",", ")").contains(tokens.peekSymbol(2))) {
+      List<SqlStatement.ColumnDefinition> columns = tokens.readParenthesizedList(this::parseColumn);
+      return new SqlStatement.CreateTable(name, ifNotExists, columns, parseTableOptions());
+    }
+    List<String> columnNames = tokens.readOptionalColumnList();
+    Map<String, String> options = parseTableOptions();
+    tokens.expect("as");
+    Query query = queries.parseQuery();
+    boolean hasData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
+    return new SqlStatement.CreateTableAs(name, ifNotExists, columnNames, options, query, hasData);
+  }
+
+  private Map<String, String> parseTableOptions() {
+    tokens.rejectKeywords("partition", "inherits", "using");
+    Map<String, String> options =
+        tokens.accept("with") ? OptionParser.parseOptions(tokens) : Map.of();
+    if (tokens.accept("on", "commit") && !tokens.accept("preserve", "rows")) {
+      throw tokens.createUnsupportedError("ON COMMIT ");
+    }
+    return options;
+  }
+
+  private SqlStatement.ColumnDefinition parseColumn() {
+    tokens.rejectKeywords("like");
+    rejectConstraint();
+    String name = tokens.readIdentifier();
+    TypeName type = TypeParser.parseType(tokens);
+    boolean isNotNull = !tokens.accept("null") && tokens.accept("not", "null");
+    tokens.rejectKeywords("default", "generated", "collate");
+    rejectConstraint();
+    return new SqlStatement.ColumnDefinition(name, type, isNotNull);
+  }
+
+  private void rejectConstraint() {
+    if (tokens.acceptAny("constraint", "primary", "unique", "check", "foreign", "references")) {
+      throw SqlErrors.createUnsupportedError(
+          "a constraint (PRIMARY KEY, UNIQUE, CHECK or FOREIGN KEY)");
+    }
+  }
+
+  private SqlStatement parseCreateIndex() {
+    // Every index is built without blocking loads or queries.
+    tokens.accept("concurrently");
+    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    String name = !ifNotExists && tokens.isAt("on") ? null : tokens.readIdentifier();
+    tokens.expect("on");
+    RelationName table = tokens.readRelationName();
+    if (tokens.accept("using") && !tokens.accept("btree")) {
+      throw tokens.createUnsupportedError("index method ");
+    }
+    List<String> keyColumns = tokens.readParenthesizedList(this::parseIndexKey);
+    List<String> includedColumns =
+        tokens.accept("include") ? tokens.readParenthesizedList(tokens::readIdentifier) : List.of();
+    if (tokens.isAt("where") || tokens.isAt("with")) {
+      throw tokens.createUnsupportedError("CREATE INDEX ... ");
+    }
+    return new SqlStatement.CreateIndex(name, ifNotExists, table, keyColumns, includedColumns);
+  }
+
+  private String parseIndexKey() {
+    if (tokens.isAt("(") || tokens.peekSymbol(1).equals("(")) {
+      throw SqlErrors.createUnsupportedError("an index on an expression");
+    }
+    String column = tokens.readIdentifier();
+    tokens.accept("asc");
+    if (tokens.isAt(Token.Kind.WORD)) {
+      throw tokens.createUnsupportedError("index key option ");
+    }
+    return column;
+  }
+
+  private SqlStatement parseCreateMaterializedView() {
+    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    RelationName name = tokens.readRelationName();
+    if (tokens.isAt("(") || tokens.isAt("with")) {
+      throw SqlErrors.createUnsupportedError("a column or option list of a materialized view");
+    }
+    tokens.expect("as");
+    Token first = tokens.peekToken(0);
+    SqlStatement statement =
+        new SqlStatement.CreateMaterializedView(
+            name, ifNotExists, queries.parseQuery(), tokens.getTextFrom(first));
+    // pg_dump writes WITH NO DATA, but a view here always reflects its table.
+    if (!tokens.accept("with", "no", "data")) {
+      tokens.accept("with", "data");
+    }
+    return statement;
+  }
+
+  private SqlStatement.TableAction parseTableAction() {
+    if (tokens.accept("add")) {
+      tokens.accept("column");
+      return new SqlStatement.AddColumn(tokens.accept("if", "not", "exists"), parseColumn());
+    }
+    if (tokens.accept("discard", "lost", "files")) {
+      return new SqlStatement.DiscardLostFiles();
+    }
+    if (tokens.accept("alter", "learned", "rollup") || tokens.accept("alter", "learned", "index")) {
+      String name = tokens.readIdentifier();
+      tokens.expect("set");
+      for (LearnedProjection.Mode mode : LearnedProjection.Mode.values()) {
+        if (tokens.accept(Ascii.toLowerCase(mode.name()))) {
+          return new SqlStatement.AlterLearnedProjection(name, mode);
+        }
+      }
+      throw tokens.createSyntaxError();
+    }
+    if (tokens.peekToken(2).kind() == Token.Kind.STRING && tokens.accept("drop", "load")) {
+      return new SqlStatement.DropLoad(tokens.readString());
+    }
+    if (!tokens.peekSymbol(1).equals("constraint") && tokens.accept("drop")) {
+      tokens.accept("column");
+      var drop =
+          new SqlStatement.DropColumn(tokens.accept("if", "exists"), tokens.readIdentifier());
+      tokens.accept("restrict");
+      tokens.rejectKeywords("cascade");
+      return drop;
+    }
+    if (tokens.accept("rename", "to")) {
+      return new SqlStatement.RenameTable(tokens.readIdentifier());
+    }
+    if (tokens.accept("rename")) {
+      tokens.accept("column");
+      String columnName = tokens.readIdentifier();
+      tokens.expect("to");
+      return new SqlStatement.RenameColumn(columnName, tokens.readIdentifier());
+    }
+    if (tokens.accept("alter")) {
+      return parseAlterColumn();
+    }
+    if (tokens.peekSymbol(1).equals("(") && tokens.accept("set")) {
+      return new SqlStatement.SetOptions(OptionParser.parseOptions(tokens));
+    }
+    throw tokens.createUnsupportedError("this form of ALTER TABLE ... ");
+  }
+
+  private SqlStatement.TableAction parseAlterColumn() {
+    tokens.accept("column");
+    String name = tokens.readIdentifier();
+    if (tokens.accept("drop", "not", "null")) {
+      return new SqlStatement.DropNotNull(name);
+    }
+    if (!tokens.accept("type") && !tokens.accept("set", "data", "type")) {
+      throw tokens.createUnsupportedError("this form of ALTER COLUMN ... ");
+    }
+    TypeName type = TypeParser.parseType(tokens);
+    tokens.rejectKeywords("using", "collate");
+    return new SqlStatement.SetColumnType(new SqlStatement.ColumnDefinition(name, type, false));
+  }
+}

@@ -1,0 +1,303 @@
+package dev.skipline.sql;
+
+import dev.skipline.core.access.Grant;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.User;
+import dev.skipline.core.schema.WorkloadSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed statement. Option names are in lower case, and an option without a value is "true". */
+public sealed interface SqlStatement
+    permits Query,
+        SqlStatement.Explain,
+        SqlStatement.CopyFrom,
+        SqlStatement.CopyTo,
+        SqlStatement.DeclareCursor,
+        SqlStatement.FetchRows,
+        SqlStatement.Definition,
+        SqlStatement.Insert,
+        SqlStatement.CreateTableAs,
+        SqlStatement.ChangeRows,
+        SqlStatement.SessionCommand {
+  record Explain(Query query, Map<String, String> options) implements SqlStatement {}
+
+  record CopyFrom(RelationName table, List<String> columnNames, Map<String, String> options)
+      implements SqlStatement {}
+
+  record CopyTo(Query query, Map<String, String> options) implements SqlStatement {}
+
+  record DeclareCursor(String name, boolean isHoldable, Query query) implements SqlStatement {}
+
+  /** FETCH, or MOVE if it {@code discardsRows}. */
+  record FetchRows(String name, long rowCount, boolean discardsRows) implements SqlStatement {}
+
+  /** A statement that changes tables, projections, users or committed loads. */
+  sealed interface Definition extends SqlStatement {}
+
+  /**
+   * An INSERT of values or of a query's rows.
+   *
+   * @param columnNames empty for the table's leading columns
+   * @param readsRelations whether {@code query} names a table or view
+   */
+  record Insert(RelationName table, List<String> columnNames, Query query, boolean readsRelations)
+      implements SqlStatement {}
+
+  record ColumnDefinition(String name, TypeName typeName, boolean isNotNull) {}
+
+  record CreateTableAs(
+      RelationName name,
+      boolean ifNotExists,
+      List<String> columnNames,
+      Map<String, String> options,
+      Query query,
+      boolean hasData)
+      implements SqlStatement {}
+
+  /**
+   * UPDATE, or DELETE if {@code assignments} is empty.
+   *
+   * @param from the USING or FROM clause
+   * @param purges whether it is an erasure: DELETE ... WITH PURGE
+   */
+  record ChangeRows(
+      RelationName table,
+      @Nullable String alias,
+      List<Assignment> assignments,
+      @Nullable FromItem from,
+      @Nullable Node where,
+      boolean purges)
+      implements SqlStatement {}
+
+  record Assignment(String columnName, Node value) {}
+
+  record Truncate(List<RelationName> tables) implements Definition {}
+
+  /** COMMENT ON a table or view, or ON COLUMN if {@code columnName} is set. */
+  record Comment(RelationName table, @Nullable String columnName, @Nullable String text)
+      implements Definition {}
+
+  record CreateTable(
+      RelationName name,
+      boolean ifNotExists,
+      List<ColumnDefinition> columns,
+      Map<String, String> options)
+      implements Definition {}
+
+  record CreateIndex(
+      @Nullable String name,
+      boolean ifNotExists,
+      RelationName table,
+      List<String> keyColumns,
+      List<String> includedColumns)
+      implements Definition {}
+
+  record CreateMaterializedView(
+      RelationName name, boolean ifNotExists, Query query, String queryText)
+      implements Definition {}
+
+  /** If it {@code cascades}, it also drops the views that read the relations. */
+  record DropRelations(
+      RelationKind kind, boolean ifExists, List<RelationName> names, boolean cascades)
+      implements Definition {}
+
+  record AlterTable(RelationName table, boolean ifExists, TableAction action)
+      implements Definition {}
+
+  /** What ALTER TABLE does. */
+  sealed interface TableAction {}
+
+  record AddColumn(boolean ifNotExists, ColumnDefinition column) implements TableAction {}
+
+  record SetOptions(Map<String, String> options) implements TableAction {}
+
+  record DropLoad(String loadId) implements TableAction {}
+
+  record RenameTable(String name) implements TableAction {}
+
+  record RenameColumn(String columnName, String name) implements TableAction {}
+
+  record DropColumn(boolean ifExists, String columnName) implements TableAction {}
+
+  record SetColumnType(ColumnDefinition column) implements TableAction {}
+
+  record DropNotNull(String columnName) implements TableAction {}
+
+  record AlterLearnedProjection(String name, LearnedProjection.Mode mode) implements TableAction {}
+
+  record DiscardLostFiles() implements TableAction {}
+
+  record RestoreRemoval(long removalId) implements Definition {}
+
+  record PurgeRemovals(List<Long> removalIds) implements Definition {}
+
+  /** ALTER SYSTEM SET. */
+  record AlterSystem(String name, String value) implements Definition {}
+
+  /**
+   * The options of CREATE USER and ALTER USER; null if absent.
+   *
+   * @param groupName empty for DEFAULT
+   * @param ldapGroup empty for NULL
+   */
+  record UserOptions(
+      @Nullable String password,
+      @Nullable String connectionLimit,
+      @Nullable String groupName,
+      User.@Nullable Login login,
+      @Nullable String ldapGroup,
+      List<String> roles) {
+    /** Whether it changes more than the password. */
+    public boolean needsAdministrator() {
+      return connectionLimit != null
+          || groupName != null
+          || login != null
+          || ldapGroup != null
+          || !roles.isEmpty();
+    }
+  }
+
+  record CreateUser(String name, User.Login login, UserOptions options) implements Definition {}
+
+  /** A null {@code name} is the current user. */
+  record AlterUser(@Nullable String name, UserOptions options) implements Definition {}
+
+  /**
+   * Sets or resets a value with which sessions begin.
+   *
+   * @param name null for the current user
+   * @param settingName null for all settings
+   */
+  record AlterDefault(
+      WorkloadSettings.Owner owner,
+      @Nullable String name,
+      @Nullable String settingName,
+      @Nullable String value)
+      implements Definition {}
+
+  /** CREATE WORKLOAD GROUP if {@code isNew}, else ALTER WORKLOAD GROUP ... WITH. */
+  record DefineWorkloadGroup(String name, boolean isNew, Map<String, String> options)
+      implements Definition {}
+
+  record DropWorkloadGroup(boolean ifExists, String name) implements Definition {}
+
+  record AlterPrivileges(
+      List<String> names, Set<User.Privilege> granted, Set<User.Privilege> revoked)
+      implements Definition {}
+
+  record DropUsers(boolean ifExists, List<String> names) implements Definition {}
+
+  /**
+   * A statement about schemas, views, owners or grants. A null {@code owner} is the current user.
+   */
+  sealed interface AccessDefinition extends Definition {}
+
+  record CreateSchema(String name, boolean ifNotExists, @Nullable String owner)
+      implements AccessDefinition {}
+
+  record DropSchemas(boolean ifExists, List<String> names, boolean cascades)
+      implements AccessDefinition {}
+
+  record SetSchemaOwner(String name, @Nullable String owner) implements AccessDefinition {}
+
+  record CommentOnSchema(String name, @Nullable String text) implements AccessDefinition {}
+
+  record CreateView(
+      RelationName name,
+      boolean replaces,
+      List<String> columnNames,
+      Map<String, String> options,
+      String queryText)
+      implements AccessDefinition {}
+
+  /** SET SCHEMA, or RENAME TO of a view. */
+  record MoveRelation(
+      RelationName name, boolean ifExists, @Nullable String newSchema, @Nullable String newName)
+      implements AccessDefinition {}
+
+  record SetRelationOwner(RelationName name, boolean ifExists, @Nullable String owner)
+      implements AccessDefinition {}
+
+  record ReassignOwned(List<String> oldOwners, @Nullable String owner)
+      implements AccessDefinition {}
+
+  /** GRANT or REVOKE on {@code relations}, or in any other scope on {@code schemas}. */
+  record ChangeGrants(
+      Scope scope,
+      List<RelationName> relations,
+      List<String> schemas,
+      Set<Grant> grants,
+      List<String> grantees,
+      boolean revokes)
+      implements AccessDefinition {
+    public enum Scope {
+      RELATIONS,
+      SCHEMAS,
+      RELATIONS_IN_SCHEMAS,
+      /** ALTER DEFAULT PRIVILEGES. */
+      NEW_RELATIONS
+    }
+  }
+
+  record ChangeMembership(List<String> roles, List<String> members, boolean revokes)
+      implements AccessDefinition {}
+
+  /** A statement that reads or changes only the state of its session. */
+  sealed interface SessionCommand extends SqlStatement {
+    default String getTag() {
+      return switch (this) {
+        case SetSetting set -> set.tag();
+        case SetTransaction _ -> "SET";
+        case ResetAll _ -> "RESET";
+        case DiscardAll _ -> "DISCARD ALL";
+        case Show _ -> "SHOW";
+        case CloseCursor close -> close.name() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR";
+        case NoOperation(String tag) -> tag;
+        case Deallocate deallocate -> deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE";
+        case Begin begin -> begin.tag();
+        case Commit _ -> "COMMIT";
+        case Rollback _, RollbackToSavepoint _ -> "ROLLBACK";
+        case CreateSavepoint _ -> "SAVEPOINT";
+        case ReleaseSavepoint _ -> "RELEASE";
+      };
+    }
+  }
+
+  /** SET, or RESET if {@code value} is null. */
+  record SetSetting(String name, @Nullable String value, boolean local, String tag)
+      implements SessionCommand {}
+
+  /** SET TRANSACTION or SET SESSION CHARACTERISTICS, as the settings that they change. */
+  record SetTransaction(Map<String, String> settings, boolean local) implements SessionCommand {}
+
+  /** CLOSE; a null {@code name} is ALL. */
+  record CloseCursor(@Nullable String name) implements SessionCommand {}
+
+  /** UNLISTEN, as nothing listens, or a lock for reading, which a snapshot does not need. */
+  record NoOperation(String tag) implements SessionCommand {}
+
+  record ResetAll() implements SessionCommand {}
+
+  record DiscardAll() implements SessionCommand {}
+
+  /** SHOW; a null {@code name} is ALL. */
+  record Show(@Nullable String name) implements SessionCommand {}
+
+  /** DEALLOCATE; a null {@code name} is ALL. */
+  record Deallocate(@Nullable String name) implements SessionCommand {}
+
+  record Begin(Map<String, String> settings, String tag) implements SessionCommand {}
+
+  record Commit() implements SessionCommand {}
+
+  record Rollback() implements SessionCommand {}
+
+  record CreateSavepoint(String name) implements SessionCommand {}
+
+  record ReleaseSavepoint(String name) implements SessionCommand {}
+
+  record RollbackToSavepoint(String name) implements SessionCommand {}
+}

@@ -1,0 +1,2 @@
+/** The SQL parser and its syntax tree. */
+package dev.skipline.sql;

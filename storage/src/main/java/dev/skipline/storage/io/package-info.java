@@ -1,0 +1,2 @@
+/** Checksummed files, durable writes and byte buffers. */
+package dev.skipline.storage.io;

@@ -1,0 +1,2 @@
+/** The file that holds a part's synopses. */
+package dev.skipline.storage.manifest;

@@ -1,0 +1,2 @@
+/** A storage node's side of membership: identity, heartbeats, inventory and deletion. */
+package dev.skipline.worker.membership;

@@ -1,0 +1,223 @@
+package dev.skipline.worker.read;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.task.CpuScheduler;
+import dev.skipline.core.task.TaskMemory;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.aggregate.PartialMerger;
+import dev.skipline.engine.exchange.Fragment;
+import dev.skipline.engine.exchange.FragmentRunner;
+import dev.skipline.engine.exchange.GroupMerge;
+import dev.skipline.engine.exchange.Partitioning;
+import dev.skipline.engine.operator.OperatorContext;
+import dev.skipline.engine.partition.BucketBounds;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.ScanResult;
+import dev.skipline.engine.plan.ScanStatistics;
+import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.engine.spill.SpillSpace;
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.NodeTask;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcServer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Runs the tasks of {@link ExchangeProtocol} on a storage node. Each method blocks. */
+final class ExchangeTasks {
+  /**
+   * The heap for which a node runs one more fragment at a time: its pages, operators and output.
+   */
+  private static final long HEAP_BYTES_PER_THREAD = 256 << 20;
+
+  private static final int MAX_THREAD_COUNT =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD,
+          1,
+          Runtime.getRuntime().availableProcessors());
+  private static final int MIN_CHUNKS_PER_THREAD = 16;
+  private static final long POLL_MILLIS = 50;
+
+  private final RpcClient client;
+  private final RetainedResults results;
+  private final SpillSpace spillSpace;
+
+  /** A task waits for its sources' pages too, so it takes more tasks than cores to use them all. */
+  private final Semaphore permits = new Semaphore(MAX_THREAD_COUNT + 1, true);
+
+  /** A scan may take minutes, so its first thread waits for no other, and no task waits for it. */
+  private final Semaphore extraScanThreads = new Semaphore(MAX_THREAD_COUNT - 1);
+
+  ExchangeTasks(RpcClient client, RetainedResults results, SpillSpace spillSpace) {
+    this.client = client;
+    this.results = results;
+    this.spillSpace = spillSpace;
+  }
+
+  /** Runs {@code work} with the cancellation, memory and CPU account of {@code task}. */
+  static <T> T callBound(NodeTask task, Supplier<T> work) {
+    Supplier<T> boundWork =
+        () -> task.getCancellation().callBound(() -> TaskMemory.callBound(task.getMemory(), work));
+    return CpuScheduler.getShared().callScheduled(task.getAccount(), boundWork);
+  }
+
+  ReadProtocol.Body runFragment(ExchangeProtocol.FragmentTask request, NodeTask task) {
+    acquirePermit(task);
+    List<FragmentRunner.Input> inputs = new ArrayList<>();
+    try {
+      for (ExchangeProtocol.TaskInput input : request.inputs()) {
+        inputs.add(
+            new FragmentRunner.Input(
+                new InputReader(createEnvironment(task), input, request.limits().maxPageBytes()),
+                input.merge()));
+      }
+      return results.writeOutput(
+          task,
+          request.limits(),
+          0,
+          output -> {
+            createRunner(request.fragment().decode(task.getMemory()), task)
+                .runOnBuckets(inputs, request.runs(), output);
+            return ScanStatistics.ZERO;
+          });
+    } catch (SourceLostException loss) {
+      return loss.getReport();
+    } finally {
+      inputs.forEach(input -> input.reader().close());
+      permits.release();
+    }
+  }
+
+  private void acquirePermit(NodeTask task) {
+    do {
+      task.getCancellation().throwIfCanceled();
+    } while (!Uninterruptibles.tryAcquireUninterruptibly(
+        permits, POLL_MILLIS, TimeUnit.MILLISECONDS));
+  }
+
+  /** Returns the fragment that partitions the partial aggregates of a scan by key. */
+  static ExchangeProtocol.ScanFragment createSpillFragment(ScanOutput.Groups groups) {
+    List<ColumnReference> columns = GroupMerge.listPartialColumns(groups);
+    Partitioning byKeys =
+        new Partitioning.Hash(
+            List.copyOf(columns.subList(0, groups.keys().size())), Partitioning.NullKeys.GROUP);
+    // The broker takes cells in a reply for unpartitioned partials, so the output is always held.
+    return new ExchangeProtocol.ScanFragment(
+        ExchangeProtocol.EncodedFragment.encode(
+            Fragment.of(Fragment.createInput(0, columns), byKeys)),
+        new ExchangeProtocol.TaskLimits(-1, Long.MAX_VALUE, 0));
+  }
+
+  /** Runs a fragment over a scan, on further threads for as many permits as are free. */
+  ReadProtocol.Body runScanFragment(
+      List<SegmentScan> scans,
+      ScanOutput scanOutput,
+      ExchangeProtocol.ScanFragment request,
+      SlicedScan.Scanner scanner,
+      NodeTask task) {
+    int chunkCount = SlicedScan.countChunks(scans);
+    Fragment fragment = request.fragment().decode(task.getMemory());
+    // Each thread hashes the literal rows for itself.
+    long maxThreadCount =
+        Math.min(
+            Math.min(MAX_THREAD_COUNT, chunkCount / MIN_CHUNKS_PER_THREAD),
+            task.getMemory().getLimitBytes() / (8 * fragment.sumLiteralBytes() + 1));
+    int threadCount = 1;
+    while (threadCount < maxThreadCount && extraScanThreads.tryAcquire()) {
+      threadCount++;
+    }
+    int finalThreadCount = threadCount;
+    try {
+      SlicedScan scan = new SlicedScan(scans, scanOutput, scanner, task, threadCount);
+      return results.writeOutput(
+          task,
+          request.limits(),
+          chunkCount,
+          output -> {
+            runThreads(
+                finalThreadCount,
+                task,
+                () -> {
+                  try {
+                    createRunner(fragment, task).runOnRows(scan.openCursor(), output);
+                  } catch (RuntimeException | Error failure) {
+                    scan.discardRemaining();
+                    throw failure;
+                  }
+                });
+            return scan.getStatistics();
+          });
+    } finally {
+      extraScanThreads.release(finalThreadCount - 1);
+    }
+  }
+
+  /** Returns once all threads have ended, and throws the failure of any. */
+  private static void runThreads(int threadCount, NodeTask task, Runnable work) {
+    CompletableFuture<?>[] threads = new CompletableFuture<?>[threadCount];
+    Arrays.setAll(
+        threads,
+        _ ->
+            RpcServer.runBlocking(() ->
+                callBound(
+                    task,
+                    () -> {
+                      work.run();
+                      return Empty.INSTANCE;
+                    })));
+    SqlException.joinFuture(CompletableFuture.allOf(threads));
+  }
+
+  ReadProtocol.Body combinePartials(ExchangeProtocol.CombineTask request, NodeTask task) {
+    List<Batch> combined;
+    try (PageFetcher fetcher =
+        new PageFetcher(createEnvironment(task), request.sources(), null, true, Long.MAX_VALUE)) {
+      if (request.layout() instanceof ScanOutput.GroupBounds layout) {
+        task.getMemory().reserveBytes((long) Float.BYTES * layout.bucketCount());
+        BucketBounds bounds = new BucketBounds(layout.bucketCount());
+        readPartials(fetcher, request.sources().size(), bounds::addSerialized);
+        combined = List.of(bounds.serializeSums());
+      } else {
+        try (PartialMerger merger =
+            new PartialMerger((ScanOutput.Groups) request.layout(), task.getMemory())) {
+          readPartials(fetcher, request.sources().size(), merger::addPartial);
+          combined = merger.buildMergedPartialBatches(Cancellation::checkCurrent);
+        }
+      }
+    } catch (SourceLostException loss) {
+      return loss.getReport();
+    }
+    return results.packResult(
+        new ScanResult(List.of(combined), 0, ScanStatistics.ZERO),
+        ReadProtocol.MAX_INLINE_BYTES,
+        task);
+  }
+
+  private static void readPartials(PageFetcher fetcher, int sourceCount, Consumer<Batch> merger) {
+    for (int index = 0; index < sourceCount; index++) {
+      Cancellation.checkCurrent();
+      fetcher.fetchPage(index).forEach(merger);
+      fetcher.releasePage(index);
+    }
+  }
+
+  private PageFetcher.Environment createEnvironment(NodeTask task) {
+    return new PageFetcher.Environment(client, results, task.getCancellation(), task.getMemory());
+  }
+
+  private FragmentRunner createRunner(Fragment fragment, NodeTask task) {
+    return new FragmentRunner(
+        fragment,
+        new OperatorContext(task.getMemory(), task.getCancellation(), spillSpace, Map.of()));
+  }
+}

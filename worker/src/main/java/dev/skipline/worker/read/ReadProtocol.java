@@ -1,0 +1,209 @@
+package dev.skipline.worker.read;
+
+import dev.skipline.core.join.SharedArrays;
+import dev.skipline.core.task.ResourceAccount;
+import dev.skipline.core.vector.VectorList;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.ScanResult;
+import dev.skipline.engine.plan.ScanStatistics;
+import dev.skipline.engine.plan.SegmentScan;
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.RpcMethod;
+import dev.skipline.storage.part.DeletionVector;
+import dev.skipline.storage.part.FileId;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The calls through which brokers read storage nodes. All are free of side effects on data. */
+public final class ReadProtocol {
+  public static final RpcMethod<ScanRequest, Reply> SCAN =
+      new RpcMethod<>("read.scan", ScanRequest.class, Reply.class);
+  public static final RpcMethod<ManifestRequest, Reply> READ_MANIFESTS =
+      new RpcMethod<>("read.manifests", ManifestRequest.class, Reply.class);
+  public static final RpcMethod<DeletionVectorRequest, Reply> READ_DELETION_VECTORS =
+      new RpcMethod<>("read.deletionVectors", DeletionVectorRequest.class, Reply.class).asBulk();
+  public static final RpcMethod<Empty, NodeLoad> GET_LOAD =
+      new RpcMethod<>("read.load", Empty.class, NodeLoad.class);
+  public static final RpcMethod<UUID, Reply> FETCH_RESULT =
+      new RpcMethod<>("read.fetch", UUID.class, Reply.class).asBulk();
+  public static final RpcMethod<UUID, Empty> DISCARD_RESULT =
+      new RpcMethod<>("read.discard", UUID.class, Empty.class);
+  public static final RpcMethod<UUID, Renewal> RENEW_RESULT =
+      new RpcMethod<>("read.renew", UUID.class, Renewal.class);
+  public static final RpcMethod<CacheKeys, CachedValues> FETCH_CACHED =
+      new RpcMethod<>("cache.fetch", CacheKeys.class, CachedValues.class).asBulk();
+  public static final RpcMethod<CachedValues, Empty> STORE_CACHED =
+      new RpcMethod<>("cache.store", CachedValues.class, Empty.class).asBulk();
+
+  /** The time after which a node drops a held result that was neither fetched nor renewed. */
+  public static final Duration HELD_RESULT_TIMEOUT = Duration.ofSeconds(30);
+
+  /**
+   * The node of a held result that sends a broker nothing for this long, not even the answer to a
+   * ping, is lost.
+   */
+  public static final Duration MAX_SOURCE_SILENCE = Duration.ofSeconds(2);
+
+  /** No reply carries a larger result; the node holds it instead. */
+  public static final long MAX_INLINE_BYTES = 1 << 20;
+
+  private ReadProtocol() {}
+
+  /**
+   * All of one query's chunks on one node. A result above {@code maxInlineBytes} is held.
+   *
+   * @param fragment runs over the scan's rows, and its output is the result
+   * @param allowsSpill whether groups that exceed the node's memory may be held as an output
+   */
+  public record ScanRequest(
+      List<List<SegmentScan>> resultGroups,
+      ScanOutput output,
+      boolean pruningEnabled,
+      long maxInlineBytes,
+      List<ArrayReference> arrays,
+      ExchangeProtocol.@Nullable ScanFragment fragment,
+      boolean allowsSpill) {
+    /** Returns this request with each digest in its expressions replaced by the array. */
+    ScanRequest resolveArrays(Map<String, VectorList> arraysByDigest) {
+      SharedArrays resolver = SharedArrays.createResolver(arraysByDigest);
+      return new ScanRequest(
+          resultGroups.stream()
+              .map(scans ->
+                  scans.stream()
+                      .map(scan -> scan.withFilter(resolver.rewriteFilter(scan.filter())))
+                      .toList())
+              .toList(),
+          output.mapExpressions(resolver::rewriteExpression),
+          pruningEnabled,
+          maxInlineBytes,
+          List.of(),
+          fragment,
+          allowsSpill);
+    }
+  }
+
+  /**
+   * A key set or join table column that the expressions of a request name by {@code digest}.
+   *
+   * @param content the encoded vector, or null if the node is expected to have it
+   */
+  public record ArrayReference(String digest, long decodedBytes, @Nullable ByteBuffer content) {}
+
+  public record ManifestRequest(List<FileId> manifests, Set<Integer> columnIds) {}
+
+  public record DeletionVectorRequest(List<FileId> files) {}
+
+  public record Renewal(boolean isRetained) {}
+
+  public record CacheKeys(List<String> keys) {}
+
+  public record CachedValues(Map<String, byte[]> values) {}
+
+  /**
+   * How busy a node is, as every reply reports it.
+   *
+   * @param utilization the recent CPU use of the process over its cores
+   * @param memoryBytes the size of its query memory
+   * @param cpuLoad its running and waiting tasks per core; at 1, no core is idle
+   * @param diskLoad the same for its disk
+   * @param diskUtilization the recent share of time in which its disk was read
+   * @param warmth grows from 0 at its start to 1 when it runs at full speed
+   */
+  public record NodeLoad(
+      double utilization,
+      int coreCount,
+      long memoryBytes,
+      double cpuLoad,
+      double diskLoad,
+      double diskUtilization,
+      double warmth) {
+    /** What a broker assumes until a node's first report. */
+    public static final NodeLoad UNKNOWN = new NodeLoad(0, 1, 1 << 30, 0, 0, 0, 0);
+  }
+
+  /** What a request has cost a node; see {@link ResourceAccount}. */
+  public record Usage(
+      long cpuNanos, long diskNanos, long cpuWaitNanos, long diskWaitNanos, long elapsedNanos) {
+    public static final Usage NONE = new Usage(0, 0, 0, 0, 0);
+
+    static Usage of(ResourceAccount account) {
+      return new Usage(
+          account.getCpuNanos(),
+          account.getDiskNanos(),
+          account.getCpuWait().getNanos(),
+          account.getDiskWait().getNanos(),
+          account.getElapsedNanos());
+    }
+
+    public Usage plus(Usage other) {
+      return new Usage(
+          cpuNanos + other.cpuNanos,
+          diskNanos + other.diskNanos,
+          cpuWaitNanos + other.cpuWaitNanos,
+          diskWaitNanos + other.diskWaitNanos,
+          elapsedNanos + other.elapsedNanos);
+    }
+  }
+
+  public record Reply(NodeLoad load, Usage usage, Body body) {}
+
+  /** The outcome of a request. */
+  public sealed interface Body {}
+
+  public record Scanned(ScanResult result) implements Body {}
+
+  /** One entry per requested manifest, in request order. */
+  public record Manifests(List<ManifestBlocks> manifests) implements Body {}
+
+  /** Verified bytes of a manifest; a column that the part lacks has no entry. */
+  public record ManifestBlocks(byte[] header, Map<Integer, byte[]> columns) {}
+
+  /** The request yielded nothing, because {@code file} is missing or damaged on the node. */
+  public record Unreadable(FileId file, String reason) implements Body {}
+
+  /**
+   * The result is large and stays on the node until the broker has room to fetch it.
+   *
+   * @param partialBytes the size of each result group's partials
+   * @param bucketBytes set if it is the output of a task, which only other tasks can pull
+   */
+  public record RetainedResult(
+      UUID resultId,
+      long[] partialBytes,
+      boolean hasLargeGroup,
+      ScanStatistics statistics,
+      long @Nullable [] bucketBytes,
+      long spilledBytes)
+      implements Body {
+    public RetainedResult(
+        UUID resultId, long[] partialBytes, boolean hasLargeGroup, ScanStatistics statistics) {
+      this(resultId, partialBytes, hasLargeGroup, statistics, null, 0);
+    }
+
+    public long sumBytes() {
+      return Arrays.stream(partialBytes).sum();
+    }
+  }
+
+  /**
+   * A task could not pull a held result.
+   *
+   * @param isIsolated whether its node tried several other nodes and reached none
+   */
+  public record SourceLost(UUID resultId, boolean isIsolated) implements Body {}
+
+  /** The node scanned nothing, because it lacks these arrays and the request did not carry them. */
+  public record MissingArrays(List<String> digests) implements Body {}
+
+  /** A held result was not fetched in time; the scan must be repeated. */
+  public record Expired() implements Body {}
+
+  /** One entry per requested file, in request order. */
+  public record DeletionVectors(List<DeletionVector> vectors) implements Body {}
+}

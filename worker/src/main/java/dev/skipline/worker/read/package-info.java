@@ -1,0 +1,2 @@
+/** Serves scans, merges, manifests and the shared cache to brokers. */
+package dev.skipline.worker.read;

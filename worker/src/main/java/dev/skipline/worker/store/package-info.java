@@ -1,0 +1,2 @@
+/** A storage node's files: uploads, identity checks and scrubbing. */
+package dev.skipline.worker.store;
