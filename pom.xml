@@ -17,7 +17,6 @@
     <module>catalog</module>
     <module>worker</module>
     <module>ingest</module>
-    <module>backup</module>
     <module>broker</module>
     <module>server</module>
     <module>cli</module>

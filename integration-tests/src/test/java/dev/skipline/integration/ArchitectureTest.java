@@ -33,7 +33,6 @@ class ArchitectureTest {
           "catalog",
           "worker",
           "ingest",
-          "backup",
           "broker",
           "server",
           "cli",
@@ -111,8 +110,7 @@ class ArchitectureTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "storage", "engine", "planner", "catalog", "worker", "ingest", "backup", "broker", "server",
-        "cli"
+        "storage", "engine", "planner", "catalog", "worker", "ingest", "broker", "server", "cli"
       })
   void packagesHaveNoCycles(String module) {
     slices().matching("dev.skipline." + module + ".(**)").should().beFreeOfCycles().check(CLASSES);

@@ -90,9 +90,7 @@ public record DatasetLoader(
             new LoadRequest(
                 table,
                 dataset.getLoadId(table, loadIndex),
-                List.of(),
-                null,
-                files,
+                List.of(), files,
                 connectionCount,
                 shardIndex,
                 shardCount));

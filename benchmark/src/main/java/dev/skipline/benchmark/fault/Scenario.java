@@ -64,9 +64,7 @@ enum Scenario {
   /** Every copy of the learned files is damaged. They can be computed again, so no query fails. */
   LOSE_LEARNED_FILES(true),
   /** Three faults of different kinds on any nodes, a few seconds apart. */
-  MIXED(false),
-  /** A storage node and the leader die during a backup, and another node pauses in its restore. */
-  BACK_UP_AND_RESTORE(true);
+  MIXED(false);
 
   private final boolean requiresAvailability;
 
@@ -220,7 +218,6 @@ enum Scenario {
         injector.fillDisk(injector.sampleHost(BROKER));
       }
       case LOSE_LEARNED_FILES -> injector.damageAllCopies(cluster.awaitLearnedFiles());
-      case BACK_UP_AND_RESTORE -> BackupEpisode.injectFaults(injector);
       case MIXED -> injectMixedFaults(injector);
     }
   }

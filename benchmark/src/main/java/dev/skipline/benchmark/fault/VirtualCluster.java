@@ -166,28 +166,16 @@ final class VirtualCluster {
     return outputDirectory.resolve("catalog-backup").toString();
   }
 
-  /** Runs a subcommand of {@code backup} on a directory that all hosts share. */
-  String runBackupCommand(String subcommand, String... options) throws IOException {
-    List<String> arguments =
-        new ArrayList<>(List.of(subcommand, outputDirectory.resolve("backups").toString()));
-    Collections.addAll(arguments, options);
-    return runCommand("backup", arguments);
-  }
-
   private void runAdminCommand(String... arguments) throws IOException {
-    runCommand("admin", List.of(arguments));
-  }
-
-  private String runCommand(String name, List<String> arguments) throws IOException {
     Path secretFile = Files.writeString(outputDirectory.resolve("secret"), secret);
     List<String> command =
         JavaCommands.buildCommand(
             List.of("-XX:TieredStopAtLevel=1", "-XX:-UsePerfData"), Main.class);
-    command.add(name);
-    command.addAll(arguments);
+    command.add("admin");
+    Collections.addAll(command, arguments);
     Collections.addAll(
         command, "--catalog=" + getCatalogAddresses(), "--secret-file=" + secretFile);
-    return Subprocesses.runProgram(command.toArray());
+    Subprocesses.runProgram(command.toArray());
   }
 
   VirtualHost findLeader() throws SQLException {

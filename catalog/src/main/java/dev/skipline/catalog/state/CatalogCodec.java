@@ -96,8 +96,6 @@ public final class CatalogCodec {
           Map.entry(SchemaChange.SetComment.class, "set_comment"),
           Map.entry(CatalogCommand.AdvanceErasure.class, "advance_erasure"),
           Map.entry(CatalogCommand.CheckNoNewLoad.class, "check_no_new_load"),
-          Map.entry(CatalogCommand.SkipIds.class, "skip_ids"),
-          Map.entry(CatalogCommand.PublishBackup.class, "publish_backup"),
           Map.entry(SchemaChange.BeginErasure.class, "begin_erasure"),
           Map.entry(SchemaChange.ReplaceColumn.class, "replace_column"),
           Map.entry(SchemaChange.ChangeAccess.class, "change_access"),

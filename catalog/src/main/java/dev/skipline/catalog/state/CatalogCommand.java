@@ -39,9 +39,7 @@ public sealed interface CatalogCommand
         CatalogCommand.CommitTransaction,
         CatalogCommand.LockDays,
         CatalogCommand.AdvanceErasure,
-        CatalogCommand.CheckNoNewLoad,
-        CatalogCommand.SkipIds,
-        CatalogCommand.PublishBackup {
+        CatalogCommand.CheckNoNewLoad {
   /** Names a new cluster and creates its first user. It has no effect on an initialized one. */
   record Initialize(String clusterId, User administrator, int replicaCount, int featureLevel)
       implements CatalogCommand {
@@ -62,28 +60,14 @@ public sealed interface CatalogCommand
   record ReserveLoads(long writeId, List<Long> loadNumbers, boolean isReady)
       implements CatalogCommand {}
 
-  /**
-   * Stores some parts of an open write's commit. The piece with index 0 discards earlier ones.
-   *
-   * @param document null, or instead of parts a piece of what {@link PublishBackup} publishes
-   */
+  /** Stores some parts of an open write's commit. The piece with index 0 discards earlier ones. */
   record StageParts(
       long writeId,
       int index,
       List<PartReference> removedParts,
       List<Part> addedParts,
-      List<Part> retainedParts,
-      byte @Nullable [] document)
-      implements CatalogCommand {
-    public StageParts(
-        long writeId,
-        int index,
-        List<PartReference> removedParts,
-        List<Part> addedParts,
-        List<Part> retainedParts) {
-      this(writeId, index, removedParts, addedParts, retainedParts, null);
-    }
-  }
+      List<Part> retainedParts)
+      implements CatalogCommand {}
 
   /** Applies {@code commit} with the parts of its write's staged pieces. */
   record PublishCommit(Commit commit, int pieceCount) implements CatalogCommand {}
@@ -193,17 +177,4 @@ public sealed interface CatalogCommand
    * Rejects its transaction if the table has a live load that is newer than {@code loadVersion}.
    */
   record CheckNoNewLoad(long tableId, long loadVersion) implements CatalogCommand {}
-
-  /** Makes all later IDs at least {@code firstId}, so that they exceed those in a backup. */
-  record SkipIds(long firstId) implements CatalogCommand {}
-
-  /**
-   * Adds the tables of the {@link CatalogSnapshot} that an open write has staged, whose files all
-   * belong to that write, and closes it. The result's value is the new load version.
-   *
-   * @param isWholeCatalog whether the snapshot's users and settings replace those of a new cluster
-   * @param confirmedPosition see {@link Commit#confirmedPosition}
-   */
-  record PublishBackup(long writeId, int pieceCount, boolean isWholeCatalog, long confirmedPosition)
-      implements CatalogCommand {}
 }

@@ -3,7 +3,6 @@ package dev.skipline.catalog.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.primitives.Bytes;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.util.List;
@@ -93,13 +92,6 @@ public record PendingWrite(
             pieces.stream().flatMap(piece -> piece.removedParts().stream()).toList(),
             pieces.stream().flatMap(piece -> piece.addedParts().stream()).toList(),
             pieces.stream().flatMap(piece -> piece.retainedParts().stream()).toList());
-  }
-
-  static byte[] assembleDocument(StateEditor editor, long writeId, int pieceCount) {
-    List<CatalogCommand.StageParts> pieces = getOpenWrite(editor, writeId).pieces;
-    checkPieceCount(writeId, pieces.size(), pieceCount);
-    return Bytes.concat(
-        pieces.stream().map(piece -> requireNonNull(piece.document())).toArray(byte[][]::new));
   }
 
   private static PendingWrite getOpenWrite(StateEditor editor, long writeId) {

@@ -48,7 +48,7 @@ final class ReplicaEditor {
     }
     for (int nodeId : file.replicas()) {
       if (!change.replicas().contains(nodeId)) {
-        editor.dropReplica(file, nodeId);
+        editor.releaseReplica(file, nodeId);
       }
     }
     editor.updatePart(

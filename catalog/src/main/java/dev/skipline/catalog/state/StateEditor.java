@@ -52,7 +52,6 @@ final class StateEditor {
   private RecoveryInfo recovery;
   private final Map<Integer, List<FileId>> tombstonedFiles = new HashMap<>();
   private final Map<Integer, Long> byteChanges = new HashMap<>();
-  private final BackupHold backupHold;
 
   /** Whether the entry is one of the steps of a transaction. */
   final boolean isTransactionStep;
@@ -78,20 +77,15 @@ final class StateEditor {
     openWrites = previous.openWrites();
     pendingWrites = previous.pendingWrites();
     recovery = previous.recovery();
-    backupHold = new BackupHold(this, previous);
-    copyContents(previous);
-  }
 
-  /** Copies all that is independent of the cluster's nodes and history, and that a backup has. */
-  void copyContents(CatalogState source) {
-    tables = source.tables();
-    users = source.users();
-    loads = source.loads();
-    retained = source.retained();
-    rowRevisions = source.rowRevisions();
-    learning = source.learning();
-    workloads = source.workloads();
-    access = source.access();
+    tables = previous.tables();
+    users = previous.users();
+    loads = previous.loads();
+    retained = previous.retained();
+    rowRevisions = previous.rowRevisions();
+    learning = previous.learning();
+    workloads = previous.workloads();
+    access = previous.access();
   }
 
   /** Returns the state after all of {@code steps}, or throws the first rejection. */
@@ -135,9 +129,7 @@ final class StateEditor {
           value = isProjection ? nextProjectionId++ : nextId++;
       case CatalogCommand.AdvanceErasure command -> Erasure.advanceErasure(this, command);
       case CatalogCommand.CheckNoNewLoad command -> LoadEditor.checkNoNewLoad(this, command);
-      case CatalogCommand.SkipIds(long firstId) -> nextId = Math.max(nextId, firstId);
-      case CatalogCommand.PublishBackup command ->
-          value = BackupEditor.publishBackup(this, command);
+
       case CatalogCommand.LockDays command -> PendingWrite.lockDays(this, command);
       case CatalogCommand.CommitTransaction _ ->
           throw new IllegalArgumentException("transactions cannot be nested");
@@ -245,14 +237,7 @@ final class StateEditor {
     byteChanges.merge(nodeId, file.byteCount(), Long::sum);
   }
 
-  /** Releases a replica of a file that no part references any longer. */
   void releaseReplica(StoredFile file, int nodeId) {
-    if (!backupHold.holdFile(file)) {
-      dropReplica(file, nodeId);
-    }
-  }
-
-  void dropReplica(StoredFile file, int nodeId) {
     byteChanges.merge(nodeId, -file.byteCount(), Long::sum);
     tombstoneFile(file.id(), nodeId);
   }
@@ -294,7 +279,6 @@ final class StateEditor {
   }
 
   private void applyFileChanges() {
-    backupHold.updateRetainedParts();
     byteChanges.forEach((nodeId, bytes) -> updateNodeFiles(nodeId, files -> files.addBytes(bytes)));
     tombstonedFiles.forEach((nodeId, fileIds) ->
         updateNodeFiles(

@@ -2,7 +2,6 @@ package dev.skipline.cli.load;
 
 import com.google.common.base.Throwables;
 import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.formats.ParquetSplitter;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -44,9 +43,6 @@ final class LoadAttempt {
   private static final Duration END_TIMEOUT = Duration.ofSeconds(1);
 
   private static final int MESSAGE_BYTES = 1 << 18;
-
-  /** Ends the broker's error for a transaction whose load, with this content, is committed. */
-  private static final String ALREADY_COMMITTED_TEXT = "of this transaction are not repeated";
 
   private final LoadClient client;
   private final LoadRequest request;
@@ -117,12 +113,7 @@ final class LoadAttempt {
       var _ = end.thenRun(() -> abortConnection(connection));
       PGConnection postgres = connection.unwrap(PGConnection.class);
       statement.execute("BEGIN");
-      TimeRange range = request.replacedRange();
-      if (range != null && streamIndex == 0 && request.shardIndex() == 0) {
-        statement.execute(
-            "DELETE FROM %s WHERE %s"
-                .formatted(quoteTable(postgres, request.table()), range.formatCondition()));
-      }
+
       statement.execute("SET skipline.load_id = " + quoteLiteral(postgres, request.loadId()));
       if (!request.replacedLoadIds().isEmpty()) {
         statement.execute(
@@ -130,9 +121,7 @@ final class LoadAttempt {
                 + quoteLiteral(postgres, formatArray(request.replacedLoadIds())));
       }
       Map<String, String> options = new HashMap<>();
-      if (range != null) {
-        options.putAll(Map.of("start_time", range.start(), "end_time", range.end()));
-      }
+
       if (streamCount > 1) {
         options.putAll(
             Map.of("stream", streamIndex + "/" + streamCount, "stream_group", streamGroup));
@@ -152,23 +141,10 @@ final class LoadAttempt {
           notice = notice.getNextWarning()) {
         notices.add(String.valueOf(notice.getMessage()));
       }
-      commitTransaction(statement);
+      statement.execute("COMMIT");
       try (ResultSet version = statement.executeQuery("SELECT load_version()")) {
         version.next();
         loadVersions.add(version.getLong(1));
-      }
-    }
-  }
-
-  /** A repeated replacement of a range is refused, since it would delete the load's own rows. */
-  private void commitTransaction(Statement statement) throws SQLException {
-    try {
-      statement.execute("COMMIT");
-    } catch (SQLException failure) {
-      if (request.replacedRange() == null
-          || !SqlState.UNIQUE_VIOLATION.getCode().equals(failure.getSQLState())
-          || !String.valueOf(failure.getMessage()).contains(ALREADY_COMMITTED_TEXT)) {
-        throw failure;
       }
     }
   }

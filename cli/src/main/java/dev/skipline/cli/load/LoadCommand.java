@@ -2,16 +2,13 @@ package dev.skipline.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.skipline.backup.store.StoreSource;
 import dev.skipline.cli.client.ConnectionOptions;
 import dev.skipline.cli.client.ConnectionUrl;
 import dev.skipline.cli.client.Failures;
-import dev.skipline.cli.client.S3Options;
 import dev.skipline.cli.load.FileLister.ListedFile;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.io.IOException;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,19 +57,6 @@ public final class LoadCommand implements Callable<Integer> {
   private List<String> replacedLoadIds = new ArrayList<>();
 
   @Option(
-      names = "--overwrite",
-      description = "Replaces the load that has the same ID, if there is one.")
-  private boolean overwrites;
-
-  @Option(
-      names = "--replace-range",
-      arity = "2",
-      paramLabel = "TIME",
-      description =
-          "Deletes the rows from the first time up to, but not including, the second, in the same commit. All new rows must be in that range.")
-  private List<String> replacedTimes = new ArrayList<>();
-
-  @Option(
       names = "--per-file",
       description =
           "One load per file, in parallel. A file's ID is its absolute path, so a second run adds only the missing files. A moved file is recognized by its content.")
@@ -113,13 +97,11 @@ public final class LoadCommand implements Callable<Integer> {
   private boolean allowsIdenticalFiles;
 
   @Mixin private ReadingOptions reading;
-  @Mixin private S3Options s3;
 
   @Parameters(
       arity = "1..*",
       paramLabel = "FILE",
-      description =
-          "Parquet or CSV files, directories of them, s3://bucket/prefix, or - for standard input. CSV may be compressed.")
+      description = "Parquet or CSV files, or directories of them. CSV may be compressed.")
   private List<String> arguments;
 
   @Override
@@ -135,19 +117,10 @@ public final class LoadCommand implements Callable<Integer> {
     checkArgument(
         shardCount == 1 || (loadId != null && !isPerFile),
         "--shards needs --load-id and cannot be combined with --per-file");
-    checkArgument(
-        !overwrites || ((loadId != null || isPerFile) && shardCount == 1),
-        "--overwrite needs --load-id or --per-file, and cannot be combined with --shards");
-    checkArgument(
-        replacedTimes.isEmpty() || (replacedTimes.size() == 2 && !isPerFile),
-        "--replace-range cannot be repeated or combined with --per-file");
-    checkArgument(
-        !isPerFile || !arguments.contains(FileLister.STANDARD_INPUT),
-        "standard input cannot be combined with --per-file");
+
     ConnectionUrl url = connection.getUrl();
-    try (FileLister lister = new FileLister(s3)) {
-      return loadFiles(url, lister.listFiles(arguments), lister.getSkippedNames());
-    }
+    FileLister lister = new FileLister();
+    return loadFiles(url, lister.listFiles(arguments), lister.getSkippedNames());
   }
 
   private int loadFiles(ConnectionUrl url, List<ListedFile> files, List<String> skippedNames)
@@ -166,8 +139,7 @@ public final class LoadCommand implements Callable<Integer> {
     if (!allowsIdenticalFiles) {
       commonOptions.put("unique_file", "true");
       if (isPerFile) {
-        String root = arguments.stream().allMatch(StoreSource::isS3Url) ? "s3://" : "/";
-        commonOptions.put("unique_id_prefix", getIdPrefix() + root);
+        commonOptions.put("unique_id_prefix", getIdPrefix() + "/");
       }
     }
     try (LoadProgress progress = new LoadProgress(totalBytes)) {
@@ -182,26 +154,6 @@ public final class LoadCommand implements Callable<Integer> {
   /** Returns what precedes a file's absolute path in its load ID. */
   private String getIdPrefix() {
     return loadId == null ? "" : loadId + ":";
-  }
-
-  private List<String> listReplacedLoadIds(String ownId) {
-    return overwrites
-        ? Stream.concat(replacedLoadIds.stream(), Stream.of(ownId)).distinct().toList()
-        : replacedLoadIds;
-  }
-
-  private @Nullable TimeRange resolveRange(LoadClient client) throws SQLException {
-    if (replacedTimes.isEmpty()) {
-      return null;
-    }
-    try (Connection broker = client.connectToBroker(0)) {
-      return TimeRange.resolveRange(
-          broker,
-          table,
-          replacedTimes.getFirst(),
-          replacedTimes.getLast(),
-          reading.parseTimeZone());
-    }
   }
 
   private static void printNotices(LoadNotices notices, LoadProgress progress) {
@@ -224,8 +176,7 @@ public final class LoadCommand implements Callable<Integer> {
               new LoadRequest(
                   table,
                   id,
-                  listReplacedLoadIds(id),
-                  resolveRange(client),
+                  replacedLoadIds,
                   files.stream().map(ListedFile::input).toList(),
                   parallelism,
                   shardIndex,
@@ -270,8 +221,7 @@ public final class LoadCommand implements Callable<Integer> {
             String id = getIdPrefix() + file.absoluteName();
             LoadClient.Result result =
                 client.loadFiles(
-                    new LoadRequest(
-                        table, id, listReplacedLoadIds(id), null, List.of(file.input()), 1, 0, 1));
+                    new LoadRequest(table, id, List.of(), List.of(file.input()), 1, 0, 1));
             result.notices().forEach(notices::addNotice);
             rowCount.addAndGet(result.rowCount());
             loadedCount.incrementAndGet();

@@ -4,13 +4,11 @@ import java.io.IOException;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one client contributes to an atomic load.
  *
  * @param replacedLoadIds the loads to remove in the same commit
- * @param replacedRange if not null, the commit also deletes the rows of these times
  * @param connectionCount the most connections over which to send {@code files}
  * @param shardCount the number of clients that contribute; this one is {@code shardIndex}
  */
@@ -18,7 +16,6 @@ public record LoadRequest(
     String table,
     String loadId,
     List<String> replacedLoadIds,
-    @Nullable TimeRange replacedRange,
     List<InputFile> files,
     int connectionCount,
     int shardIndex,
@@ -46,6 +43,6 @@ public record LoadRequest(
 
   /** Returns the request for a whole load of one file. */
   public static LoadRequest of(String table, String loadId, Path file) {
-    return new LoadRequest(table, loadId, List.of(), null, List.of(InputFile.of(file)), 1, 0, 1);
+    return new LoadRequest(table, loadId, List.of(), List.of(InputFile.of(file)), 1, 0, 1);
   }
 }

@@ -4,7 +4,6 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.files.FileProtocol;
-import dev.skipline.catalog.state.BackupHold;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Erasure;
@@ -99,13 +98,11 @@ public final class ErasureTracker {
           .forEach(id -> holders.computeIfAbsent(id, _ -> new ArrayList<>(3)).add(node.id()));
     }
     // No live part has the rows, and the retained ones are of other tables or of later removals.
-    // A file that only a running backup keeps may have them.
     Stream.concat(
             state.tables().values().stream()
                 .flatMap(table -> table.partsByProjection().values().stream())
                 .flatMap(PartSet::streamParts),
             state.retained().partsByTable().keySet().stream()
-                .filter(tableId -> tableId != BackupHold.TABLE_ID)
                 .flatMap(tableId -> state.retained().listParts(tableId).stream()))
         .forEach(part -> CatalogState.listFiles(part).forEach(file -> holders.remove(file.id())));
     Set<Integer> holderIds =

@@ -1,6 +1,5 @@
 package dev.skipline.server.node;
 
-import dev.skipline.backup.transfer.BackupService;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.ingest.rewrite.ErasureTracker;
@@ -46,7 +45,6 @@ public final class StorageNode implements AutoCloseable {
     loadWorker = new LoadWorker(config.address(), store, client, server);
     PartFiles.registerHandlers(server, store);
     ErasureTracker.registerHandler(server);
-    BackupService.registerHandlers(server, client, store);
     ColumnProfiler.registerHandler(server, store);
     membership = new StorageMembership(config, server, client, store);
     reads =

@@ -46,7 +46,6 @@ public record Part(
       StoredFile file, long rowCount, long firstWriteId, @Nullable List<Integer> segmentIndexes) {
     /** Whether it hides a row that a write with a lower ID than {@code id} has deleted. */
     public boolean precedesId(long id) {
-      // A restore from a backup renumbers the file, but not the field.
       return Math.min(firstWriteId, file.id().writeId()) < id;
     }
   }

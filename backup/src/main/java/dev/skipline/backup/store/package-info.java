@@ -1,2 +1,0 @@
-/** Directories and S3-compatible buckets behind one interface. */
-package dev.skipline.backup.store;

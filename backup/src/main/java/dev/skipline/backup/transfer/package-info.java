@@ -1,2 +1,0 @@
-/** Moves stored files between storage nodes and an object store. */
-package dev.skipline.backup.transfer;
