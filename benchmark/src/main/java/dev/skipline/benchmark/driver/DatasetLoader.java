@@ -90,7 +90,8 @@ public record DatasetLoader(
             new LoadRequest(
                 table,
                 dataset.getLoadId(table, loadIndex),
-                List.of(), files,
+                List.of(),
+                files,
                 connectionCount,
                 shardIndex,
                 shardCount));
