@@ -2,7 +2,6 @@ import { refreshActivity } from "./activity.js";
 import { getSession, logIn, logOut } from "./api.js";
 import { refreshCluster, showUnknownHealth } from "./cluster.js";
 import { getElement, handleClick, handleSubmit } from "./elements.js";
-import { refreshLearning } from "./learning.js";
 import { startQueryPage } from "./query.js";
 
 const REFRESH_INTERVAL_MILLISECONDS = 2000;
@@ -11,7 +10,6 @@ const REFRESH_INTERVAL_MILLISECONDS = 2000;
 const PAGES = new Map([
   ["query", async () => {}],
   ["activity", refreshActivity],
-  ["learning", refreshLearning],
   ["cluster", refreshCluster],
 ]);
 

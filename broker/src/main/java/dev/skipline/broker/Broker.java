@@ -11,7 +11,6 @@ import dev.skipline.catalog.files.FileClient;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.ingest.coordinator.LoadCoordinator;
-import dev.skipline.ingest.learning.WorkloadReporter;
 import dev.skipline.planner.access.JoinInputCache;
 import dev.skipline.planner.access.ResultCache;
 import dev.skipline.planner.database.Database;
@@ -42,7 +41,6 @@ public final class Broker implements Database, AutoCloseable {
   private final RemotePartStorage storage;
   private final ResultCache resultCache;
   private final JoinInputCache joinInputs;
-  private final WorkloadReporter workload;
 
   private Broker(NodeConfig config) throws IOException {
     long heapBytes = Runtime.getRuntime().maxMemory();
@@ -60,7 +58,6 @@ public final class Broker implements Database, AutoCloseable {
     resultCache = new ResultCache(heapBytes / 8);
     joinInputs = new JoinInputCache(heapBytes / 16);
     erasures = new ErasureFollower(catalog, config);
-    workload = new WorkloadReporter(catalog);
     loads =
         new LoadCoordinator(
             catalog, client, server, config.address(), config.dataDirectory().resolve("temporary"));
@@ -99,8 +96,7 @@ public final class Broker implements Database, AutoCloseable {
   public List<VirtualTable> getSystemTables() {
     return Stream.of(
             new SystemTables(catalog, new FileClient(client)).listTables(),
-            new DriveTable(client).listTables(),
-            new LearningTables(catalog).listTables())
+            new DriveTable(client).listTables())
         .flatMap(List::stream)
         .toList();
   }
@@ -118,14 +114,13 @@ public final class Broker implements Database, AutoCloseable {
   }
 
   private Snapshot createSnapshot(CatalogLease lease) {
-    return new BrokerSnapshot(lease, storage, resultCache, joinInputs, workload.getLog());
+    return new BrokerSnapshot(lease, storage, resultCache, joinInputs);
   }
 
   @Override
   public void close() {
     server.close();
     erasures.close();
-    workload.close();
     catalog.close();
     client.close();
   }

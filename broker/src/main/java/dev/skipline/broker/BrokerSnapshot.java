@@ -5,7 +5,6 @@ import dev.skipline.broker.routing.StageBuilder;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.core.access.AccessCatalog;
 import dev.skipline.core.schema.User;
-import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.Plan;
@@ -14,7 +13,6 @@ import dev.skipline.planner.access.PlanResults;
 import dev.skipline.planner.access.ResultCache;
 import dev.skipline.planner.access.SynopsisStatistics;
 import dev.skipline.planner.access.TableReader;
-import dev.skipline.planner.access.WorkloadLog;
 import dev.skipline.planner.database.BrokerPlans;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.Snapshot;
@@ -30,11 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leased catalog state, and the means to query its tables. */
 record BrokerSnapshot(
-    CatalogLease lease,
-    RemotePartStorage storage,
-    ResultCache cache,
-    JoinInputCache joinInputs,
-    WorkloadLog workload)
+    CatalogLease lease, RemotePartStorage storage, ResultCache cache, JoinInputCache joinInputs)
     implements Snapshot {
   @Override
   public long getLoadVersion() {
@@ -62,11 +56,7 @@ record BrokerSnapshot(
   }
 
   private TableReader createReader(TableQuery query, QueryContext context) {
-    TableReader reader = new TableReader(query, storage, cache, context);
-    // A warm-up repeats queries from which the cluster has already learned.
-    return context.getAccount().getGroup().equals(WorkloadGroup.BACKGROUND)
-        ? reader
-        : reader.logScansTo(workload, lease.getState().learning());
+    return new TableReader(query, storage, cache, context);
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.skipline.integration;
 
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -39,11 +38,6 @@ final class CompatibilityData {
       FROM calls GROUP BY 1
       """;
 
-  /** The query for which the archived cluster has learned a rollup. */
-  static final String LEARNED_QUERY =
-      "SELECT site, count(*), sum(seconds), max(latency) FROM calls WHERE kind <> 'call' GROUP BY 1";
-
-  static final String LEARNING_THRESHOLD_ROWS = "300000000";
   private static final int CALL_ROW_COUNT = 4000;
   private static final int ENTRIES_PER_CATALOG_SNAPSHOT = 2048;
   private static final List<String> WORDS =
@@ -270,7 +264,7 @@ final class CompatibilityData {
     }
   }
 
-  /** Creates {@code calls} with its materialized view and a pinned learned rollup. */
+  /** Creates {@code calls} with its materialized view. */
   private static void writeCalls(TestCluster cluster) throws Exception {
     cluster.executeSql(
         """
@@ -280,25 +274,5 @@ final class CompatibilityData {
         """);
     cluster.executeSql("CREATE MATERIALIZED VIEW calls_by_kind AS " + CALLS_BY_KIND_QUERY);
     cluster.copyCsv("calls", String.join("\n", generateCalls()).replace('|', ','));
-    cluster.executeSql("ALTER SYSTEM SET skipline.learning_threshold_rows = '20000'");
-    try (Connection connection = cluster.connect()) {
-      TestCluster.executeSql(connection, "SET skipline.cache = off");
-      StorageFaults.waitUntil(
-          "a learned rollup answers " + LEARNED_QUERY,
-          () -> {
-            TestCluster.queryRows(connection, LEARNED_QUERY);
-            return TestCluster.queryRows(connection, "EXPLAIN ANALYZE " + LEARNED_QUERY).stream()
-                .anyMatch(row -> row.startsWith("projections: [learned_"));
-          });
-    }
-    cluster.executeSql(
-        "ALTER TABLE calls ALTER LEARNED ROLLUP " + getLearnedRollupName(cluster) + " SET PINNED");
-    // A cluster that opens the archive must learn nothing from the test's queries.
-    cluster.executeSql(
-        "ALTER SYSTEM SET skipline.learning_threshold_rows = '" + LEARNING_THRESHOLD_ROWS + "'");
-  }
-
-  static String getLearnedRollupName(TestCluster cluster) throws IOException, SQLException {
-    return Iterables.getOnlyElement(cluster.queryRows("SELECT name FROM system.learned_rollups"));
   }
 }

@@ -27,12 +27,7 @@ class CompatibilityTest {
       " FROM system.removals WHERE 'load-2' = ANY (load_ids)";
 
   @ParameterizedTest
-  @CsvSource({
-    "0.1.0.tar.zst, 1, 5",
-    "protocol-2.tar.zst, 2, 5",
-    "protocol-3.tar.zst, 3, 6",
-    "protocol-4.tar.zst, 4, 6"
-  })
+  @CsvSource({"0.1.0.tar.zst, 1, 5", "protocol-2.tar.zst, 2, 5"})
   void opensArchivedDataDirectory(String archiveName, int protocolVersion, String loadVersion)
       throws Exception {
     try (TestCluster cluster = CompatibilityData.extractArchive(archiveName)) {
@@ -126,17 +121,11 @@ class CompatibilityTest {
       TestCluster.executeSql(connection, "SET TIME ZONE 'UTC'; SET skipline.cache = off");
       assertProjectionMatchesBase(
           connection, "calls_by_kind", CompatibilityData.CALLS_BY_KIND_QUERY);
-      assertProjectionMatchesBase(
-          connection,
-          CompatibilityData.getLearnedRollupName(cluster),
-          CompatibilityData.LEARNED_QUERY);
+
       assertThat(TestCluster.queryRows(connection, "SELECT * FROM calls ORDER BY id"))
           .isEqualTo(CompatibilityData.generateCalls());
     }
-    assertThat(cluster.queryRows("SELECT mode FROM system.learned_rollups"))
-        .containsExactly("pinned");
-    assertThat(cluster.queryRows("SELECT threshold_rows FROM system.learning_settings"))
-        .containsExactly(CompatibilityData.LEARNING_THRESHOLD_ROWS);
+
     assertThat(cluster.queryRows("SELECT table_name, cause, row_count" + ARCHIVED_REMOVAL))
         .containsExactly("events|drop_load|" + CompatibilityData.ROWS_PER_LOAD);
   }

@@ -52,7 +52,6 @@ class ErasureTest {
           cluster.listNodeIds(Role.STORAGE).stream().map(cluster::getDataDirectory).toList();
       assertThat(findFiles(storageDirectories, NUMBER)).isNotEmpty();
       // What is learned from queries holds the value too.
-      cluster.executeSql("ALTER SYSTEM SET skipline.learning_threshold_rows = 1000");
       try (Connection connection = cluster.connect()) {
         for (int tower = 0; tower < 3; tower++) {
           TestCluster.queryRows(

@@ -45,7 +45,6 @@ class LookupScaleTest {
         "SELECT count(*) FROM system.nodes WHERE role = 'storage' AND state = 'up'",
         Integer.toString(STORAGE_COUNT));
     connection = cluster.connect();
-    executeSql(connection, "ALTER SYSTEM SET skipline.learning_budget_percent = 0");
     executeSql(connection, "SET skipline.cache = off");
   }
 

@@ -25,8 +25,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Lookups through declared and learned indexes contact few nodes, and equal a full scan during
- * loads, compaction, failures and resizing. {@code -Dlookups.nodes} sets the cluster's size.
+ * Lookups through indexes contact few nodes, and equal a full scan during loads, compaction,
+ * failures and resizing. {@code -Dlookups.nodes} sets the cluster's size.
  */
 class LookupTest {
   private static final int STORAGE_COUNT = Integer.getInteger("lookups.nodes", 6);
@@ -60,7 +60,6 @@ class LookupTest {
             .map(LocalNode::id)
             .filter(id -> !id.equals("storage-" + (STORAGE_COUNT + 1)))
             .toArray(String[]::new));
-    cluster.executeSql("ALTER SYSTEM SET skipline.learning_cpu_percent = 100");
   }
 
   @AfterAll
@@ -71,7 +70,6 @@ class LookupTest {
   @BeforeEach
   void createTable() throws Exception {
     connection = cluster.connect();
-    executeSql(connection, "ALTER SYSTEM SET skipline.learning_budget_percent = 0");
     executeSql(connection, "DROP TABLE IF EXISTS calls");
     executeSql(
         connection,
@@ -137,64 +135,6 @@ class LookupTest {
         });
     verifyLookups();
     assertFewNodesAreContacted();
-  }
-
-  @Test
-  void learnedIndexesServeLookupsWhateverTheyCover() throws Exception {
-    executeSql(connection, "ALTER SYSTEM SET skipline.learning_budget_percent = 400");
-    executeSql(connection, "ALTER SYSTEM SET skipline.learning_threshold_rows = 100000");
-    waitUntil(
-        "indexes are learned",
-        () -> {
-          for (int count = 0; count < 20; count++) {
-            for (String template :
-                List.of(
-                    HISTORY,
-                    UNIQUE,
-                    "SELECT count(*) FROM calls WHERE callee = %d",
-                    "SELECT id FROM calls WHERE kind = 'k%d'")) {
-              var _ = queryRows(connection, template.formatted(random.nextInt(SUBSCRIBER_COUNT)));
-            }
-          }
-          verifyQuery(HISTORY.formatted(random.nextInt(SUBSCRIBER_COUNT)));
-          return queryRows(
-                  connection,
-                  "SELECT definition FROM system.learned_indexes WHERE day_count > "
-                      + DAY_COUNT
-                      + " ORDER BY 1")
-              .equals(List.of("(callee)", "(caller) INCLUDE (id, amount)", "(session)"));
-        });
-    assertFewNodesAreContacted();
-
-    // Small loads stay uncovered for a while, and compaction mixes them with covered ones.
-    executeSql(connection, "ALTER SYSTEM SET skipline.learning_threshold_rows = 100000000");
-    for (int load = 0; load < 9; load++) {
-      loadRows("late-" + load, DAY_COUNT - 2, 2, 4000);
-      verifyQuery(HISTORY.formatted(BUSY_SUBSCRIBER));
-      verifyQuery(UNIQUE.formatted(nextRowId - 5));
-    }
-    verifyLookups();
-    executeSql(connection, "ALTER TABLE calls DROP LOAD 'late-2'");
-    verifyLookups();
-
-    StorageFaults faults = new StorageFaults(cluster);
-    for (String segment :
-        queryRows(
-            connection,
-            "SELECT segment_id FROM system.segments WHERE bucket IS NOT NULL AND day = '"
-                + firstDay.plusDays(2)
-                + "'")) {
-      faults.deleteAllCopies(segment);
-    }
-    verifyLookups();
-
-    String name =
-        queryRows(
-                connection,
-                "SELECT name FROM system.learned_indexes WHERE definition = '(session)'")
-            .getFirst();
-    executeSql(connection, "ALTER TABLE calls ALTER LEARNED INDEX " + name + " SET BANNED");
-    assertThat(explainQuery(UNIQUE.formatted(5)).get("projections")).isEmpty();
   }
 
   private void assertHotKeyIsCached() throws Exception {

@@ -74,7 +74,6 @@ class SlowDiskTest {
   }
 
   private static void loadTable(TestCluster cluster, String table) throws Exception {
-    cluster.executeSql("ALTER SYSTEM SET skipline.learning_budget_percent = 0");
     cluster.executeSql(
         IntStream.range(0, COLUMN_COUNT)
             .mapToObj(column -> "c" + column + " bigint")

@@ -1,11 +1,9 @@
 package dev.skipline.sql;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.core.schema.LearnedProjection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -285,16 +283,7 @@ final class DefinitionParser {
     if (tokens.accept("discard", "lost", "files")) {
       return new SqlStatement.DiscardLostFiles();
     }
-    if (tokens.accept("alter", "learned", "rollup") || tokens.accept("alter", "learned", "index")) {
-      String name = tokens.readIdentifier();
-      tokens.expect("set");
-      for (LearnedProjection.Mode mode : LearnedProjection.Mode.values()) {
-        if (tokens.accept(Ascii.toLowerCase(mode.name()))) {
-          return new SqlStatement.AlterLearnedProjection(name, mode);
-        }
-      }
-      throw tokens.createSyntaxError();
-    }
+
     if (tokens.peekToken(2).kind() == Token.Kind.STRING && tokens.accept("drop", "load")) {
       return new SqlStatement.DropLoad(tokens.readString());
     }

@@ -72,7 +72,7 @@ public final class SqlParser {
   }
 
   static ViewText parseViewText(String sql) {
-    Map<RelationName, Integer> offsets = new IdentityHashMap<>();
+    IdentityHashMap<RelationName, Integer> offsets = new IdentityHashMap<>();
     return parseFully(
         sql,
         parser -> {

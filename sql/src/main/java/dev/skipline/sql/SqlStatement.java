@@ -1,7 +1,6 @@
 package dev.skipline.sql;
 
 import dev.skipline.core.access.Grant;
-import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import java.util.List;
@@ -125,8 +124,6 @@ public sealed interface SqlStatement
   record SetColumnType(ColumnDefinition column) implements TableAction {}
 
   record DropNotNull(String columnName) implements TableAction {}
-
-  record AlterLearnedProjection(String name, LearnedProjection.Mode mode) implements TableAction {}
 
   record DiscardLostFiles() implements TableAction {}
 

@@ -38,10 +38,6 @@ final class FaultInjector {
     return cluster;
   }
 
-  HistoryRecorder getRecorder() {
-    return recorder;
-  }
-
   /** The catalog leader at the start of the episode. */
   VirtualHost getLeader() {
     return leader;
@@ -132,13 +128,6 @@ final class FaultInjector {
     } else {
       faults.add("corrupt stopped " + host);
       restartAfter(host, damage);
-    }
-  }
-
-  void damageAllCopies(Set<String> fileIds) throws IOException {
-    faults.add("damage all copies of " + fileIds.size() + " files");
-    for (VirtualHost host : cluster.listHosts(Role.STORAGE)) {
-      runWhilePaused(host, () -> host.getDisk().damageDataFiles(fileIds, random));
     }
   }
 

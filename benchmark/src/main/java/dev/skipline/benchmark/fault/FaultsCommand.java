@@ -71,10 +71,8 @@ public final class FaultsCommand implements Callable<Integer> {
       startAllHosts(cluster);
       HistoryRecorder recorder =
           new HistoryRecorder(cluster.listUrls(), table, history, options.getRate());
-      recorder.recordDuring(
-          _ -> runRounds(cluster, recorder, history),
-          _ -> recorder.cycleLearning(),
-          recorder::runReports);
+      recorder.recordDuring(_ -> runRounds(cluster, recorder, history), recorder::runReports);
+
       try {
         cluster.awaitZoneSpread();
       } catch (TimeoutException failure) {

@@ -1,7 +1,5 @@
 package dev.skipline.broker.session;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
@@ -333,10 +331,7 @@ final class DefinitionExecutor {
           setChange(
               new SchemaChange.DropNotNull(
                   table.id(), TableDefinitions.resolveColumn(table, name).id()));
-      case SqlStatement.AlterLearnedProjection alter ->
-          setChange(
-              LearningDefinitions.bindAlterRollup(
-                  requireNonNull(processor.getSnapshot().getTables().get(table.name())), alter));
+
       case SqlStatement.DiscardLostFiles _ ->
           commit = context -> database.discardLostFiles(table, context);
       case SqlStatement.DropLoad(String loadId) ->
@@ -346,7 +341,7 @@ final class DefinitionExecutor {
 
   private static SchemaChange bindSystemSetting(String name, String value) {
     if (!name.equals("skipline.grace_period")) {
-      return LearningDefinitions.bindSetting(name, value);
+      throw SqlErrors.createUnsupportedError("ALTER SYSTEM SET " + name);
     }
     long millis = SettingValues.parseMillis(value);
     // A bare number would count milliseconds, so a forgotten unit would lose data.

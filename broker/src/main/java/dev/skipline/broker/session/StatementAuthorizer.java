@@ -77,8 +77,7 @@ final class StatementAuthorizer {
   }
 
   private static boolean isMaintenance(SqlStatement.TableAction action) {
-    return action instanceof SqlStatement.AlterLearnedProjection
-        || action instanceof SqlStatement.DiscardLostFiles;
+    return action instanceof SqlStatement.DiscardLostFiles;
   }
 
   private boolean isOwnPassword(SqlStatement.AlterUser alter) {

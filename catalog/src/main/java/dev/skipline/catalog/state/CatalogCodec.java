@@ -6,7 +6,6 @@ import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import java.nio.ByteBuffer;
@@ -76,11 +75,6 @@ public final class CatalogCodec {
           Map.entry(SchemaChange.RestoreTable.class, "restore_table"),
           Map.entry(SchemaChange.PurgeRemoval.class, "purge_removal"),
           Map.entry(SchemaChange.SetGracePeriod.class, "set_grace_period"),
-          Map.entry(SchemaChange.SetLearning.class, "set_learning"),
-          Map.entry(SchemaChange.CreateLearnedProjection.class, "create_learned_rollup"),
-          Map.entry(SchemaChange.AlterLearnedProjection.class, "alter_learned_rollup"),
-          Map.entry(SchemaChange.DropLearnedProjection.class, "drop_learned_rollup"),
-          Map.entry(SchemaChange.ExtendLearnedProjection.class, "extend_learned_projection"),
           Map.entry(CatalogCommand.ReserveId.class, "reserve_id"),
           Map.entry(CatalogCommand.BeginStagedWrite.class, "begin_staged_write"),
           Map.entry(CatalogCommand.CommitTransaction.class, "commit_transaction"),
@@ -139,9 +133,6 @@ public final class CatalogCodec {
     Object value();
   }
 
-  @JsonDeserialize(converter = StoredLearnedProjection.Decoder.class)
-  private interface LearnedProjectionMixIn {}
-
   private CatalogCodec() {}
 
   public static byte[] encodeRecord(Record value) {
@@ -197,8 +188,7 @@ public final class CatalogCodec {
                 EnumFeature.READ_ENUMS_USING_TO_STRING, EnumFeature.WRITE_ENUMS_USING_TO_STRING)
             .changeDefaultPropertyInclusion(
                 inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
-            .addMixIn(Expression.Constant.class, ConstantMixIn.class)
-            .addMixIn(LearnedProjection.class, LearnedProjectionMixIn.class);
+            .addMixIn(Expression.Constant.class, ConstantMixIn.class);
     SEALED_TYPES.forEach(type -> builder.addMixIn(type, SealedTypeMixIn.class));
     TYPE_NAMES.forEach((type, name) -> builder.registerSubtypes(new NamedType(type, name)));
     return builder.build();

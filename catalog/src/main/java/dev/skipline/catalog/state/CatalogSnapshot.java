@@ -2,11 +2,8 @@ package dev.skipline.catalog.state;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonAlias;
 import com.google.common.collect.Maps;
 import dev.skipline.core.access.AccessCatalog;
-import dev.skipline.core.schema.LearnedProjection;
-import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -41,7 +38,6 @@ public record CatalogSnapshot(
     List<CommandResult> recentResults,
     @Nullable RetainedContents retained,
     Map<Long, Map<Integer, Long>> rowRevisions,
-    LearningSettings learning,
     WorkloadSettings workloads,
     RecoveryInfo recovery,
     int featureLevel,
@@ -49,7 +45,6 @@ public record CatalogSnapshot(
   public CatalogSnapshot {
     pendingWrites = requireNonNullElse(pendingWrites, Map.of());
     rowRevisions = requireNonNullElse(rowRevisions, Map.of());
-    learning = requireNonNullElse(learning, LearningSettings.DEFAULT);
     workloads = requireNonNullElse(workloads, WorkloadSettings.EMPTY);
     access = requireNonNullElse(access, AccessCatalog.INITIAL);
     recovery = requireNonNullElse(recovery, RecoveryInfo.EMPTY);
@@ -79,15 +74,7 @@ public record CatalogSnapshot(
   }
 
   /** A table with the parts of all its projections. */
-  public record TableContents(
-      TableSchema schema,
-      List<Part> parts,
-      List<LoadRecord> loads,
-      @JsonAlias("learnedRollups") List<LearnedProjection> learnedProjections) {
-    public TableContents {
-      learnedProjections = requireNonNullElse(learnedProjections, List.of());
-    }
-  }
+  public record TableContents(TableSchema schema, List<Part> parts, List<LoadRecord> loads) {}
 
   public static CatalogSnapshot of(CatalogState state) {
     List<TableContents> tables = new ArrayList<>();
@@ -95,10 +82,7 @@ public record CatalogSnapshot(
       List<Part> parts = PartSets.listParts(table.partsByProjection());
       tables.add(
           new TableContents(
-              table.schema(),
-              parts,
-              List.copyOf(state.getLoads(table.schema().id()).values()),
-              table.learnedProjections()));
+              table.schema(), parts, List.copyOf(state.getLoads(table.schema().id()).values())));
     }
     return new CatalogSnapshot(
         state.position(),
@@ -117,39 +101,10 @@ public record CatalogSnapshot(
         List.copyOf(state.recentResults().byPosition().values()),
         RetainedContents.of(state.retained()),
         new TreeMap<>(state.rowRevisions()),
-        state.learning(),
         state.workloads(),
         state.recovery(),
         state.featureLevel(),
         state.access());
-  }
-
-  /** Returns what a backup holds: these tables, and no node, write, removal or erasure. */
-  public CatalogSnapshot toBackup(List<TableContents> backupTables) {
-    return new CatalogSnapshot(
-        position,
-        clusterId,
-        replicaCount,
-        loadVersion,
-        nextId,
-        nextProjectionId,
-        nextNodeId,
-        backupTables,
-        users,
-        List.of(),
-        Map.of(),
-        Map.of(),
-        Map.of(),
-        List.of(),
-        retained == null
-            ? null
-            : new RetainedContents(retained.gracePeriodMillis(), List.of(), Map.of(), List.of()),
-        Map.of(),
-        learning,
-        workloads,
-        recovery,
-        featureLevel,
-        access);
   }
 
   public CatalogState toState() {
@@ -159,8 +114,7 @@ public record CatalogSnapshot(
 
       tablesByName =
           tablesByName.plus(
-              table.schema().name(),
-              new Table(table.schema(), groupParts(table.parts()), table.learnedProjections()));
+              table.schema().name(), new Table(table.schema(), groupParts(table.parts())));
       loads = loads.plus(table.schema().id(), indexValues(table.loads(), LoadRecord::loadId));
     }
     RecentResults results = RecentResults.EMPTY;
@@ -184,7 +138,6 @@ public record CatalogSnapshot(
         TreePMap.from(pendingWrites),
         retained == null ? RetainedPartSet.EMPTY : retained.toPartSet(),
         TreePMap.from(Maps.transformValues(rowRevisions, TreePMap::from)),
-        learning,
         workloads,
         access,
         recovery,

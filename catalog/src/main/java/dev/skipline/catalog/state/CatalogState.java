@@ -3,7 +3,6 @@ package dev.skipline.catalog.state;
 import dev.skipline.core.access.AccessCatalog;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -54,7 +53,6 @@ public record CatalogState(
     PSortedMap<Long, PendingWrite> pendingWrites,
     RetainedPartSet retained,
     PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions,
-    LearningSettings learning,
     WorkloadSettings workloads,
     AccessCatalog access,
     RecoveryInfo recovery,
@@ -87,7 +85,6 @@ public record CatalogState(
           TreePMap.empty(),
           RetainedPartSet.EMPTY,
           TreePMap.empty(),
-          LearningSettings.DEFAULT,
           WorkloadSettings.EMPTY,
           AccessCatalog.INITIAL,
           RecoveryInfo.EMPTY,
@@ -177,7 +174,6 @@ public record CatalogState(
         TreePMap.empty(),
         retained,
         rowRevisions,
-        learning,
         workloads,
         access,
         recovery,

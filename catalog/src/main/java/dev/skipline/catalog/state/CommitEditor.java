@@ -6,7 +6,6 @@ import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.TypeKind;
@@ -105,13 +104,12 @@ final class CommitEditor {
     if (commit.retention() || commit.discardsLostRows() || deletion != null) {
       removed.forEach(part -> revisedDays.add(part.day()));
     }
-    changed = new LearningEditor(editor).releaseDays(changed, revisedDays);
     Set<Integer> days = new TreeSet<>(revisedDays);
     Stream.concat(removed.stream(), added.stream()).forEach(part -> days.add(part.day()));
     if (commit.readyProjectionId() != null) {
       days.addAll(changed.getParts(Projection.BASE_ID).getPartsByDay().keySet());
     }
-    List<Projection> projections = changed.createBuildSchema(_ -> true).projections();
+    List<Projection> projections = changed.schema().projections();
     for (int day : days) {
       checkBaseRows(changed, day, removedNumbers, restoredLoadsByDay.getOrDefault(day, Set.of()));
       checkProjectionCoverage(changed, projections, day);
@@ -225,10 +223,7 @@ final class CommitEditor {
         && !commit.discardsLostRows()) {
       for (Part part : removed) {
         checkPrecondition(
-            !lock.containsDay(part.day())
-                || table.findLearnedProjection(part.projectionId()) != null,
-            "a DELETE or UPDATE has locked day %d",
-            part.day());
+            !lock.containsDay(part.day()), "a DELETE or UPDATE has locked day %d", part.day());
       }
     }
   }
@@ -367,11 +362,8 @@ final class CommitEditor {
     removed.forEach(part -> part.loadNumbers().forEach(getUntouchedLoads.apply(part)::remove));
     for (Part part : added) {
       int projectionId = part.projectionId();
-      LearnedProjection learned = table.findLearnedProjection(projectionId);
       checkPrecondition(
-          learned != null
-              ? learned.mode() != LearnedProjection.Mode.BANNED
-              : table.schema().collectProjectionIds().contains(projectionId),
+          table.schema().collectProjectionIds().contains(projectionId),
           "projection %d does not exist",
           projectionId);
       checkPrecondition(
@@ -386,8 +378,7 @@ final class CommitEditor {
     Integer readyId = commit.readyProjectionId();
     return new Table(
         readyId == null ? table.schema() : SchemaEditor.markReady(table.schema(), readyId),
-        PartSets.replaceParts(table.partsByProjection(), removed, added),
-        table.learnedProjections());
+        PartSets.replaceParts(table.partsByProjection(), removed, added));
   }
 
   /** Checks that the base rows of {@code day} change only as the commit declares. */
@@ -445,8 +436,7 @@ final class CommitEditor {
     for (Projection projection : projections) {
       Set<Long> covered = collectLoadNumbers(changed, projection.id(), day);
       boolean allowsGaps =
-          changed.findLearnedProjection(projection.id()) != null
-              || (projection instanceof Projection.Rollup && editor.entry.hasRulesVersion(1));
+          projection instanceof Projection.Rollup && editor.entry.hasRulesVersion(1);
       checkPrecondition(
           (projection.ready() && !allowsGaps) ? base.equals(covered) : base.containsAll(covered),
           "\"%s\" would cover loads %s of day %d, which holds loads %s",

@@ -1,7 +1,5 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.core.schema.Literals;
-import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
@@ -99,20 +97,6 @@ public record Erasure(
     editor.retained = editor.retained.withErasures(erasures);
   }
 
-  /** The leader has forgotten the templates from which they could be chosen again. */
-  private void dropLearnedLiterals(StateEditor editor) {
-    Table table = editor.previous.findTable(tableId);
-    if (table != null) {
-      editor.putTable(
-          new LearningEditor(editor)
-              .dropProjections(
-                  table,
-                  learned ->
-                      learned.projection() instanceof Projection.Rollup rollup
-                          && Literals.hasLiteral(rollup.keys(), rollup.aggregates())));
-    }
-  }
-
   static void advanceErasure(StateEditor editor, CatalogCommand.AdvanceErasure command) {
     editor.retained =
         editor.retained.withErasures(
@@ -125,7 +109,6 @@ public record Erasure(
   }
 
   private Erasure applyProgress(StateEditor editor, CatalogCommand.AdvanceErasure command) {
-    dropLearnedLiterals(editor);
     return switch (command.progress()) {
       case FILES_DELETED -> copyWith(editor.position, List.of(), null);
       case BROKER_CLEARED ->

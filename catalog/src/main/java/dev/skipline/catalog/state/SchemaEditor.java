@@ -63,10 +63,7 @@ final class SchemaEditor {
           new TableEditor(editor, set).setClusterColumns(set.columnIds());
       case SchemaChange.SetComment set ->
           new TableEditor(editor, set).setComment(set.key(), set.comment());
-      case SchemaChange.DropTable drop ->
-          dropTable(
-              new LearningEditor(editor)
-                  .dropProjections(editor.getTable(drop.tableId()), _ -> true));
+      case SchemaChange.DropTable drop -> dropTable(editor.getTable(drop.tableId()));
       case SchemaChange.RestoreTable restore ->
           restoreTable(editor.retained.getRemoval(restore.removalId()));
       case SchemaChange.PurgeRemoval purge ->
@@ -82,15 +79,7 @@ final class SchemaEditor {
               editor.getTable(create.tableId()), create.projection(), editor.nextProjectionId++);
       case SchemaChange.DropProjection drop ->
           dropProjection(editor.getTable(drop.tableId()), drop.projectionId());
-      case SchemaChange.SetLearning set -> new LearningEditor(editor).changeSetting(set);
-      case SchemaChange.CreateLearnedProjection create ->
-          new LearningEditor(editor).createProjection(create);
-      case SchemaChange.AlterLearnedProjection alter ->
-          new LearningEditor(editor).alterProjection(alter);
-      case SchemaChange.ExtendLearnedProjection extend ->
-          new LearningEditor(editor).extendProjection(extend);
-      case SchemaChange.DropLearnedProjection drop ->
-          new LearningEditor(editor).dropProjection(drop);
+
       case SchemaChange.CreateUser create -> new RoleEditor(editor).createUser(create.user());
       case SchemaChange.AlterUser alter -> new RoleEditor(editor).alterUser(alter);
       case SchemaChange.DropUser drop -> new RoleEditor(editor).dropUser(drop.name());
@@ -168,9 +157,7 @@ final class SchemaEditor {
       loads = loads.plus(load.loadId(), load.markRemoved());
     }
     editor.loads = editor.loads.minus(tableId).plus(tableId, loads);
-    Table declared =
-        new LearningEditor(editor)
-            .releaseDays(table, table.getParts(Projection.BASE_ID).getPartsByDay().keySet());
+    Table declared = table;
     editor.putTable(table.withParts(Map.of()));
     reviseRows(table);
     new RemovalEditor(editor)

@@ -6,7 +6,6 @@ import com.google.common.collect.Sets;
 import dev.skipline.core.access.AccessCatalog;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.storage.part.FileId;
@@ -43,7 +42,6 @@ final class StateEditor {
   PSortedMap<Long, PendingWrite> pendingWrites;
   RetainedPartSet retained;
   PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions;
-  LearningSettings learning;
   WorkloadSettings workloads;
   AccessCatalog access;
   private String clusterId;
@@ -83,7 +81,6 @@ final class StateEditor {
     loads = previous.loads();
     retained = previous.retained();
     rowRevisions = previous.rowRevisions();
-    learning = previous.learning();
     workloads = previous.workloads();
     access = previous.access();
   }
@@ -313,7 +310,6 @@ final class StateEditor {
         pendingWrites.minusAll(Sets.difference(pendingWrites.keySet(), openWrites.keySet())),
         retained,
         rowRevisions,
-        learning,
         workloads,
         access,
         recovery,

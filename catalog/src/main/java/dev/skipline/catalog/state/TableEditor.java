@@ -80,7 +80,7 @@ final class TableEditor {
           "cannot drop column \"%s\": it is the time column, in cluster_by or the only column",
           column.name());
     }
-    dropLearnedProjections(projection -> readsColumn(projection, columnId));
+
     List<Projection> indexes =
         schema.projections().stream().filter(index -> readsColumn(index, columnId)).toList();
     indexes.forEach(index -> table = editor.releaseParts(table, index.id()));
@@ -103,8 +103,7 @@ final class TableEditor {
     }
     checkNoView(
         view -> readsColumn(view, columnId), "alter the type of column \"" + column.name() + "\"");
-    dropLearnedProjections(
-        projection -> projection instanceof Projection.Rollup && readsColumn(projection, columnId));
+
     replaceColumn(column, new Column(columnId, column.name(), type, fractionDigits));
   }
 
@@ -138,7 +137,7 @@ final class TableEditor {
           schema.name(),
           column.name());
     }
-    dropLearnedProjections(storesColumn);
+
     int newId = schema.lastColumnId() + 1;
     UnaryOperator<Integer> mapId = id -> id == columnId ? newId : id;
     putSchema(copy -> {
@@ -165,7 +164,7 @@ final class TableEditor {
           "an index of table \"%s\" was created concurrently",
           schema.name());
     }
-    dropLearnedProjections(Projection.Index.class::isInstance);
+
     putSchema(copy -> {
       copy.epoch++;
       copy.clusterColumnIds = columnIds;
@@ -235,12 +234,6 @@ final class TableEditor {
             projection.name());
       }
     }
-  }
-
-  private void dropLearnedProjections(Predicate<Projection> isDropped) {
-    table =
-        new LearningEditor(editor)
-            .dropProjections(table, learned -> isDropped.test(learned.projection()));
   }
 
   private Column getColumn(int columnId) {

@@ -4,9 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.catalog.TestCatalog;
-import dev.skipline.core.expression.AggregateCall;
-import dev.skipline.core.schema.LearnedProjection;
-import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
@@ -98,45 +95,6 @@ class CatalogStateTest {
 
     assertThat(catalog.getTable().schema().projections().getFirst().ready()).isTrue();
     assertThat(catalog.getState().loadVersion()).isEqualTo(2);
-  }
-
-  @Test
-  void learnedRollupMayLagButNeverOutlivesItsRows() {
-    long first = commitLoad("a", BASE);
-    Commit concurrentLoad = prepareLoad("b", "content", BASE);
-    long tableId = catalog.getTable().schema().id();
-    Projection.Rollup rollup =
-        Projection.Rollup.create("", List.of(), List.of(AggregateCall.COUNT_ROWS), "", null);
-    catalog.changeSchema(
-        new SchemaChange.CreateLearnedProjection(
-            tableId,
-            new LearnedProjection(
-                rollup, LearnedProjection.ALL_DAYS, LearnedProjection.Mode.AUTOMATIC, null)));
-    int learnedId = catalog.getTable().learnedProjections().getFirst().projection().id();
-    long second = concurrentLoad.writeId();
-    assertRejected(prepareRewrite(List.of(), learnedId, 1, second), "would cover");
-    catalog.submitCommand(concurrentLoad);
-    catalog.submitCommand(prepareRewrite(List.of(), learnedId, 1, first));
-    assertRejected(prepareRewrite(List.of(), learnedId, 1, first, second), "already covers");
-
-    Commit concurrentBuild = prepareRewrite(List.of(), learnedId, 1, second);
-    Part outdated = listParts(learnedId).getFirst();
-    catalog.submitCommand(
-        prepareRemoval(listParts(BASE).subList(0, 1)).withRemovedLoads(List.of("a")));
-    assertThat(listParts(learnedId)).isEmpty();
-    assertThat(catalog.getState().getNodeFiles(1).collectTombstonedFiles())
-        .contains(outdated.getId());
-    assertRejected(concurrentBuild, "were removed or restored");
-
-    catalog.changeSchema(
-        new SchemaChange.AlterLearnedProjection(
-            tableId, learnedId, LearnedProjection.Mode.BANNED, null));
-    catalog.changeSchema(
-        new SchemaChange.DropLearnedProjection(
-            tableId, learnedId, LearnedProjection.Mode.AUTOMATIC));
-    catalog.changeSchema(new SchemaChange.SetLearning(LearningSettings.Field.BUDGET, 0));
-    assertThat(catalog.getTable().learnedProjections()).hasSize(1);
-    assertRejected(concurrentBuild.withRowRevisions(catalog.getState()), "does not exist");
   }
 
   @Test

@@ -162,7 +162,8 @@ public final class LikePattern {
     int remainderMask = segments.length == 1 ? -1 : 0;
     for (int row = 0; row < rowCount; row++) {
       int remainder = ends[row] - positions[row];
-      output[row] = ~(remainder | (-remainder & remainderMask)) >>> 31;
+      int isMatch = ~(remainder | (-remainder & remainderMask)) >>> 31;
+      output[row] = isMatch;
     }
     return new LongVector(rowCount, output, text.nulls());
   }

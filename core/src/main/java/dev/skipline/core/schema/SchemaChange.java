@@ -48,27 +48,6 @@ public sealed interface SchemaChange {
 
   record DropProjection(long tableId, int projectionId) implements SchemaChange, OfTable {}
 
-  /** Changes a setting. A budget of 0 also drops the learned projections that are not banned. */
-  record SetLearning(LearningSettings.Field field, long value) implements SchemaChange {}
-
-  /** Adds a learned projection with no parts. The catalog also names it. */
-  record CreateLearnedProjection(long tableId, LearnedProjection learned) implements SchemaChange {}
-
-  /** Changes the mode of a learned projection. A ban removes its parts. */
-  record AlterLearnedProjection(
-      long tableId, int projectionId, LearnedProjection.Mode mode, @Nullable String buildError)
-      implements SchemaChange {}
-
-  /** Makes a learned projection cover the newest {@code dayCount} days, unless it is gone. */
-  record ExtendLearnedProjection(long tableId, int projectionId, int dayCount)
-      implements SchemaChange {}
-
-  /**
-   * Drops a learned projection, unless it is gone or its mode is no longer {@code expectedMode}.
-   */
-  record DropLearnedProjection(long tableId, int projectionId, LearnedProjection.Mode expectedMode)
-      implements SchemaChange {}
-
   record CreateUser(User user) implements SchemaChange {}
 
   /**

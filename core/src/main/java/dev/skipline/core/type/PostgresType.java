@@ -32,6 +32,8 @@ public enum PostgresType {
   private final int oid;
   private final int arrayOid;
   private final int length;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Every DataType is an immutable value.
   private final DataType dataType;
 
   PostgresType(int oid, int arrayOid, int length, DataType type) {

@@ -109,7 +109,7 @@ final class Compactor {
         plan.mergeParts(merges.pollFirstEntry().getValue());
       } while (!merges.isEmpty()
           && !plan.isFull(1)
-          && canShareJob(state.getTable(tableId), days.getFirst(), merges.firstKey()));
+          && canShareJob(days.getFirst(), merges.firstKey()));
       claimedDays.addAll(days);
       runningJobCount.incrementAndGet();
       Thread.startVirtualThread(() -> runJob(tableId, plan, days));
@@ -129,11 +129,8 @@ final class Compactor {
     }
   }
 
-  /** A learned rollup may be dropped at any time, which must not fail the merge of other parts. */
-  private boolean canShareJob(Table table, DayKey first, DayKey second) {
+  private boolean canShareJob(DayKey first, DayKey second) {
     return first.tableId == second.tableId
-        && (table.findLearnedProjection(first.projectionId) == null)
-            == (table.findLearnedProjection(second.projectionId) == null)
         && !failureCounts.containsKey(first)
         && !failureCounts.containsKey(second);
   }
@@ -253,7 +250,7 @@ final class Compactor {
   }
 
   private static String findName(Table table, int projectionId) {
-    return table.createBuildSchema(_ -> true).projections().stream()
+    return table.schema().projections().stream()
         .filter(projection -> projection.id() == projectionId)
         .map(Projection::name)
         .findFirst()

@@ -289,17 +289,15 @@ public final class RewritePlan {
   public List<Part> buildParts(
       WriteJob job, CatalogState state, BuiltParts built, QueryContext context) {
     List<Part> parts = new ArrayList<>();
-    Set<Integer> projectionIds =
-        newParts.keySet().stream().map(Target::projectionId).collect(Collectors.toSet());
-    TableSchema schema =
-        state.getTable(job.getSchema().id()).createBuildSchema(projectionIds::contains);
+
+    TableSchema schema = state.getTable(job.getSchema().id()).schema();
     Shuffle shuffle = new Shuffle(job, schema);
     newParts.forEach((target, content) -> {
       List<Part> reused = built.partsByDerivation.get(new Derivation(target, content));
+      Projection.Rollup rollup = findAggregatedRollup(schema, target, content);
       if (reused != null) {
         parts.addAll(reused);
-      } else if (findAggregatedRollup(schema, target, content)
-          instanceof Projection.Rollup rollup) {
+      } else if (rollup != null) {
         var groups = new ScanOutput.Groups(rollup.keys(), rollup.aggregates());
         shuffle.addAggregation(
             content.sources,

@@ -69,11 +69,6 @@ public final class LoadWorker implements AutoCloseable {
   /** The extra thread keeps a single core busy while a build waits for its fetches. */
   private final WorkExecutor workers;
 
-  private final CpuPacer pacer = new CpuPacer(THREAD_COUNT);
-
-  /** Builds learned projections. */
-  private final WorkExecutor pacedWorkers;
-
   /** Has its own threads and memory, because {@code workers} wait for fetches on other nodes. */
   private final WorkExecutor fetchers =
       new WorkExecutor("write-fetcher", THREAD_COUNT, MEMORY_BYTES / 4, null);
@@ -93,9 +88,7 @@ public final class LoadWorker implements AutoCloseable {
     files = new FileClient(client);
     workers =
         new WorkExecutor("write-worker", THREAD_COUNT + 1, MEMORY_BYTES, server.getNodePool());
-    pacedWorkers =
-        new WorkExecutor(
-            "learning-worker", THREAD_COUNT, MEMORY_BYTES, server.getNodePool(), pacer);
+
     client.getRelayRouter().serveRelays(server);
     server.registerBlocking(WriteProtocol.RENEW, this::renewSession);
     server.registerBlocking(WriteProtocol.CLOSE, session -> closeSession(session.writeId()));
@@ -103,24 +96,15 @@ public final class LoadWorker implements AutoCloseable {
     server.register(
         WriteProtocol.SORT,
         request ->
-            selectWorkers(request.writeId())
-                .submitTask(
-                    request.source() instanceof WriteProtocol.InputRows
-                        ? Duration.ZERO
-                        : REWRITE_DELAY,
-                    SplitSorter.estimateMemoryBytes(request),
-                    bindTask(
-                        request.writeId(),
-                        session -> new SplitSorter(address, session, store, request).sortSplit())));
+            workers.submitTask(
+                request.source() instanceof WriteProtocol.InputRows ? Duration.ZERO : REWRITE_DELAY,
+                SplitSorter.estimateMemoryBytes(request),
+                bindTask(
+                    request.writeId(),
+                    session -> new SplitSorter(address, session, store, request).sortSplit())));
     server.register(WriteProtocol.BUILD, this::startBuild);
     server.registerBlocking(WriteProtocol.CHECKSUM, this::computeChecksum);
-    server.register(
-        SegmentSampler.SAMPLE,
-        request ->
-            workers.submitTask(
-                Duration.ZERO,
-                SegmentSampler.MEMORY_BYTES,
-                () -> SegmentSampler.sampleSegment(store, request)));
+
     server.register(WriteProtocol.FETCH, this::startFetch);
     server.register(WriteProtocol.GATHER, new InputGatherer()::addMember);
     server.register(
@@ -131,26 +115,14 @@ public final class LoadWorker implements AutoCloseable {
             FatalErrors.guardPeriodicTask(this::closeExpiredSessions), 5, 5, TimeUnit.SECONDS);
   }
 
-  private WorkExecutor selectWorkers(long writeId) {
-    WorkerSession session = sessions.get(writeId);
-    return session != null && session.isPaced() ? pacedWorkers : workers;
-  }
-
   private Capacity renewSession(WriteProtocol.Session request) {
     long writeId = request.writeId();
-    WriteProtocol.CpuShare share = request.cpuShare();
-    if (share != null) {
-      pacer.setShare(share);
-    }
+
     if (isStopping && !sessions.containsKey(writeId)) {
       throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the node is shutting down");
     }
     sessions
-        .computeIfAbsent(
-            writeId,
-            _ ->
-                new WorkerSession(
-                    store.getTemporaryDirectory(), writeId, share == null ? null : pacer))
+        .computeIfAbsent(writeId, _ -> new WorkerSession(store.getTemporaryDirectory(), writeId))
         .renew();
     return new Capacity(THREAD_COUNT, MEMORY_BYTES, store.getUsableBytes());
   }
@@ -243,7 +215,7 @@ public final class LoadWorker implements AutoCloseable {
   private CompletableFuture<BuildResult> startBuild(BuildRequest request) {
     Cancellation cancellation = new Cancellation();
     CompletableFuture<BuildResult> reply =
-        selectWorkers(request.writeId())
+        workers
             .submitTask(
                 request.isNewLoad() ? Duration.ZERO : REWRITE_DELAY,
                 2 * request.weight(),
@@ -392,7 +364,6 @@ public final class LoadWorker implements AutoCloseable {
     }
     cleaner.shutdownNow();
     workers.close();
-    pacedWorkers.close();
     fetchers.close();
     transfers.shutdownNow();
     sessions.keySet().forEach(this::closeSession);

@@ -86,7 +86,7 @@ final class RollupScan {
   }
 
   private static MemoryBudget createBudget() {
-    return new MemoryBudget("learned rollup", MEMORY_BYTES + MAX_GROUP_BYTES, null);
+    return new MemoryBudget("rollup", MEMORY_BYTES + MAX_GROUP_BYTES, null);
   }
 
   private static Filter createFilter(@Nullable List<Long> loadNumbers) {

@@ -16,8 +16,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs write tasks at low CPU priority or within a CPU budget, on a fixed number of threads and
- * within a memory limit. A task also waits while the node's pool is full.
+ * Runs write tasks at low CPU priority, on a fixed number of threads and within a memory limit. A
+ * task also waits while the node's pool is full.
  */
 final class WorkExecutor implements AutoCloseable, MemoryHolder {
   private static final long POLL_MILLIS = 20;
@@ -29,7 +29,6 @@ final class WorkExecutor implements AutoCloseable, MemoryHolder {
 
   private final ExecutorService threads;
   private final int threadCount;
-  private final @Nullable CpuPacer pacer;
   private final MemoryBudget memory;
   private final long startNanos = System.nanoTime();
 
@@ -42,32 +41,16 @@ final class WorkExecutor implements AutoCloseable, MemoryHolder {
   /** No task starts before this time. */
   private volatile long resumeNanos = startNanos;
 
-  /** Creates an executor whose threads have low priority. */
   WorkExecutor(String name, int threadCount, long memoryBytes, @Nullable MemoryBudget nodePool) {
-    this(name, threadCount, memoryBytes, nodePool, null);
-  }
 
-  /**
-   * With a {@code pacer}, the threads have normal priority. They then advance under any query load,
-   * and no descheduled thread delays a safepoint.
-   */
-  WorkExecutor(
-      String name,
-      int threadCount,
-      long memoryBytes,
-      @Nullable MemoryBudget nodePool,
-      @Nullable CpuPacer pacer) {
     this.threadCount = threadCount;
-    this.pacer = pacer;
     ThreadFactory factory = Thread.ofPlatform().name(name + "-", 0).daemon().factory();
     threads =
         Executors.newFixedThreadPool(
             threadCount,
             worker ->
                 factory.newThread(() -> {
-                  if (pacer == null) {
-                    ThreadPriority.lowerCurrentThread();
-                  }
+                  ThreadPriority.lowerCurrentThread();
                   worker.run();
                 }));
     memory = new MemoryBudget(name, memoryBytes, nodePool);
@@ -101,11 +84,10 @@ final class WorkExecutor implements AutoCloseable, MemoryHolder {
   }
 
   private synchronized void startTasks() {
-    while (runningCount < (pacer == null ? threadCount : pacer.getMaxTaskCount())
+    while (runningCount < threadCount
         && !queue.isEmpty()
         && queue.element().memoryBytes <= memory.getUnreservedBytes()) {
       if (System.nanoTime() - resumeNanos < 0
-          || (pacer != null && pacer.isAhead())
           || !memory.tryReserveBytes(queue.element().memoryBytes)) {
         schedulePoll();
         return;
@@ -113,11 +95,7 @@ final class WorkExecutor implements AutoCloseable, MemoryHolder {
       QueuedTask task = queue.remove();
       threads.execute(() -> {
         try {
-          if (pacer == null) {
-            task.body.run();
-          } else {
-            pacer.runCharged(task.body);
-          }
+          task.body.run();
         } finally {
           finishTask(task);
         }

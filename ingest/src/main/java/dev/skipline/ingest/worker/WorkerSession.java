@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +26,6 @@ final class WorkerSession implements AutoCloseable {
   private static final Duration EXPIRY = Duration.ofSeconds(60);
 
   private final Path directory;
-  private final @Nullable CpuPacer pacer;
   private final Arena arena = Arena.ofShared();
   private final Map<Long, Run> runs = new ConcurrentHashMap<>();
   private final Map<Integer, Queue<CheckedRange>> uploadsBySplit = new ConcurrentHashMap<>();
@@ -39,8 +37,7 @@ final class WorkerSession implements AutoCloseable {
   private final Queue<RunFile> idleRunFiles = new ArrayDeque<>();
   private int runFileCount;
 
-  WorkerSession(Path temporaryDirectory, long writeId, @Nullable CpuPacer pacer) {
-    this.pacer = pacer;
+  WorkerSession(Path temporaryDirectory, long writeId) {
     try {
       directory = Files.createTempDirectory(temporaryDirectory, "write-" + writeId + "-");
     } catch (IOException failure) {
@@ -54,11 +51,6 @@ final class WorkerSession implements AutoCloseable {
         SqlState.CLUSTER_UNAVAILABLE, "the node no longer has the write's temporary files");
   }
 
-  /** Whether the write's tasks have a CPU budget instead of a low priority. */
-  boolean isPaced() {
-    return pacer != null;
-  }
-
   void renew() {
     renewalNanos = System.nanoTime();
   }
@@ -67,15 +59,8 @@ final class WorkerSession implements AutoCloseable {
     return System.nanoTime() - renewalNanos > EXPIRY.toNanos();
   }
 
-  /** Ends the calling task if the write has been aborted. A paced task may also pause here. */
+  /** Ends the calling task if the write has been aborted. */
   void checkOpen() {
-    requireOpen();
-    if (pacer != null) {
-      pacer.pauseIfAhead(this::requireOpen);
-    }
-  }
-
-  private void requireOpen() {
     if (isClosed) {
       throw createMissingError();
     }
@@ -91,7 +76,7 @@ final class WorkerSession implements AutoCloseable {
     try {
       return task.run(this);
     } catch (IllegalStateException | IOException failure) {
-      requireOpen();
+      checkOpen();
       throw failure;
     }
   }
@@ -108,7 +93,7 @@ final class WorkerSession implements AutoCloseable {
 
   /** Returns the run that was written through {@code channel}, and releases {@code file}. */
   synchronized MemorySegment finishRun(RunFile file, FileChannel channel) throws IOException {
-    requireOpen();
+    checkOpen();
     MemorySegment run = file.mapRun(channel, arena);
     idleRunFiles.add(file);
     return run;

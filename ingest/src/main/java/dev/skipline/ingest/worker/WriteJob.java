@@ -45,7 +45,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -98,7 +97,6 @@ public final class WriteJob implements AutoCloseable {
   private final Thread renewer;
   private final Object refreshLock = new Object();
   private volatile NodeView nodes;
-  private volatile Supplier<WriteProtocol.@Nullable CpuShare> cpuShare = () -> null;
 
   // Guarded by this.
   private final Map<Integer, Integer> runningCounts = new HashMap<>();
@@ -127,15 +125,6 @@ public final class WriteJob implements AutoCloseable {
       OutdatedRollups.replaceRollups(catalog, table.schema());
     }
     return catalog.beginWrite(tableId);
-  }
-
-  /**
-   * Runs the write's tasks at normal priority, but within {@code share} of each node's cores
-   * together with those of other such writes. Call it before the first task. Nodes learn of a new
-   * value with the next renewal.
-   */
-  public void setCpuShare(Supplier<WriteProtocol.@Nullable CpuShare> share) {
-    cpuShare = share;
   }
 
   /** Makes the write give up on a node within two seconds of silence, if it has others. */
@@ -313,10 +302,7 @@ public final class WriteJob implements AutoCloseable {
     if (capacity == null) {
       return 1;
     }
-    WriteProtocol.CpuShare share = cpuShare.get();
-    if (share != null) {
-      return Math.ceilDiv(capacity.threadCount() * share.maxPercent(), 100) + 1;
-    }
+
     return isBackground ? Math.ceilDiv(capacity.threadCount(), 2) + 1 : capacity.threadCount() + 1;
   }
 
@@ -485,7 +471,7 @@ public final class WriteJob implements AutoCloseable {
   }
 
   private WriteProtocol.Session getSession() {
-    return new WriteProtocol.Session(getWriteId(), cpuShare.get());
+    return new WriteProtocol.Session(getWriteId());
   }
 
   private void renewSessions() {

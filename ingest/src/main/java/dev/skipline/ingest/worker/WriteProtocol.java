@@ -86,15 +86,8 @@ public final class WriteProtocol {
         () -> router.callBlocking(node, method, request, WORK_TIMEOUT));
   }
 
-  /**
-   * Names a write's state on a node.
-   *
-   * @param cpuShare applies to all writes that set one together
-   */
-  public record Session(long writeId, @Nullable CpuShare cpuShare) {}
-
-  /** The share of a node's cores that tasks get while it is busy, and while it is idle. */
-  public record CpuShare(int minPercent, int maxPercent) {}
+  /** Names a write's state on a node. */
+  public record Session(long writeId) {}
 
   /** What a node devotes to all writes together. */
   public record Capacity(int threadCount, long memoryBytes, long usableDiskBytes) {}

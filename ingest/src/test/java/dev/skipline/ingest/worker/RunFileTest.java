@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RunFileTest {
   @Test
   void manyRunsShareFewMappings(@TempDir Path directory) throws IOException {
-    try (WorkerSession session = new WorkerSession(directory, 1, null)) {
+    try (WorkerSession session = new WorkerSession(directory, 1)) {
       List<MemorySegment> runs = new ArrayList<>();
       for (int index = 0; index < 20_000; index++) {
         RunFile file = session.acquireRunFile();

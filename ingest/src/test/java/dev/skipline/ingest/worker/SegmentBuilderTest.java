@@ -103,7 +103,7 @@ class SegmentBuilderTest {
             Map.of(),
             0,
             List.of());
-    try (WorkerSession session = new WorkerSession(directory, request.writeId(), null)) {
+    try (WorkerSession session = new WorkerSession(directory, request.writeId())) {
       assertThat(
               new SegmentBuilder(session, request, List.of(new ColumnPacker().packBatch(rows)))
                   .buildSegments())

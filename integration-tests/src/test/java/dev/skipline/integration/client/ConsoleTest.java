@@ -160,8 +160,6 @@ class ConsoleTest {
       assertThatThrownBy(query::get).hasMessageContaining("canceling statement");
     }
     awaitText("#costly", "57014");
-    findElement("#learning-link").click();
-    awaitText("#learning-page", "budget_percent");
   }
 
   @Test

@@ -26,8 +26,7 @@ public final class GroupingIndexes {
       TableQuery query, List<? extends Expression> keys) {
     Table table = query.table();
     for (Projection.Index index : table.listIndexes()) {
-      if (table.findLearnedProjection(index.id()) == null
-          && keys.contains(table.schema().getColumn(index.keyColumnIds().getFirst()).toReference())
+      if (keys.contains(table.schema().getColumn(index.keyColumnIds().getFirst()).toReference())
           && table
               .schema()
               .collectStoredColumnIds(index)

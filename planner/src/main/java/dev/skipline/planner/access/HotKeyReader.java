@@ -39,13 +39,11 @@ record HotKeyReader(PartPruner pruner, ResultCache cache, TableQuery query, Filt
     if (!countLookup()) {
       return null;
     }
-    IndexPlan plan =
-        new IndexReader(pruner, filter, query.output(), true, null).choosePlan(baseReads);
+    IndexPlan plan = new IndexReader(pruner, filter, query.output()).choosePlan(baseReads);
     if (plan == null
         || !plan.isCovering()
         || plan.probes().size() > 1
-        || !plan.probes().getFirst().getKeys().isSingleValue()
-        || !plan.getCoverage(table).selectReads(baseReads, false).isEmpty()) {
+        || !plan.probes().getFirst().getKeys().isSingleValue()) {
       return null;
     }
     IndexPlan.Probe probe = plan.probes().getFirst();

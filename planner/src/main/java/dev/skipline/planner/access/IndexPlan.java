@@ -5,11 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.schema.Projection;
-import dev.skipline.storage.part.Table;
 import java.util.List;
 
 /**
- * Index scans that find the rows of a filter, within the loads that all of the indexes cover.
+ * Index scans that find the rows of a filter.
  *
  * @param probes each on another index
  * @param clusterFilter restricts the cluster key, and admits the matching rows that no probe finds
@@ -26,12 +25,5 @@ record IndexPlan(List<Probe> probes, Filter clusterFilter, boolean isCovering) {
     Domain getKeys() {
       return requireNonNull(Filters.findDomain(filter, getKeyColumnId()));
     }
-  }
-
-  IndexCoverage getCoverage(Table table) {
-    return probes.stream()
-        .map(probe -> IndexCoverage.of(table, probe.index))
-        .reduce(IndexCoverage::intersect)
-        .orElseThrow();
   }
 }

@@ -26,14 +26,14 @@ final class IndexPlanner {
   private final List<Projection.Index> indexes;
   private final List<PartRead> baseReads;
 
-  /** The columns that a covering index must store; null if none may cover the query. */
-  private final @Nullable Set<Integer> queryColumnIds;
+  /** The columns that a covering index must store. */
+  private final Set<Integer> queryColumnIds;
 
   IndexPlanner(
       PartPruner pruner,
       List<Projection.Index> indexes,
       List<PartRead> baseReads,
-      @Nullable Set<Integer> queryColumnIds) {
+      Set<Integer> queryColumnIds) {
     this.pruner = pruner;
     table = pruner.table();
     this.indexes = indexes;
@@ -114,14 +114,11 @@ final class IndexPlanner {
   private Collection<Projection.Index> selectIndexes(int keyColumnId) {
     Comparator<Projection.Index> order =
         Comparator.<Projection.Index, Boolean>comparing(index -> !coversQuery(index))
-            .thenComparingLong(index ->
-                PartRead.sumRows(IndexCoverage.of(table, index).selectReads(baseReads, false)))
             .thenComparingInt(index -> index.includedColumnIds().size())
             .thenComparingInt(index -> -index.id());
     Map<List<Integer>, Projection.Index> best = new LinkedHashMap<>();
     for (Projection.Index index : indexes) {
-      if (index.keyColumnIds().getFirst() == keyColumnId
-          && !IndexCoverage.of(table, index).selectReads(baseReads, true).isEmpty()) {
+      if (index.keyColumnIds().getFirst() == keyColumnId) {
         best.merge(index.keyColumnIds(), index, BinaryOperator.minBy(order));
       }
     }
@@ -162,8 +159,7 @@ final class IndexPlanner {
   }
 
   private boolean coversQuery(Projection.Index index) {
-    return queryColumnIds != null
-        && table.schema().collectStoredColumnIds(index).containsAll(queryColumnIds);
+    return table.schema().collectStoredColumnIds(index).containsAll(queryColumnIds);
   }
 
   private List<PartRead> selectParts(IndexPlan plan) {
@@ -173,8 +169,6 @@ final class IndexPlanner {
   }
 
   private long estimateRows(IndexPlan plan) {
-    return pruner.estimateRows(selectParts(plan))
-        + PartRead.sumRows(plan.getCoverage(table).selectReads(baseReads, false))
-            / LookupPolicy.PROBED_ROWS_PER_COST;
+    return pruner.estimateRows(selectParts(plan));
   }
 }

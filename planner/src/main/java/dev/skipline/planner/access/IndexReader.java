@@ -23,13 +23,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the base reads of one query by reads through indexes. An index that stores every column
- * of the query replaces the base layout, and any other narrows its scan to the hits. The loads that
- * a learned index lacks go to the next best index, and at last to the base layout.
+ * of the query replaces the base layout, and any other narrows its scan to the hits.
  */
 final class IndexReader {
   private final PartPruner pruner;
@@ -40,28 +38,15 @@ final class IndexReader {
   private final Filter filter;
 
   private final Set<Integer> queryColumnIds;
-  private final List<Projection.Index> unusedIndexes = new ArrayList<>();
-  private final @Nullable LookupRecorder recorder;
-  private boolean hasUsedIndex;
-  private boolean hasUsedLearnedIndex;
+  private final List<Projection.Index> indexes;
 
-  IndexReader(
-      PartPruner pruner,
-      Filter filter,
-      ScanOutput output,
-      boolean allowsLearnedIndexes,
-      @Nullable LookupRecorder recorder) {
+  IndexReader(PartPruner pruner, Filter filter, ScanOutput output) {
     this.pruner = pruner;
     table = pruner.table();
     this.output = output;
     this.filter = IndexedKeySets.expandKeySets(filter, table);
-    this.recorder = recorder;
-    for (Projection.Index index : table.listIndexes()) {
-      if (allowsLearnedIndexes || table.findLearnedProjection(index.id()) == null) {
-        unusedIndexes.add(index);
-      }
-    }
-    queryColumnIds = unusedIndexes.isEmpty() ? Set.of() : collectColumnIds(filter, output);
+    indexes = table.listIndexes();
+    queryColumnIds = indexes.isEmpty() ? Set.of() : collectColumnIds(filter, output);
   }
 
   static Set<Integer> collectColumnIds(Filter filter, ScanOutput output) {
@@ -74,24 +59,12 @@ final class IndexReader {
     return columnIds;
   }
 
-  boolean hasUsedLearnedIndex() {
-    return hasUsedLearnedIndex;
-  }
-
   /** Returns the next plan for {@code baseReads}, or null if the base layout is to answer them. */
   @Nullable IndexPlan choosePlan(List<PartRead> baseReads) {
     long startNanos = System.nanoTime();
-    // A later index would repeat the loads of the first, unless it only narrows the base reads.
     IndexPlan plan =
-        new IndexPlanner(pruner, unusedIndexes, baseReads, hasUsedIndex ? null : queryColumnIds)
-            .choosePlan(filter);
-    if (plan != null) {
-      hasUsedIndex = true;
-      for (Probe probe : plan.probes()) {
-        unusedIndexes.remove(probe.index());
-        hasUsedLearnedIndex |= table.findLearnedProjection(probe.index().id()) != null;
-      }
-    }
+        new IndexPlanner(pruner, indexes, baseReads, queryColumnIds).choosePlan(filter);
+
     pruner
         .context()
         .getStatistics()
@@ -105,28 +78,16 @@ final class IndexReader {
   List<PartRead> selectReads(List<PartRead> baseReads) {
     IndexPlan plan = choosePlan(baseReads);
     if (plan == null) {
-      if (recorder != null) {
-        recorder.addUnindexedReads(baseReads);
-      }
+
       return baseReads;
     }
-    IndexCoverage coverage = plan.getCoverage(table);
-    List<PartRead> coveredReads = coverage.selectReads(baseReads, true);
-    List<PartRead> otherReads = coverage.selectReads(baseReads, false);
-    List<PartRead> reads =
-        plan.isCovering()
-            ? selectCoveringReads(plan, coverage, coveredReads, !otherReads.isEmpty())
-            : locateHits(plan, coveredReads);
-    return otherReads.isEmpty()
-        ? reads
-        : Stream.concat(reads.stream(), selectReads(otherReads).stream()).toList();
+    return plan.isCovering() ? selectCoveringReads(plan) : locateHits(plan, baseReads);
   }
 
   /**
    * Each index returns the matching rows that have one of its keys and none of an earlier index.
    */
-  private List<PartRead> selectCoveringReads(
-      IndexPlan plan, IndexCoverage coverage, List<PartRead> coveredReads, boolean hasOtherReads) {
+  private List<PartRead> selectCoveringReads(IndexPlan plan) {
     List<PartRead> reads = new ArrayList<>();
     List<Filter> conjuncts = new ArrayList<>(List.of(filter));
     for (Probe probe : plan.probes()) {
@@ -138,14 +99,13 @@ final class IndexReader {
               ? filter
               : Filter.allOf(List.of(new Filter.InDomain(key, keys), Filter.allOf(conjuncts)));
       conjuncts.add(new Filter.InDomain(key, keys.complement()));
-      List<PartRead> indexReads =
-          coverage.selectReads(pruner.selectParts(probe.index().id(), restricted), true);
+      List<PartRead> indexReads = pruner.selectParts(probe.index().id(), restricted);
       reads.addAll(
-          HashedKeys.countKeys(keys) < 0 && !hasOtherReads && plan.probes().size() == 1
+          HashedKeys.countKeys(keys) < 0 && plan.probes().size() == 1
               ? indexReads
               : markLookups(indexReads, keys));
     }
-    recordPlan(plan, coveredReads, 0);
+    recordPlan(plan);
     return reads;
   }
 
@@ -193,7 +153,7 @@ final class IndexReader {
     if (hits == null) {
       return baseReads;
     }
-    recordPlan(plan, baseReads, hits.rowCount());
+    recordPlan(plan);
     try (MemoryReservation memory = new MemoryReservation(pruner.context().getMemory())) {
       // The filters hold each value twice, as the bounds of a range. A scan charges them once it
       // starts.
@@ -203,12 +163,9 @@ final class IndexReader {
     }
   }
 
-  private void recordPlan(IndexPlan plan, List<PartRead> baseReads, int hitCount) {
+  private void recordPlan(IndexPlan plan) {
     plan.probes()
         .forEach(probe -> pruner.context().getStatistics().addProjection(probe.index().name()));
-    if (recorder != null) {
-      recorder.addIndexedReads(plan, baseReads, hitCount);
-    }
   }
 
   /**

@@ -16,18 +16,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rules out parts by the catalog's time bounds, then parts, segments and chunks by their manifests.
- *
- * @param scanListener receives the tasks of each scan
  */
-record PartPruner(
-    Table table, PartStorage storage, QueryContext context, Consumer<List<ScanTask>> scanListener) {
+record PartPruner(Table table, PartStorage storage, QueryContext context) {
   /** Pruning a part is mostly cache misses, so long ranges are pruned on several cores. */
   private static final int PARTS_PER_SLICE = 1024;
 
@@ -141,7 +137,6 @@ record PartPruner(
    */
   List<ScanTask> planTasks(List<PartRead> reads, IntUnaryOperator resultGroups) {
     List<ScanTask> tasks = pruneParts(reads, resultGroups, context.getStatistics());
-    scanListener.accept(tasks);
     return tasks;
   }
 

@@ -69,7 +69,7 @@ public final class PlanResults {
   private boolean collectParts(Plan plan, List<FileId> partIds) {
     if (plan instanceof Plan.RemoteScan scan) {
       Table table = tables.apply(scan.table());
-      new PartPruner(table, storage, context, _ -> {})
+      new PartPruner(table, storage, context)
           .listParts(
               Projection.BASE_ID, WindowedPredicate.of(table.schema(), scan.predicate()).times())
           .forEach(part -> partIds.add(part.getId()));

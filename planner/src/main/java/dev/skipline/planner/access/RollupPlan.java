@@ -6,7 +6,6 @@ import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.filter.TimeBucket;
-import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.TypeKind;
@@ -34,17 +33,9 @@ record RollupPlan(List<Step> steps, Filter remainingFilter) {
   /** The stored rows that match {@code filter} hold exactly the base rows with {@code times}. */
   private record Coverage(LongDomain times, Filter filter) {}
 
-  /**
-   * Plans {@code groups} over {@code filter}, which is the translation of {@code predicate}.
-   *
-   * @param learnedProjections those that the plan may use beside the declared ones
-   */
+  /** Plans {@code groups} over {@code filter}, which is the translation of {@code predicate}. */
   static RollupPlan create(
-      PartPruner pruner,
-      Expression predicate,
-      Filter filter,
-      ScanOutput.Groups groups,
-      List<LearnedProjection> learnedProjections) {
+      PartPruner pruner, Expression predicate, Filter filter, ScanOutput.Groups groups) {
     Table table = pruner.table();
     List<Projection.Rollup> rollups = new ArrayList<>();
     for (Projection projection : table.schema().projections()) {
@@ -52,11 +43,7 @@ record RollupPlan(List<Step> steps, Filter remainingFilter) {
         rollups.add(rollup);
       }
     }
-    for (LearnedProjection learned : learnedProjections) {
-      if (learned.projection() instanceof Projection.Rollup rollup) {
-        rollups.add(rollup);
-      }
-    }
+
     rollups.removeIf(rollup -> table.getParts(rollup.id()).getPartsByDay().isEmpty());
     List<Step> steps = new ArrayList<>();
     if (rollups.isEmpty()) {

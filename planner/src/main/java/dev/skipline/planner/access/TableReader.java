@@ -1,13 +1,9 @@
 package dev.skipline.planner.access;
 
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
-import dev.skipline.core.schema.LearnedProjection;
-import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -17,7 +13,6 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.storage.part.PartSet;
-import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,13 +29,6 @@ public final class TableReader {
   private final PartPruner pruner;
 
   private final Filter filter;
-  private @Nullable ScanRecorder recorder;
-  private @Nullable LookupRecorder lookupRecorder;
-
-  /** False once a plan with a learned projection has failed. */
-  private boolean allowsLearnedProjections = true;
-
-  private boolean hasUsedLearnedProjection;
 
   private boolean keepsPartials;
 
@@ -56,7 +44,7 @@ public final class TableReader {
     this.context = context;
     this.cache = cache;
     maxCollectedBytes = context.getMemory().getLimitBytes() / COLLECTED_MEMORY_DIVISOR;
-    pruner = new PartPruner(query.table(), storage, context, this::recordTasks);
+    pruner = new PartPruner(query.table(), storage, context);
 
     // Without pruning the predicate is not translated either, so that mode checks the translation.
     filter =
@@ -64,25 +52,6 @@ public final class TableReader {
             ? FilterTranslator.translate(query.predicate())
             : new Filter.Residual(query.predicate());
     context.getStatistics().addCount(Counter.PLANNING_NANOS, System.nanoTime() - startNanos);
-  }
-
-  /** Makes the execution add the cost of its scans to {@code log}, if learning could lower it. */
-  public TableReader logScansTo(WorkloadLog log, LearningSettings settings) {
-    if (settings.isEnabled()
-        && context.isPruningEnabled()
-        && query.output() instanceof ScanOutput.Groups) {
-      recorder = new ScanRecorder(query, log, settings);
-    }
-    if (settings.isEnabled() && context.isPruningEnabled()) {
-      lookupRecorder = LookupRecorder.create(query, filter, log, context.getStatistics());
-    }
-    return this;
-  }
-
-  private void recordTasks(List<ScanTask> tasks) {
-    if (recorder != null) {
-      recorder.addTasks(tasks);
-    }
   }
 
   /**
@@ -100,8 +69,6 @@ public final class TableReader {
    * @param groupingKeys the keys, if any, by whose index the scan should find the rows
    */
   public List<ScanTask> planRowScan(List<Expression> groupingKeys) {
-    // A failure of these tasks could not be answered by planning again.
-    allowsLearnedProjections = false;
     pruner.storage().checkAdmission(context);
     return pruner.planTasks(
         GroupingIndexes.selectReads(
@@ -142,83 +109,17 @@ public final class TableReader {
     }
     pruner.storage().checkAdmission(context);
     if (query.output() instanceof ScanOutput.Rows rows) {
-      return openRowsWithFallback(baseReads, rows);
+      return RowCursor.open(pruner, selectReads(filter, baseReads), rows);
     }
-    List<Batch> batches = readLoggedGroups(baseReads);
+    List<Batch> batches = readGroups(baseReads, context.isPruningEnabled());
     return keptPartials != null ? keptPartials : new ChargedCursor(batches, context.getMemory());
-  }
-
-  private List<Batch> readLoggedGroups(List<PartRead> baseReads) {
-    long earlierRowCount = context.getStatistics().getCount(Counter.ROWS_READ);
-    long earlierCpuNanos = context.getStatistics().getCount(Counter.STORAGE_CPU_NANOS);
-    // A query that times out or is refused counts with all rows that it would have read.
-    long readRowCount = Long.MAX_VALUE;
-    List<Batch> batches;
-    try {
-      batches = readGroupsWithFallback(baseReads, context.isPruningEnabled());
-      readRowCount = context.getStatistics().getCount(Counter.ROWS_READ) - earlierRowCount;
-    } finally {
-      if (recorder != null) {
-        recorder.logScans(
-            readRowCount,
-            context.getStatistics().getCount(Counter.STORAGE_CPU_NANOS) - earlierCpuNanos);
-      }
-      if (lookupRecorder != null) {
-        lookupRecorder.logLookups(-1);
-      }
-    }
-    return batches;
-  }
-
-  private BatchCursor openRowsWithFallback(List<PartRead> baseReads, ScanOutput.Rows rows) {
-    try {
-      return callWithFallback(() -> openRows(baseReads, rows)).logTo(lookupRecorder);
-    } catch (SqlException failure) {
-      if (lookupRecorder != null) {
-        lookupRecorder.logLookups(-1);
-      }
-      throw failure;
-    }
-  }
-
-  private LookupCursor openRows(List<PartRead> baseReads, ScanOutput.Rows rows) {
-    LookupCursor cursor =
-        new LookupCursor(
-            RowCursor.open(pruner, selectReads(filter, baseReads), rows),
-            rows.limit(),
-            context.getMemory());
-    if (hasUsedLearnedProjection && rows.order().isEmpty()) {
-      cursor.bufferRows();
-    }
-    return cursor;
-  }
-
-  private List<Batch> readGroupsWithFallback(List<PartRead> baseReads, boolean prunesGroups) {
-    return callWithFallback(() -> readGroups(baseReads, prunesGroups));
-  }
-
-  /** A learned projection must not cause an error, so a failed plan with one is replaced. */
-  private <T> T callWithFallback(Supplier<T> reader) {
-    try {
-      return reader.get();
-    } catch (SqlException failure) {
-      context.checkCancellation();
-      if (!hasUsedLearnedProjection || failure.getState() == SqlState.INSUFFICIENT_RESOURCES) {
-        throw failure;
-      }
-      context.getStatistics().addCount(Counter.RETRIES, 1);
-      allowsLearnedProjections = false;
-      return reader.get();
-    }
   }
 
   private List<Batch> readGroups(List<PartRead> baseReads, boolean prunesGroups) {
     ScanOutput.Groups groups = (ScanOutput.Groups) query.output();
     RollupPlan plan = timePlanning(this::planRollups);
     plan.steps().forEach(step -> context.getStatistics().addProjection(step.rollup().name()));
-    hasUsedLearnedProjection =
-        plan.steps().stream()
-            .anyMatch(step -> query.table().findLearnedProjection(step.rollup().id()) != null);
+
     GroupQuery groupQuery = new GroupQuery(groups, query.groupSelection());
     List<PartRead> reads =
         selectReads(
@@ -265,14 +166,12 @@ public final class TableReader {
         : Optional.empty();
   }
 
-  /** Its scans are logged as a query of their own, since another rollup could serve them. */
   private List<Batch> readOtherGroups(GroupQuery other) {
     TableQuery changed =
         new TableQuery(query.table(), query.predicate(), other.groups(), other.selection());
     TableReader reader = new TableReader(changed, pruner.storage(), cache, context);
-    reader.allowsLearnedProjections = allowsLearnedProjections;
-    reader.recorder = recorder == null ? null : recorder.createForQuery(changed);
-    return reader.readLoggedGroups(pruner.selectParts(Projection.BASE_ID, filter));
+    return reader.readGroups(
+        pruner.selectParts(Projection.BASE_ID, filter), context.isPruningEnabled());
   }
 
   private List<Batch> readRestrictedGroups(Expression restriction) {
@@ -280,41 +179,19 @@ public final class TableReader {
     TableQuery restricted =
         new TableQuery(query.table(), predicate, query.output(), query.groupSelection());
     TableReader reader = new TableReader(restricted, pruner.storage(), cache, context);
-    reader.allowsLearnedProjections = allowsLearnedProjections;
     reader.maxCollectedBytes = Long.MAX_VALUE;
-    return reader.readGroupsWithFallback(
-        pruner.selectParts(Projection.BASE_ID, reader.filter), false);
+    return reader.readGroups(pruner.selectParts(Projection.BASE_ID, reader.filter), false);
   }
 
   private RollupPlan planRollups() {
     return context.isPruningEnabled() && query.output() instanceof ScanOutput.Groups groups
-        ? RollupPlan.create(pruner, query.predicate(), filter, groups, listLearnedRollups(groups))
+        ? RollupPlan.create(pruner, query.predicate(), filter, groups)
         : new RollupPlan(List.of(), filter);
-  }
-
-  private List<LearnedProjection> listLearnedRollups(ScanOutput.Groups groups) {
-    Table table = query.table();
-    boolean isAnsweredBySynopses =
-        !table.learnedProjections().isEmpty()
-            && SynopsisAggregates.canAnswer(groups)
-            && WindowedPredicate.of(table.schema(), query.predicate())
-                .remainder()
-                .equals(Expression.TRUE);
-    return allowsLearnedProjections && !isAnsweredBySynopses
-        ? table.learnedProjections()
-        : List.of();
   }
 
   /** Returns the parts, of the base layout or of a covering index, that hold the matching rows. */
   private List<PartRead> selectReads(Filter rowFilter, List<PartRead> baseReads) {
-    IndexReader indexes =
-        new IndexReader(
-            pruner, rowFilter, query.output(), allowsLearnedProjections, lookupRecorder);
-    try {
-      return indexes.selectReads(baseReads);
-    } finally {
-      hasUsedLearnedProjection |= indexes.hasUsedLearnedIndex();
-    }
+    return new IndexReader(pruner, rowFilter, query.output()).selectReads(baseReads);
   }
 
   private <T> T timePlanning(Supplier<T> step) {
@@ -332,8 +209,7 @@ public final class TableReader {
         .forEach(step -> lines.add(describeScan("Rollup", step.rollup().name(), step.reads())));
     Filter rowFilter = plan.remainingFilter();
     List<PartRead> baseReads = pruner.selectParts(Projection.BASE_ID, rowFilter);
-    IndexPlan indexPlan =
-        new IndexReader(pruner, rowFilter, query.output(), true, null).choosePlan(baseReads);
+    IndexPlan indexPlan = new IndexReader(pruner, rowFilter, query.output()).choosePlan(baseReads);
     if (indexPlan != null) {
       for (IndexPlan.Probe probe : indexPlan.probes()) {
         lines.add(
@@ -342,10 +218,7 @@ public final class TableReader {
                 probe.index().name(),
                 pruner.selectParts(probe.index().id(), probe.filter())));
       }
-      baseReads =
-          indexPlan.isCovering()
-              ? indexPlan.getCoverage(query.table()).selectReads(baseReads, false)
-              : baseReads;
+      baseReads = indexPlan.isCovering() ? List.of() : baseReads;
     }
     baseReads = plan.addStrayReads(baseReads, pruner.selectParts(Projection.BASE_ID, filter));
     if (lines.isEmpty() || !baseReads.isEmpty()) {

@@ -60,6 +60,8 @@ public final class Fragmenter {
   }
 
   /**
+   * Cuts {@code plan} into fragments.
+   *
    * @param rowEstimator gives the rows that a {@link Plan.RemoteScan} returns
    * @param indexFinder tells whether an index on a table column covers a scan
    */

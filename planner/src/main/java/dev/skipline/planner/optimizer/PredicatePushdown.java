@@ -45,9 +45,10 @@ final class PredicatePushdown {
                 ? -1
                 : Iterables.indexOf(
                     merged,
-                    each ->
-                        KeySet.match(each) instanceof KeySet set
-                            && (set.equals(added) || set.includesSet(added)));
+                    each -> {
+                      KeySet set = KeySet.match(each);
+                      return set != null && (set.equals(added) || set.includesSet(added));
+                    });
         if (widerIndex >= 0) {
           merged.set(widerIndex, conjunct);
           continue;

@@ -27,11 +27,13 @@ public final class DependentKeys {
   }
 
   private static boolean isLookupOf(Expression expression, List<Expression> keys) {
-    return expression instanceof Call(String function, List<Expression> arguments, _)
-        && function.equals("subscript")
-        && arguments.getFirst() instanceof Constant
-        && KeyLookup.match(arguments.getLast()) instanceof KeyLookup lookup
-        && (keys.contains(lookup.key()) || isLookupOf(lookup.key(), keys));
+    KeyLookup lookup =
+        expression instanceof Call(String function, List<Expression> arguments, _)
+                && function.equals("subscript")
+                && arguments.getFirst() instanceof Constant
+            ? KeyLookup.match(arguments.getLast())
+            : null;
+    return lookup != null && (keys.contains(lookup.key()) || isLookupOf(lookup.key(), keys));
   }
 
   /** Whether the join tables in {@code expressions} are too large for a fragment. */

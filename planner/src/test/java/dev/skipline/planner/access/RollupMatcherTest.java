@@ -241,7 +241,7 @@ class RollupMatcherTest {
                   column,
                   new Constant(
                       FIRST_TIME + random.nextLong(500) * 30 * MINUTE_MICROS, column.type())));
-      long width = QueryTemplate.BUCKET_WIDTHS.get(random.nextInt(4));
+      long width = MINUTE_MICROS * List.of(24 * 60, 60, 30, 15).get(random.nextInt(4));
       matchCount += verifyRewrite(new Coarsening(column, width), expression, values) ? 1 : 0;
     }
     assertThat(matchCount).isBetween(TRIAL_COUNT / 3, TRIAL_COUNT * 4 / 5);

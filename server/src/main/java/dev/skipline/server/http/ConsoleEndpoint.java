@@ -22,7 +22,6 @@ public final class ConsoleEndpoint {
           "console/editor.js",
           "console/elements.js",
           "console/history.js",
-          "console/learning.js",
           "console/pruning.js",
           "console/query.js",
           "console/schema.js",

@@ -1,7 +1,5 @@
 package dev.skipline.server.node;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Ticker;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogProtocol;
@@ -27,8 +25,6 @@ import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.User;
-import dev.skipline.ingest.learning.Learner;
-import dev.skipline.ingest.learning.WorkloadCheckpoint;
 import dev.skipline.ingest.rewrite.RewriteScheduler;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
@@ -42,7 +38,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog role: one Raft member, which also maintains the cluster while it is the leader. */
@@ -59,17 +54,14 @@ public final class CatalogNode implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("catalog-leadership").daemon().factory());
   private final List<NodeAddress> catalogMembers;
-  private final WorkloadCheckpoint workloadCheckpoint;
   private volatile @Nullable CatalogLeader leader;
   private @Nullable RewriteScheduler rewrites;
-  private @Nullable Learner learner;
 
   private CatalogNode(NodeConfig config, CatalogCommand.Initialize initialization)
       throws IOException {
     this.initialization = initialization;
     address = config.address();
     catalogMembers = config.catalogMembers();
-    workloadCheckpoint = new WorkloadCheckpoint(config.dataDirectory());
     rpc = new RpcClient(config.secret());
     server = new RpcServer(config.secret());
     raft =
@@ -93,14 +85,7 @@ public final class CatalogNode implements AutoCloseable {
         CatalogProtocol.GET_SNAPSHOT, _ -> CatalogSnapshot.of(getLeader().getServedLog().state()));
     server.registerBlocking(CatalogProtocol.LIST_BROKERS, _ -> getLeader().listBrokers());
     server.registerBlocking(CatalogProtocol.GET_HEALTH, _ -> getLeader().getClusterHealth());
-    server.registerBlocking(
-        Learner.ADD_REPORT,
-        report -> {
-          getLearner().addReport(report);
-          return Empty.INSTANCE;
-        });
-    server.registerBlocking(Learner.GET_REPORT, _ -> getLearner().createReport());
-    server.registerBlocking(WorkloadCheckpoint.STORE, workloadCheckpoint::storeReport);
+
     MetricsSampler sampler = new MetricsSampler();
     server.registerBlocking(
         CatalogProtocol.GET_MEMBER_REPORT,
@@ -210,11 +195,6 @@ public final class CatalogNode implements AutoCloseable {
     return current;
   }
 
-  private synchronized Learner getLearner() {
-    var _ = getLeader();
-    return requireNonNull(learner);
-  }
-
   private @Nullable CatalogLeader findLeader() {
     CatalogLeader current = leader;
     return current != null && current.getTerm().isCurrent() ? current : updateLeader();
@@ -232,22 +212,12 @@ public final class CatalogNode implements AutoCloseable {
       if (rewrites != null) {
         rewrites.close();
       }
-      if (learner != null) {
-        learner.close();
-      }
+
       rewrites = null;
-      learner = null;
       if (term != null) {
         CatalogClient catalog =
             new CatalogClient(rpc, catalogMembers, term.member().getAppliedLog().state());
         rewrites = new RewriteScheduler(rpc, catalog);
-        learner =
-            new Learner(
-                rpc,
-                catalog,
-                workloadCheckpoint,
-                () ->
-                    term.getVoterSets().stream().flatMap(List::stream).collect(Collectors.toSet()));
       }
     }
     return current;

@@ -190,21 +190,6 @@ public record Part(
             null));
   }
 
-  public Part withProjectionId(int changedId) {
-    return new Part(
-        changedId,
-        day,
-        minTime,
-        maxTime,
-        rowCount,
-        chunkCount,
-        loadNumbers,
-        manifest,
-        segments,
-        buckets,
-        deletions);
-  }
-
   public long getDeletedRowCount() {
     return deletions == null ? 0 : deletions.rowCount;
   }

@@ -4,7 +4,6 @@ import dev.skipline.core.filter.Filter;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.synopsis.Pruner;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class MembershipProbe {
   private final Segment segment;
   private final Filter filter;
-  private final Map<Filter.InDomain, long @Nullable []> keysByLeaf = new IdentityHashMap<>(2);
+  private final IdentityHashMap<Filter.InDomain, long @Nullable []> keysByLeaf =
+      new IdentityHashMap<>(2);
 
   public MembershipProbe(Segment segment, Filter filter) {
     this.segment = segment;
