@@ -262,6 +262,16 @@ abstract class ConsumerStage implements Stage {
     return epoch;
   }
 
+  @Override
+  public boolean mayChangeEpoch() {
+    return layout == null || !layout.isDeterministic || inputs.stream().anyMatch(Stage::mayChangeEpoch);
+  }
+
+  @Override
+  public boolean mayRestart() {
+    return layout == null || layout.dependsOnSources || inputs.stream().anyMatch(Stage::mayChangeEpoch);
+  }
+
   private void discardAll() {
     remoteOutputs.discardResults(remoteOutputs.listResults());
     for (StageOutput output : outputs) {

@@ -23,20 +23,18 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a stage, one output after another. A small result is fetched whole before its first
- * row is returned, and so is each output of a large one if it fits memory. A loss then costs only a
- * retry, unless it would change rows that were returned; then the query fails.
+ * The rows of a stage, one output after another. The broker copies an output before it returns its
+ * first row, and copies all outputs first if they are few bytes or a loss could invalidate them. A
+ * loss then costs only a retry. The query fails only if a lost output had no room on the broker, and
+ * its replacement would change rows that were returned.
  */
 final class GatherCursor implements BatchCursor {
-  private static final int BUFFER_MEMORY_DIVISOR = 4;
   private static final int MAX_LOSS_COUNT = 12;
 
   private final StageContext context;
   private final Stage stage;
   private final List<DataType> types;
-  private final MemoryReservation memory;
-  private final IdentityHashMap<StageOutput, Deque<PackedRows>> fetchedCells =
-      new IdentityHashMap<>();
+  private final FetchedOutputs fetchedOutputs;
   private final Set<StageOutput> startedOutputs = Sets.newIdentityHashSet();
 
   /** Null while the stage may lack outputs. */
@@ -49,7 +47,7 @@ final class GatherCursor implements BatchCursor {
     this.context = context;
     this.stage = stage;
     this.types = types;
-    memory = new MemoryReservation(context.query().getMemory());
+    fetchedOutputs = new FetchedOutputs(context);
   }
 
   @Override
@@ -94,11 +92,12 @@ final class GatherCursor implements BatchCursor {
     if (stage.listOutputs().size() - unread.size() < startedOutputs.size()) {
       throw new SqlException(
           SqlState.CLUSTER_UNAVAILABLE,
-          "a storage node lost an intermediate result that cannot be computed again identically, after some rows were returned");
+          "a storage node lost an intermediate result that cannot be computed again identically, after some rows were returned; the result exceeds the broker's free spill quota");
     }
-    if (StageOutput.sumBytes(unread)
-        <= Math.min(context.policy().maxGatherBytes(), getMaxFetchBytes())) {
-      StageOutput.selectRemote(unread).forEach(this::fetchCells);
+    fetchedOutputs.retainCopies(unread);
+    List<StageOutput> unfetched = List.copyOf(listUnfetchedOutputs());
+long byteCount = StageOutput.sumBytes(unfetched);
+if ((stage.mayRestart() || byteCount <= context.policy().maxGatherBytes()) && byteCount <= fetchedOutputs.getAvailableBytes()) { unfetched.forEach(fetchedOutputs::fetchOutput);
     }
     return unread;
   }
@@ -107,55 +106,24 @@ final class GatherCursor implements BatchCursor {
     return stage.listOutputs().stream().filter(output -> !startedOutputs.contains(output)).toList();
   }
 
-  private void discardLostOutputs(SourceLostException loss) {
-    List<RemoteResult> needed =
+  private List<RemoteResult> listUnfetchedOutputs() { return
         StageOutput.selectRemote(listUnreadOutputs()).stream()
-            .filter(output -> !fetchedCells.containsKey(output))
+            .filter(output -> !fetchedOutputs.hasCopy(output))
             .toList();
-    stage.discardOutputs(
-        RemoteResults.findLostResultIds(
-            context.router(), needed, Set.of(loss.getReport().resultId()), context.query()));
-    unreadOutputs = null;
-  }
-
-  private long getMaxFetchBytes() {
-    return context.query().getMemory().getUnreservedBytes() / BUFFER_MEMORY_DIVISOR;
-  }
-
-  private InputReader openRemote(StageOutput output) {
-    return context.openReader(StageContext.createInput(List.of(output), PageRange.ALL, null, 0));
-  }
-
-  private void fetchCells(StageOutput output) {
-    if (!fetchedCells.containsKey(output)) {
-      Deque<PackedRows> cells = new ArrayDeque<>();
-      try (InputReader remote = openRemote(output)) {
-        for (PackedRows cell = remote.readCell(1); cell != null; cell = remote.readCell(1)) {
-          memory.addBytes(cell.getByteCount());
-          cells.add(cell);
-        }
-      } catch (SourceLostException loss) {
-        memory.addBytes(-PackedRows.sumBytes(List.copyOf(cells)));
-        throw loss;
-      }
-      fetchedCells.put(output, cells);
     }
+
+private void discardLostOutputs(SourceLostException loss) { stage.discardOutputs(
+        RemoteResults.findLostResultIds(
+            context.router(), listUnfetchedOutputs(), Set.of(loss.getReport().resultId()), context.query()));
+    unreadOutputs = null;
   }
 
   private CellReader openOutput(StageOutput output) {
     if (output instanceof StageOutput.OnBroker(TaskOutput local)) {
       return local.openReader(context.policy().maxPageBytes());
     }
-    if (!fetchedCells.containsKey(output) && output.sumBytes() > getMaxFetchBytes()) {
-      return openRemote(output);
-    }
-    fetchCells(output);
-    Deque<PackedRows> cells = requireNonNull(fetchedCells.remove(output));
-    return _ -> {
-      PackedRows cell = cells.pollFirst();
-      memory.addBytes(cell == null ? 0 : -cell.getByteCount());
-      return cell;
-    };
+    fetchedOutputs.fetchOutput(output);
+    return fetchedOutputs.openReader(output);
   }
 
   private void closeReader() {
@@ -170,8 +138,7 @@ final class GatherCursor implements BatchCursor {
   public void close() {
     closeReader();
     unreadOutputs = new ArrayDeque<>();
-    fetchedCells.clear();
-    memory.close();
+    fetchedOutputs.close();
     stage.close();
   }
 }

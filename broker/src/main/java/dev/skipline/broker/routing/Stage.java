@@ -27,6 +27,16 @@ interface Stage extends AutoCloseable {
    */
   int getEpoch();
 
+  /** Whether a loss in this complete stage, or below it, can change {@link #getEpoch}. */
+  default boolean mayChangeEpoch() {
+    return false;
+  }
+
+  /** Whether replacing a lost output of this complete stage can discard its other outputs. */
+  default boolean mayRestart() {
+    return false;
+  }
+
   /** Returns what turns the outputs into rows, if they are partial aggregates. */
   default @Nullable GroupMerge getMerge() {
     return null;

@@ -27,7 +27,13 @@ record UnionStage(List<Stage> branches) implements Stage {
   }
 
   @Override
-  public void close() {
+  public boolean mayChangeEpoch() { return branches.stream().anyMatch(Stage::mayChangeEpoch); }
+
+@Override
+public boolean mayRestart() { return branches.stream().anyMatch(Stage::mayRestart); }
+
+@Override
+public void close() {
     branches.forEach(Stage::close);
   }
 }

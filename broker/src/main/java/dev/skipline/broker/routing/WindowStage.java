@@ -93,7 +93,13 @@ final class WindowStage implements Stage {
   }
 
   @Override
-  public void close() {
+  public boolean mayChangeEpoch() { return chosen == null || chosen.mayChangeEpoch(); }
+
+@Override
+public boolean mayRestart() { return chosen == null || chosen.mayRestart(); }
+
+@Override
+public void close() {
     (chosen == null ? input : chosen).close();
   }
 }

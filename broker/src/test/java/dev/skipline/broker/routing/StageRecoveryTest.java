@@ -88,8 +88,14 @@ class StageRecoveryTest {
       this(directory, policy, resultTimeout, ReadCluster.SERVER_COUNT, PART_COUNT);
     }
 
-    Run(Path directory, ExchangePolicy policy, Duration resultTimeout, int nodeCount, int partCount)
-        throws IOException {
+    Run(Path directory, ExchangePolicy policy, Duration resultTimeout, int nodeCount, int partCount) throws IOException {
+      this(directory, policy, resultTimeout, nodeCount, partCount, SpillSpace.NONE);
+    }
+
+    Run(Path directory, ExchangePolicy policy, SpillSpace spillSpace) throws IOException { this(directory, policy, ReadProtocol.HELD_RESULT_TIMEOUT, ReadCluster.SERVER_COUNT, PART_COUNT, spillSpace);
+    }
+
+    Run(Path directory, ExchangePolicy policy, Duration resultTimeout, int nodeCount, int partCount, SpillSpace spillSpace) throws IOException {
       cluster =
           new ReadCluster(
               Files.createTempDirectory(directory, "cluster"),
@@ -106,7 +112,7 @@ class StageRecoveryTest {
               query,
               policy,
               new OperatorContext(
-                  query.getMemory(), query.getCancellation(), SpillSpace.NONE, Map.of()));
+                  query.getMemory(), query.getCancellation(), spillSpace, Map.of()));
     }
 
     private static List<Batch> generateChunks(int part) {
@@ -391,10 +397,50 @@ class StageRecoveryTest {
   }
 
   @Test
+  void lossOfNondeterministicOutputAfterTheFirstRowChangesNoRow() throws IOException {
+    SpillSpace disk = new SpillSpace(directory.resolve("spill"), 1 << 30);
+    SpillSpace unwritableDisk = new SpillSpace(Files.createFile(directory.resolve("file")), 1 << 30);
+    for (SpillSpace spillSpace : List.of(SpillSpace.NONE, disk, unwritableDisk)) {
+      try (Run run = new Run(directory, ExchangePolicy.FORCED, spillSpace)) {
+        addRowNumbers(run);
+        try (BatchCursor cursor = run.openGather(3)) {
+          List<Batch> batches = new ArrayList<>(List.of(requireNonNull(cursor.readBatch())));
+          loseWindowOutputs(run);
+          batches.addAll(readAll(cursor));
+          assertHasEachIdOnce(batches, 1);
+        }
+        assertThat(run.query.getMemory().getReservedBytes()).isZero();
+        assertThat(spillSpace.getUsedBytes()).isZero();
+      }
+    }
+    assertThat(disk.getWrittenBytes()).isPositive();
+  }
+
+  /** Completes the last stage, and leaves the query {@code freeBytes} of memory. */
+  private static void restrictMemory(Run run, long freeBytes) {
+    run.stages.getLast().completeOutputs();
+    run.query.getMemory().reserveBytes(run.query.getMemory().getUnreservedBytes() - freeBytes);
+  }
+
+  @Test
+  void killWhileReadingAnOutputThatExceedsMemoryLosesNoRow() throws IOException {
+    ExchangePolicy largeTasks = new ExchangePolicy(0, -1, 1 << 20, 1 << 20, 0, 1 << 10, 256, 0, 1 << 30, 4 << 10, 0, 0, 1 << 30);
+try (Run run = new Run(directory, largeTasks, new SpillSpace(directory.resolve("spill"), 1 << 30))) { addSort(run);
+      try (BatchCursor cursor = run.openGather(2)) {
+        restrictMemory(run, 256 << 10); List<Batch> batches = new ArrayList<>(List.of(requireNonNull(cursor.readBatch())));
+        run.cluster.disconnectNode(StageOutput.selectRemote(run.stages.getLast().listOutputs()).getFirst().node().id);
+        batches.addAll(readAll(cursor));
+        assertHasEachIdOnce(batches, 1);
+      }
+    }
+  }
+
+  @Test
   void failsIfReturnedRowsCannotBeComputedAgainIdentically() throws IOException {
     try (Run run = new Run(directory)) {
       addRowNumbers(run);
       try (BatchCursor cursor = run.openGather(3)) {
+        restrictMemory(run, 48 << 10);
         assertThat(cursor.readBatch()).isNotNull();
         loseWindowOutputs(run);
         assertThatThrownBy(() -> readAll(cursor))

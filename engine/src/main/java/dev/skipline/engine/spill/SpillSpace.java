@@ -57,6 +57,10 @@ public final class SpillSpace {
     return new SpillFile(this);
   }
 
+  public long getAvailableBytes() {
+    return quotaBytes - usedBytes.get();
+  }
+
   public long getUsedBytes() {
     return usedBytes.get();
   }

@@ -1,0 +1,23 @@
+# R2: a query failed when a node was lost after its first row
+
+**Found by** CI: `StageRecoveryTest.dividedWindowNumbersEachRowOnceDespiteAKill` failed with "a storage node lost an
+intermediate result that cannot be computed again identically, after some rows were returned".
+
+**Cause.** The broker read a result of over 32 MiB one output at a time. Replacing a lost output could restart the
+whole last stage, if an input depended on row order or a skewed bucket was divided. An output that exceeded the
+broker's memory was also streamed from its node, and a loss in its middle was not retried at all.
+
+**Fix.** A stage reports whether a loss can restart it (`Stage.mayRestart`). If so, `GatherCursor` copies all outputs
+before it returns a row. `FetchedOutputs` spills what exceeds 32 MiB to the broker's disk. Identical recomputation was
+not attempted: it needs a total order of rows in every operator, floating-point sums included.
+
+**Also found.** `smallExchangeConnectsFewPairsOfManyNodes` failed once on a busy machine with 19 consumers for 16. The
+scheduler chose the consumers anew from the healthy nodes for each task, so a pause of 70 ms could add one. It now chooses once.
+
+**Tests.** The test that failed is unchanged. `lossOfNondeterministicOutputAfterTheFirstRowChangesNoRow` is the scenario
+for which `failsIfReturnedRowsCannotBeComputedAgainIdentically` expected the error; that test now leaves the broker
+neither memory nor disk. `killWhileReadingAnOutputThatExceedsMemoryLosesNoRow` covers the single large output.
+
+**Cost.** The first row of such a result waits for the copy, which takes broker disk. Not measured.
+
+**Remaining.** A result that exceeds half of the broker's free spill quota is still streamed, and can fail with `58000`.
