@@ -37,8 +37,7 @@ list, so above 1,000 ranges a wrapped column stays a residual predicate.
   or more digits.
 - Functions of floating-point columns are left alone because of NaN and underflow errors.
 
-An operand that overflows counts as beyond every bound. `n + 1 > 0` is therefore true for the largest
-integer with pruning on, and an error with pruning off.
+Rows for which an operand overflows are left to the evaluator; see [W12](bugs/W12-overflow-in-inverted-filters.md).
 
 ## Rollup buckets
 

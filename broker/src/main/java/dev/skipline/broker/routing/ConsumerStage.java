@@ -264,12 +264,16 @@ abstract class ConsumerStage implements Stage {
 
   @Override
   public boolean mayChangeEpoch() {
-    return layout == null || !layout.isDeterministic || inputs.stream().anyMatch(Stage::mayChangeEpoch);
+    return layout == null
+        || !layout.isDeterministic
+        || inputs.stream().anyMatch(Stage::mayChangeEpoch);
   }
 
   @Override
   public boolean mayRestart() {
-    return layout == null || layout.dependsOnSources || inputs.stream().anyMatch(Stage::mayChangeEpoch);
+    return layout == null
+        || layout.dependsOnSources
+        || inputs.stream().anyMatch(Stage::mayChangeEpoch);
   }
 
   private void discardAll() {

@@ -52,7 +52,8 @@ final class FetchedOutputs implements AutoCloseable {
 
   private long getAvailableMemoryBytes() {
     long usedBytes = memory.getUsedBytes();
-    return (context.query().getMemory().getUnreservedBytes() + usedBytes) / MEMORY_DIVISOR - usedBytes;
+    return (context.query().getMemory().getUnreservedBytes() + usedBytes) / MEMORY_DIVISOR
+        - usedBytes;
   }
 
   /**
@@ -143,8 +144,10 @@ final class FetchedOutputs implements AutoCloseable {
   /** Returns a reader that consumes the copy of {@code output}, or without one reads its node. */
   CellReader openReader(StageOutput output) {
     Copy copy = copies.remove(output);
-    if (copy == null) { return openRemote(output); }
-return new CellReader() {
+    if (copy == null) {
+      return openRemote(output);
+    }
+    return new CellReader() {
       private final Deque<PackedRows> page = new ArrayDeque<>();
 
       @Override

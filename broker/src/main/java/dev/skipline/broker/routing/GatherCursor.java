@@ -1,23 +1,16 @@
 package dev.skipline.broker.routing;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Sets;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.exchange.CellReader;
-import dev.skipline.engine.exchange.PageRange;
 import dev.skipline.engine.exchange.TaskOutput;
-import dev.skipline.engine.partition.PackedRows;
-import dev.skipline.worker.read.InputReader;
 import dev.skipline.worker.read.SourceLostException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rows of a stage, one output after another. The broker copies an output before it returns its
  * first row, and copies all outputs first if they are few bytes or a loss could invalidate them. A
- * loss then costs only a retry. The query fails only if a lost output had no room on the broker, and
- * its replacement would change rows that were returned.
+ * loss then costs only a retry. The query fails only if a lost output had no room on the broker,
+ * and its replacement would change rows that were returned.
  */
 final class GatherCursor implements BatchCursor {
   private static final int MAX_LOSS_COUNT = 12;
@@ -96,8 +89,10 @@ final class GatherCursor implements BatchCursor {
     }
     fetchedOutputs.retainCopies(unread);
     List<StageOutput> unfetched = List.copyOf(listUnfetchedOutputs());
-long byteCount = StageOutput.sumBytes(unfetched);
-if ((stage.mayRestart() || byteCount <= context.policy().maxGatherBytes()) && byteCount <= fetchedOutputs.getAvailableBytes()) { unfetched.forEach(fetchedOutputs::fetchOutput);
+    long byteCount = StageOutput.sumBytes(unfetched);
+    if ((stage.mayRestart() || byteCount <= context.policy().maxGatherBytes())
+        && byteCount <= fetchedOutputs.getAvailableBytes()) {
+      unfetched.forEach(fetchedOutputs::fetchOutput);
     }
     return unread;
   }
@@ -106,15 +101,19 @@ if ((stage.mayRestart() || byteCount <= context.policy().maxGatherBytes()) && by
     return stage.listOutputs().stream().filter(output -> !startedOutputs.contains(output)).toList();
   }
 
-  private List<RemoteResult> listUnfetchedOutputs() { return
-        StageOutput.selectRemote(listUnreadOutputs()).stream()
-            .filter(output -> !fetchedOutputs.hasCopy(output))
-            .toList();
-    }
+  private List<RemoteResult> listUnfetchedOutputs() {
+    return StageOutput.selectRemote(listUnreadOutputs()).stream()
+        .filter(output -> !fetchedOutputs.hasCopy(output))
+        .toList();
+  }
 
-private void discardLostOutputs(SourceLostException loss) { stage.discardOutputs(
+  private void discardLostOutputs(SourceLostException loss) {
+    stage.discardOutputs(
         RemoteResults.findLostResultIds(
-            context.router(), listUnfetchedOutputs(), Set.of(loss.getReport().resultId()), context.query()));
+            context.router(),
+            listUnfetchedOutputs(),
+            Set.of(loss.getReport().resultId()),
+            context.query()));
     unreadOutputs = null;
   }
 

@@ -98,8 +98,8 @@ final class TaskScheduler implements AutoCloseable {
   private final int maxNodeCount;
   private int remainingCount;
 
-/** Chosen once, so that a short pause of a node adds no other one with its connections. */
-private @Nullable List<RoutedNode> chosenConsumers;
+  /** Chosen once, so that a short pause of a node adds no other one with its connections. */
+  private @Nullable List<RoutedNode> chosenConsumers;
 
   /** {@code avoidedNodeIds} get tasks only if no other node can; the scheduler adds to them. */
   TaskScheduler(
@@ -198,14 +198,21 @@ private @Nullable List<RoutedNode> chosenConsumers;
   /** All stages of a query rank the nodes alike, so that they reuse the connections. */
   private List<RoutedNode> selectConsumers(List<RoutedNode> nodes) {
     long seed = context.getStatistics().getQueryId();
-    if (router.getNodeCount() <= maxNodeCount) { return nodes; }
-if (chosenConsumers == null) { chosenConsumers = nodes.stream()
-            .sorted(
-                Comparator.<RoutedNode, Boolean>comparing(node -> avoidedNodeIds.contains(node.id))
-                    .thenComparingLong(node -> HashCommon.murmurHash3(seed + node.id)))
-            .limit(maxNodeCount).toList(); }
-List<RoutedNode> healthy = chosenConsumers.stream().filter(RoutedNode::isHealthy).toList();
-return healthy.isEmpty() ? chosenConsumers : healthy;
+    if (router.getNodeCount() <= maxNodeCount) {
+      return nodes;
+    }
+    if (chosenConsumers == null) {
+      chosenConsumers =
+          nodes.stream()
+              .sorted(
+                  Comparator.<RoutedNode, Boolean>comparing(
+                          node -> avoidedNodeIds.contains(node.id))
+                      .thenComparingLong(node -> HashCommon.murmurHash3(seed + node.id)))
+              .limit(maxNodeCount)
+              .toList();
+    }
+    List<RoutedNode> healthy = chosenConsumers.stream().filter(RoutedNode::isHealthy).toList();
+    return healthy.isEmpty() ? chosenConsumers : healthy;
   }
 
   private boolean hasCapacity(RoutedNode node) {

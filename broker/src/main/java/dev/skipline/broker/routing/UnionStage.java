@@ -27,13 +27,17 @@ record UnionStage(List<Stage> branches) implements Stage {
   }
 
   @Override
-  public boolean mayChangeEpoch() { return branches.stream().anyMatch(Stage::mayChangeEpoch); }
+  public boolean mayChangeEpoch() {
+    return branches.stream().anyMatch(Stage::mayChangeEpoch);
+  }
 
-@Override
-public boolean mayRestart() { return branches.stream().anyMatch(Stage::mayRestart); }
+  @Override
+  public boolean mayRestart() {
+    return branches.stream().anyMatch(Stage::mayRestart);
+  }
 
-@Override
-public void close() {
+  @Override
+  public void close() {
     branches.forEach(Stage::close);
   }
 }

@@ -93,13 +93,17 @@ final class WindowStage implements Stage {
   }
 
   @Override
-  public boolean mayChangeEpoch() { return chosen == null || chosen.mayChangeEpoch(); }
+  public boolean mayChangeEpoch() {
+    return chosen == null || chosen.mayChangeEpoch();
+  }
 
-@Override
-public boolean mayRestart() { return chosen == null || chosen.mayRestart(); }
+  @Override
+  public boolean mayRestart() {
+    return chosen == null || chosen.mayRestart();
+  }
 
-@Override
-public void close() {
+  @Override
+  public void close() {
     (chosen == null ? input : chosen).close();
   }
 }

@@ -88,14 +88,29 @@ class StageRecoveryTest {
       this(directory, policy, resultTimeout, ReadCluster.SERVER_COUNT, PART_COUNT);
     }
 
-    Run(Path directory, ExchangePolicy policy, Duration resultTimeout, int nodeCount, int partCount) throws IOException {
+    Run(Path directory, ExchangePolicy policy, Duration resultTimeout, int nodeCount, int partCount)
+        throws IOException {
       this(directory, policy, resultTimeout, nodeCount, partCount, SpillSpace.NONE);
     }
 
-    Run(Path directory, ExchangePolicy policy, SpillSpace spillSpace) throws IOException { this(directory, policy, ReadProtocol.HELD_RESULT_TIMEOUT, ReadCluster.SERVER_COUNT, PART_COUNT, spillSpace);
+    Run(Path directory, ExchangePolicy policy, SpillSpace spillSpace) throws IOException {
+      this(
+          directory,
+          policy,
+          ReadProtocol.HELD_RESULT_TIMEOUT,
+          ReadCluster.SERVER_COUNT,
+          PART_COUNT,
+          spillSpace);
     }
 
-    Run(Path directory, ExchangePolicy policy, Duration resultTimeout, int nodeCount, int partCount, SpillSpace spillSpace) throws IOException {
+    Run(
+        Path directory,
+        ExchangePolicy policy,
+        Duration resultTimeout,
+        int nodeCount,
+        int partCount,
+        SpillSpace spillSpace)
+        throws IOException {
       cluster =
           new ReadCluster(
               Files.createTempDirectory(directory, "cluster"),
@@ -399,7 +414,8 @@ class StageRecoveryTest {
   @Test
   void lossOfNondeterministicOutputAfterTheFirstRowChangesNoRow() throws IOException {
     SpillSpace disk = new SpillSpace(directory.resolve("spill"), 1 << 30);
-    SpillSpace unwritableDisk = new SpillSpace(Files.createFile(directory.resolve("file")), 1 << 30);
+    SpillSpace unwritableDisk =
+        new SpillSpace(Files.createFile(directory.resolve("file")), 1 << 30);
     for (SpillSpace spillSpace : List.of(SpillSpace.NONE, disk, unwritableDisk)) {
       try (Run run = new Run(directory, ExchangePolicy.FORCED, spillSpace)) {
         addRowNumbers(run);
@@ -424,11 +440,17 @@ class StageRecoveryTest {
 
   @Test
   void killWhileReadingAnOutputThatExceedsMemoryLosesNoRow() throws IOException {
-    ExchangePolicy largeTasks = new ExchangePolicy(0, -1, 1 << 20, 1 << 20, 0, 1 << 10, 256, 0, 1 << 30, 4 << 10, 0, 0, 1 << 30);
-try (Run run = new Run(directory, largeTasks, new SpillSpace(directory.resolve("spill"), 1 << 30))) { addSort(run);
+    ExchangePolicy largeTasks =
+        new ExchangePolicy(
+            0, -1, 1 << 20, 1 << 20, 0, 1 << 10, 256, 0, 1 << 30, 4 << 10, 0, 0, 1 << 30);
+    try (Run run =
+        new Run(directory, largeTasks, new SpillSpace(directory.resolve("spill"), 1 << 30))) {
+      addSort(run);
       try (BatchCursor cursor = run.openGather(2)) {
-        restrictMemory(run, 256 << 10); List<Batch> batches = new ArrayList<>(List.of(requireNonNull(cursor.readBatch())));
-        run.cluster.disconnectNode(StageOutput.selectRemote(run.stages.getLast().listOutputs()).getFirst().node().id);
+        restrictMemory(run, 256 << 10);
+        List<Batch> batches = new ArrayList<>(List.of(requireNonNull(cursor.readBatch())));
+        run.cluster.disconnectNode(
+            StageOutput.selectRemote(run.stages.getLast().listOutputs()).getFirst().node().id);
         batches.addAll(readAll(cursor));
         assertHasEachIdOnce(batches, 1);
       }

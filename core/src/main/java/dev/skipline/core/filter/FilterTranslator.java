@@ -14,6 +14,7 @@ import dev.skipline.core.filter.Filter.InDomain;
 import dev.skipline.core.filter.Filter.Residual;
 import dev.skipline.core.function.LikePattern;
 import dev.skipline.core.join.KeySet;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.SortKeys;
@@ -22,9 +23,12 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * which only narrows a pattern, a key set or a case-insensitive test stays conjoined with that. In
  * each conjunction and disjunction there is one domain per column; these come first, in column
  * order, and the other operands keep their order.
+ *
+ * <p>The rows for which an inverted function overflows are left to a residual, which raises the
+ * error.
  */
 public final class FilterTranslator {
   /** Bounds planning time, since inverting a function takes up to 128 evaluations per range. */
@@ -40,15 +47,38 @@ public final class FilterTranslator {
   /** Bounds the depth of the filter of a CASE, and the ranges of a case-insensitive IN. */
   private static final int MAX_EXPANDED_OPERANDS = 64;
 
-  private FilterTranslator() {}
+  private static final Set<String> CONNECTIVES = Set.of("and", "or", "not", "is_true", "is_false");
+
+  private final Function<ColumnReference, LongDomain> columnBounds;
+
+  /** The rows for which each inverted call of the current test overflows; null outside a test. */
+  private @Nullable Map<Call, Filter> overflowingRows;
+
+  private FilterTranslator(Function<ColumnReference, LongDomain> columnBounds) {
+    this.columnBounds = columnBounds;
+  }
 
   /** Returns the rows for which {@code predicate} is TRUE. */
   public static Filter translate(Expression predicate) {
-    return selectRows(predicate, true);
+    return translate(predicate, _ -> LongDomain.NOT_NULL);
+  }
+
+  /**
+   * Like {@link #translate(Expression)}, but checks for overflow only within {@code columnBounds},
+   * which returns a superset of the values of a LONG column.
+   */
+  public static Filter translate(
+      Expression predicate, Function<ColumnReference, LongDomain> columnBounds) {
+    return new FilterTranslator(columnBounds).selectRows(predicate, true);
   }
 
   /** Returns the rows for which {@code predicate} is {@code expected}, and so not NULL. */
-  private static Filter selectRows(Expression predicate, boolean expected) {
+  private Filter selectRows(Expression predicate, boolean expected) {
+    if (overflowingRows == null
+        && predicate instanceof Call test
+        && !CONNECTIVES.contains(test.function())) {
+      return translateTest(test, expected);
+    }
     Filter filter =
         switch (predicate) {
           case Constant constant ->
@@ -67,8 +97,52 @@ public final class FilterTranslator {
         : new Residual(expected ? predicate : createTest("not", predicate));
   }
 
+  /**
+   * Evaluates all of {@code test} where a call in it overflows, since a CASE may guard the call.
+   */
+  private Filter translateTest(Call test, boolean expected) {
+    Cancellation.checkCurrent();
+    Map<Call, Filter> rowsByCall = new LinkedHashMap<>();
+    overflowingRows = rowsByCall;
+    Filter filter = selectRows(test, expected);
+    overflowingRows = null;
+    if (filter instanceof Residual || rowsByCall.values().stream().allMatch(Filter.NONE::equals)) {
+      return filter;
+    }
+    Filter overflowing = combineFilters(List.copyOf(rowsByCall.values()), false);
+    Filter residual = new Residual(expected ? test : createTest("not", test));
+    return combineFilters(
+        List.of(
+            combineFilters(List.of(filter, overflowing), false),
+            combineFilters(List.of(complementFilter(overflowing), residual), false)),
+        true);
+  }
+
+  private void recordOverflowingRows(Call call, MonotonicFunction function) {
+    Map<Call, Filter> rowsByCall = requireNonNull(overflowingRows);
+    if (!rowsByCall.containsKey(call)) {
+      LongDomain inputs = function.findOverflowingInputs(findBounds(function.getOperand()));
+      rowsByCall.put(
+          call,
+          inputs.isEmpty()
+              ? Filter.NONE
+              : requireNonNullElse(constrainValue(function.getOperand(), inputs), Filter.ALL));
+    }
+  }
+
+  /** Returns a superset of the non-NULL values of a LONG expression. */
+  private LongDomain findBounds(Expression value) {
+    if (value instanceof ColumnReference column) {
+      return columnBounds.apply(column);
+    }
+    MonotonicFunction function = MonotonicFunction.of(value);
+    return function == null
+        ? LongDomain.NOT_NULL
+        : function.findImage(findBounds(function.getOperand()));
+  }
+
   /** Returns a superset of the rows for which {@code test}, which may ignore case, is TRUE. */
-  private static Filter narrowIgnoringCase(Call test) {
+  private Filter narrowIgnoringCase(Call test) {
     int index = Monotonicity.findVariableIndex(test);
     if (index < 0 || test.arguments().size() > MAX_EXPANDED_OPERANDS) {
       return Filter.ALL;
@@ -107,7 +181,7 @@ public final class FilterTranslator {
         .toList();
   }
 
-  private static @Nullable Filter translateCall(Call call, boolean expected) {
+  private @Nullable Filter translateCall(Call call, boolean expected) {
     List<Expression> arguments = call.arguments();
     String name = call.function();
     return switch (name) {
@@ -147,7 +221,7 @@ public final class FilterTranslator {
     };
   }
 
-  private static @Nullable Filter translateContainment(Call call, boolean expected) {
+  private @Nullable Filter translateContainment(Call call, boolean expected) {
     int index = Monotonicity.findVariableIndex(call);
     return index >= 0
             && call.arguments().get(1 - index) instanceof Constant(String network, DataType type)
@@ -160,7 +234,7 @@ public final class FilterTranslator {
   }
 
   /** Translates {@code value IS NOT DISTINCT FROM constant}. */
-  private static @Nullable Filter translateIdentity(
+  private @Nullable Filter translateIdentity(
       Expression value, @Nullable Object constant, boolean expected) {
     if (value.type().getRepresentation() == Representation.OBJECT) {
       return null;
@@ -169,7 +243,7 @@ public final class FilterTranslator {
     return constrainValue(value, expected ? domain : domain.complement());
   }
 
-  private static @Nullable Filter translateComparison(Call call, boolean expected) {
+  private @Nullable Filter translateComparison(Call call, boolean expected) {
     int index = Monotonicity.findVariableIndex(call);
     if (index < 0) {
       return call.arguments().stream()
@@ -211,8 +285,7 @@ public final class FilterTranslator {
         : LongDomain.ofRange(Long.MIN_VALUE, inclusive ? key : key - 1);
   }
 
-  private static @Nullable Filter translateIn(
-      Expression value, List<Expression> items, boolean expected) {
+  private @Nullable Filter translateIn(Expression value, List<Expression> items, boolean expected) {
     Domain printed =
         value instanceof Call cast && cast.type().kind() == TypeKind.TEXT
             ? TextPreimages.findPrintedValues(cast, listTexts(items))
@@ -249,7 +322,7 @@ public final class FilterTranslator {
   /**
    * A set of many ranges stays a residual, so that requests name its keys and do not carry them.
    */
-  private static @Nullable Filter translateKeySet(Call call, boolean expected) {
+  private @Nullable Filter translateKeySet(Call call, boolean expected) {
     KeySet set = requireNonNull(KeySet.match(call));
     KeySet.Bounds bounds = set.getBounds();
     if (bounds.isExact()) {
@@ -259,7 +332,7 @@ public final class FilterTranslator {
     return narrowed == null ? null : Filter.allOf(List.of(narrowed, new Residual(call)));
   }
 
-  private static @Nullable Filter narrowRegex(Call call) {
+  private @Nullable Filter narrowRegex(Call call) {
     byte[] prefix = TextPreimages.findRequiredLiterals(call).prefix();
     Filter narrowed =
         prefix.length == 0
@@ -268,7 +341,7 @@ public final class FilterTranslator {
     return narrowed == null ? null : Filter.allOf(List.of(narrowed, new Residual(call)));
   }
 
-  private static @Nullable Filter translateLike(Call call, LikePattern pattern, boolean expected) {
+  private @Nullable Filter translateLike(Call call, LikePattern pattern, boolean expected) {
     Domain domain = pattern.getDomain();
     Filter filter = constrainStrictly(call.arguments().getFirst(), domain, expected);
     if (filter == null || pattern.isDomainExact()) {
@@ -282,8 +355,7 @@ public final class FilterTranslator {
   /**
    * Selects the non-NULL values that are in {@code domain} or, unless {@code expected}, outside it.
    */
-  private static @Nullable Filter constrainStrictly(
-      Expression value, Domain domain, boolean expected) {
+  private @Nullable Filter constrainStrictly(Expression value, Domain domain, boolean expected) {
     return constrainValue(value, expected ? domain : domain.complement().withNull(false));
   }
 
@@ -291,7 +363,7 @@ public final class FilterTranslator {
    * Returns the rows for which {@code value} is in {@code domain}, or null if no domain describes
    * them.
    */
-  private static @Nullable Filter constrainValue(Expression value, Domain domain) {
+  private @Nullable Filter constrainValue(Expression value, Domain domain) {
     if (value instanceof ColumnReference column) {
       return createLeaf(column, domain);
     }
@@ -316,9 +388,15 @@ public final class FilterTranslator {
     }
     MonotonicFunction function =
         domain.getRangeCount() > MAX_INVERTED_RANGES ? null : MonotonicFunction.of(call);
-    return function == null
-        ? null
-        : constrainValue(function.getOperand(), function.findPreimage((LongDomain) domain));
+    if (function == null) {
+      return null;
+    }
+    Filter filter =
+        constrainValue(function.getOperand(), function.findPreimage((LongDomain) domain));
+    if (filter != null) {
+      recordOverflowingRows(call, function);
+    }
+    return filter;
   }
 
   private static boolean containsConstant(Domain domain, Constant constant) {
@@ -327,7 +405,7 @@ public final class FilterTranslator {
   }
 
   /** Returns null if a condition needs a residual, which would be evaluated twice. */
-  private static @Nullable Filter constrainCase(List<Expression> operands, Domain domain) {
+  private @Nullable Filter constrainCase(List<Expression> operands, Domain domain) {
     Filter rest =
         operands.size() > MAX_EXPANDED_OPERANDS ? null : constrainValue(operands.getLast(), domain);
     for (int when = operands.size() - 3; when >= 0 && rest != null; when -= 2) {

@@ -15,6 +15,7 @@ import dev.skipline.core.type.Integers;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.SortKeys;
 import dev.skipline.core.type.Timestamps;
+import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.type.ZoneOffsets;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Adding months maps the last days of a month to one day, so there each local day is a piece.
  *
- * <p>An operand for which the function overflows counts as mapping beyond every bound.
+ * <p>An operand for which the function overflows counts as mapping beyond every bound. {@link
+ * #findOverflowingInputs} tells those operands apart.
  */
 final class MonotonicFunction {
   private static final long REORDER_DISTANCE = 6 * MICROS_PER_DAY;
@@ -89,17 +92,42 @@ final class MonotonicFunction {
       return null;
     }
     try {
-      // The operands that do not overflow are a range; this verifies that the range includes 0.
+      // The operands that do not overflow are a range; this verifies that the range includes 0, and
+      // has no gap beside 0 in which the result underflows.
       MonotonicFunction function = new MonotonicFunction(call, monotonicity);
-      function.computeKey(0);
+      LongStream.of(-1, 0, 1).forEach(function::computeKey);
       return function;
-    } catch (SqlException _) {
+    } catch (SqlException failure) {
+      requireValueError(failure);
       return null;
     }
   }
 
   Expression getOperand() {
     return operand;
+  }
+
+  /**
+   * Returns a superset of the operands in {@code inputs} for which the function raises an error.
+   */
+  LongDomain findOverflowingInputs(LongDomain inputs) {
+    long[] bounds = inputs.intersect(LongDomain.ofRange(minInput, maxInput)).bounds();
+    LongDomain overflowing = LongDomain.EMPTY;
+    if (bounds.length == 0) {
+      return overflowing;
+    }
+    long margin = zone == null || operand.type().kind() == TypeKind.DATE ? 0 : REORDER_DISTANCE;
+    long low = Math.max(minInput, bounds[0] - margin);
+    long high = Math.min(maxInput, bounds[bounds.length - 1] + margin);
+    if (low < 0 && causesOverflow(low)) {
+      long firstValid = findSuffix(low, 0, input -> !causesOverflow(input)).bounds()[0];
+      overflowing = LongDomain.ofRange(Long.MIN_VALUE, firstValid - 1 + margin);
+    }
+    if (high > 0 && causesOverflow(high)) {
+      long firstInvalid = findSuffix(0, high, this::causesOverflow).bounds()[0];
+      overflowing = overflowing.union(LongDomain.ofRange(firstInvalid - margin, Long.MAX_VALUE));
+    }
+    return overflowing;
   }
 
   /** Returns exactly the operands whose result is in {@code results}. */
@@ -232,8 +260,26 @@ final class MonotonicFunction {
   private long computeSaturatedKey(long input) {
     try {
       return computeKey(input);
-    } catch (SqlException _) {
+    } catch (SqlException failure) {
+      requireValueError(failure);
       return getOverflowKey(input);
+    }
+  }
+
+  private boolean causesOverflow(long input) {
+    try {
+      computeKey(input);
+      return false;
+    } catch (SqlException failure) {
+      requireValueError(failure);
+      return true;
+    }
+  }
+
+  /** Rethrows a cancellation or a memory error, which says nothing about the operand. */
+  private static void requireValueError(SqlException failure) {
+    if (!failure.getState().isValueError()) {
+      throw failure;
     }
   }
 

@@ -4,6 +4,7 @@ import static dev.skipline.core.filter.ZoneScenario.createLiteral;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
@@ -12,10 +13,12 @@ import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.join.KeySet;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -93,6 +96,98 @@ class FilterTranslatorTest {
       assertInvertsExactly(
           factory.createCast(new ColumnReference(0, DataType.BIGINT), target), values);
     }
+  }
+
+  @Test
+  void overflowRaisesTheErrorOfTheEvaluator() {
+    Expression column = new ColumnReference(0, DataType.INTEGER);
+    Expression zero = factory.createNumericLiteral("0");
+    Expression eight = factory.createNumericLiteral("8");
+    Expression product = factory.createCall("*", column, eight);
+    for (Expression value :
+        List.of(
+            product,
+            factory.createCall("+", column, eight),
+            factory.createCall("-", column),
+            factory.createCall("/", product, factory.createNumericLiteral("1000000")),
+            factory.createCast(product, DataType.BIGINT),
+            factory.createCast(product, DataType.NUMERIC),
+            factory.createCast(column, DataType.SMALLINT),
+            factory.createCast(column, DataType.ofDecimal(5, 1)),
+            factory.createCast(
+                factory.createCall("*", column, factory.createNumericLiteral("1e-50")),
+                DataType.REAL),
+            factory.createCall("coalesce", product, zero),
+            factory.createCall("case", factory.createCall("<", column, eight), product, zero),
+            factory.createCall("case", factory.createCall("<", product, eight), eight, zero))) {
+      List<Expression> tests =
+          new ArrayList<>(
+              List.of(
+                  factory.createCall("is_null", value),
+                  factory.createCall("in", value, zero, eight)));
+      COMPARISONS.forEach(operator -> tests.add(factory.createCall(operator, value, eight)));
+      for (Expression test : tests) {
+        assertSameOutcomes(
+            test,
+            Integer.MIN_VALUE,
+            -(1 << 28) - 1,
+            -(1 << 28),
+            0,
+            1,
+            9999,
+            10_000,
+            40_000,
+            (1 << 28) - 1,
+            1 << 28,
+            Integer.MAX_VALUE);
+      }
+    }
+  }
+
+  @Test
+  void timeOverflowRaisesTheErrorOfTheEvaluator() {
+    for (ZoneScenario scenario : ZoneScenario.listScenarios()) {
+      for (Expression function : scenario.listMonotonicFunctions()) {
+        Object bound = ExpressionEvaluator.evaluate(function, _ -> LongVector.of(0), 1).getValue(0);
+        assertSameOutcomes(
+            factory.createCall(">", function, new Constant(bound, function.type())),
+            Timestamps.MIN_TIMESTAMP,
+            Timestamps.MAX_TIMESTAMP);
+      }
+    }
+  }
+
+  private void assertSameOutcomes(Expression test, long... values) {
+    for (Expression predicate :
+        List.of(
+            test,
+            factory.createCall("not", test),
+            factory.createCall("not", factory.createCall("is_true", test)))) {
+      Filter filter = FilterTranslator.translate(predicate);
+      for (long value : values) {
+        assertThat(computeOutcome(filter, value))
+            .as("%s for %d", predicate, value)
+            .isEqualTo(computeOutcome(new Filter.Residual(predicate), value));
+      }
+    }
+  }
+
+  /** Returns whether a row with {@code value} matches, or the SQLSTATE of its error. */
+  private static Object computeOutcome(Filter filter, long value) {
+    try {
+      return matchesRow(filter, value);
+    } catch (SqlException failure) {
+      return failure.getState();
+    }
+  }
+
+  private static boolean matchesRow(Filter filter, long value) {
+    return switch (filter) {
+      case Filter.And and ->
+          and.operands().stream().allMatch(operand -> matchesRow(operand, value));
+      case Filter.Or or -> or.operands().stream().anyMatch(operand -> matchesRow(operand, value));
+      default -> selectRows(filter, List.of(LongVector.of(value))).get(0);
+    };
   }
 
   @Test
@@ -186,17 +281,21 @@ class FilterTranslatorTest {
       Expression predicate =
           factory.createCall(
               chooseOne(COMPARISONS), random.nextBoolean() ? operands : operands.reversed());
-      assertThat(assertEquivalent(predicate, List.of(inputs)).toString())
-          .doesNotContain("Residual");
+      assertEquivalent(predicate, List.of(inputs));
+      Filter bounded =
+          FilterTranslator.translate(
+              predicate, _ -> LongDomain.ofKeys(((LongVector) inputs).values().clone()));
+      assertThat(bounded.toString()).doesNotContain("Residual");
+      assertThat(selectRows(bounded, List.of(inputs)))
+          .isEqualTo(selectRows(new Filter.Residual(predicate), List.of(inputs)));
     }
   }
 
-  private static Filter assertEquivalent(Expression predicate, List<Vector> columns) {
+  private static void assertEquivalent(Expression predicate, List<Vector> columns) {
     Filter filter = FilterTranslator.translate(predicate);
     assertThat(selectRows(filter, columns))
         .as(() -> Expressions.toSql(predicate, column -> "c" + column) + " as " + filter)
         .isEqualTo(selectRows(new Filter.Residual(predicate), columns));
-    return filter;
   }
 
   private static BitSet selectRows(Filter filter, List<Vector> columns) {

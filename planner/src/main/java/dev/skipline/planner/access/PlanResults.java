@@ -70,8 +70,7 @@ public final class PlanResults {
     if (plan instanceof Plan.RemoteScan scan) {
       Table table = tables.apply(scan.table());
       new PartPruner(table, storage, context)
-          .listParts(
-              Projection.BASE_ID, WindowedPredicate.of(table.schema(), scan.predicate()).times())
+          .listParts(Projection.BASE_ID, WindowedPredicate.of(table, scan.predicate()).times())
           .forEach(part -> partIds.add(part.getId()));
     }
     return !(plan instanceof Plan.Source)

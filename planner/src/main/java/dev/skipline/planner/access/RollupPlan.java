@@ -51,7 +51,7 @@ record RollupPlan(List<Step> steps, Filter remainingFilter) {
     }
     rollups.sort(Comparator.comparingLong(rollup -> countRowsPerDay(table.getParts(rollup.id()))));
 
-    WindowedPredicate window = WindowedPredicate.of(table.schema(), predicate);
+    WindowedPredicate window = WindowedPredicate.of(table, predicate);
     UnansweredRows unanswered =
         new UnansweredRows(
             table, window.timeColumn(), UnansweredRows.extendOverGaps(table, window));
@@ -86,7 +86,8 @@ record RollupPlan(List<Step> steps, Filter remainingFilter) {
             ? filter
             : Filter.allOf(
                 List.of(
-                    unanswered.createFilter(), FilterTranslator.translate(window.remainder()))));
+                    unanswered.createFilter(),
+                    WindowedPredicate.translatePredicate(table, window.remainder()))));
   }
 
   /**

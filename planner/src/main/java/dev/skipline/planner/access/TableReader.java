@@ -3,7 +3,6 @@ package dev.skipline.planner.access;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Filter;
-import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -49,7 +48,7 @@ public final class TableReader {
     // Without pruning the predicate is not translated either, so that mode checks the translation.
     filter =
         context.isPruningEnabled() || query.predicate().equals(Expression.TRUE)
-            ? FilterTranslator.translate(query.predicate())
+            ? WindowedPredicate.translatePredicate(query.table(), query.predicate())
             : new Filter.Residual(query.predicate());
     context.getStatistics().addCount(Counter.PLANNING_NANOS, System.nanoTime() - startNanos);
   }

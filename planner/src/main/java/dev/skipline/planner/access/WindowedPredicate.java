@@ -1,14 +1,23 @@
 package dev.skipline.planner.access;
 
+import com.google.common.collect.Streams;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 record WindowedPredicate(
     Expression.@Nullable ColumnReference timeColumn, LongDomain times, Expression remainder) {
-  static WindowedPredicate of(TableSchema schema, Expression predicate) {
+  static WindowedPredicate of(Table table, Expression predicate) {
+    TableSchema schema = table.schema();
     Integer timeColumnId = schema.timeColumnId();
     Expression.ColumnReference time =
         timeColumnId == null ? null : schema.getColumn(timeColumnId).toReference();
@@ -27,12 +37,37 @@ record WindowedPredicate(
     for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
       if (time != null
           && Expressions.collectColumns(conjunct).equals(Set.of(time))
-          && FilterTranslator.translate(conjunct) instanceof Filter.InDomain leaf) {
+          && translatePredicate(table, conjunct) instanceof Filter.InDomain leaf) {
         times = times.intersect(leaf.domain());
       } else {
         otherConjuncts.add(conjunct);
       }
     }
     return new WindowedPredicate(time, times, Expressions.combineConjuncts(otherConjuncts));
+  }
+
+  /** Omits the overflow checks that no time in {@code table} needs. */
+  static Filter translatePredicate(Table table, Expression predicate) {
+    return FilterTranslator.translate(
+        predicate,
+        column ->
+            Objects.equals(column.column(), table.schema().timeColumnId())
+                ? findTimeBounds(table.getParts(Projection.BASE_ID))
+                : LongDomain.NOT_NULL);
+  }
+
+  private static LongDomain findTimeBounds(PartSet parts) {
+    var days = parts.getCalendarDays();
+    LongSummaryStatistics times =
+        Streams.concat(
+                parts.getStrayDays().values().stream(),
+                Stream.ofNullable(days.firstEntry()).map(Map.Entry::getValue),
+                Stream.ofNullable(days.lastEntry()).map(Map.Entry::getValue))
+            .flatMap(List::stream)
+            .flatMapToLong(part -> LongStream.of(part.minTime(), part.maxTime()))
+            .summaryStatistics();
+    return times.getCount() == 0
+        ? LongDomain.EMPTY
+        : LongDomain.ofRange(times.getMin(), times.getMax());
   }
 }

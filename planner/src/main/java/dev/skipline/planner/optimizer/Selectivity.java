@@ -74,7 +74,9 @@ final class Selectivity {
         translated.add(conjunct);
       }
     }
-    Filter filter = FilterTranslator.translate(Expressions.combineConjuncts(translated));
+    // An estimate needs no overflow checks.
+    Filter filter =
+        FilterTranslator.translate(Expressions.combineConjuncts(translated), _ -> LongDomain.EMPTY);
     for (Filter operand : filter instanceof Filter.And and ? and.operands() : List.of(filter)) {
       double share = estimateFilter(operand);
       rowCount *= operand instanceof Filter.InDomain test ? addShare(test.column(), share) : share;
