@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
-import dev.skipline.catalog.marker.MarkerHead;
 import dev.skipline.catalog.raft.LogId;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogEntry;
@@ -94,11 +93,8 @@ public final class CatalogProtocol {
   /** The tombstones that no lease delays, by ascending position. */
   public record HeartbeatResponse(long position, List<Tombstone> tombstones, boolean hasNewDisk) {}
 
-  /**
-   * A storage node's registration, the time since the leader last heard from it, and the leader's
-   * head.
-   */
-  public record NodeRegistration(StorageNodeInfo node, long silenceMillis, MarkerHead head) {}
+  /** A storage node's registration, and the time since the leader last heard from it. */
+  public record NodeRegistration(StorageNodeInfo node, long silenceMillis) {}
 
   public record LocateRequest(List<FileId> files) {}
 

@@ -2,6 +2,7 @@ package dev.skipline.integration;
 
 import static dev.skipline.integration.StorageFaults.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.cli.local.LocalCluster;
 import java.io.IOException;
@@ -33,6 +34,15 @@ record CatalogFaults(TestCluster cluster) implements AutoCloseable {
     cluster.startNodes("broker-1");
     assertThat(cluster.queryRows("SELECT sum(n) FROM numbers WHERE n % 1000000 >= 0"))
         .containsExactly(Integer.toString(expectedSum));
+  }
+
+  /** Waits until {@code member} has had no leader for 10 s, and checks that nothing is served. */
+  void assertWaitsForMembers(String member) throws Exception {
+    waitUntil(
+        member + " waits for the other members",
+        () -> new StorageFaults(cluster).readLog(member).contains("waiting to hear from"));
+    assertThatThrownBy(() -> cluster.queryRows("SELECT load_version()"))
+        .hasMessageContaining("no catalog leader");
   }
 
   CommandResult runAdmin(String... arguments) throws Exception {

@@ -31,7 +31,7 @@ class CatalogMemberTest {
   }
 
   @Test
-  void twoMembersRecoverWhatOnlyTheThirdHas() throws Exception {
+  void twoMembersWaitForWhatOnlyTheThirdHas() throws Exception {
     List<String> members = faults.listMembersByRole();
     String leader = members.get(0);
     String lagging = members.get(1);
@@ -42,13 +42,12 @@ class CatalogMemberTest {
     cluster.killNodes(leader);
     faults.rollBackDisk(rolledBack);
 
-    cluster.startNodes(lagging, rolledBack);
+    faults.launchNodes(lagging, rolledBack);
+    faults.assertWaitsForMembers(lagging);
+
+    cluster.startNodes(MEMBERS);
     faults.assertSum(21);
     faults.loadNumber(300);
-
-    // The former leader's log contradicts the new one, and must not win an election.
-    cluster.startNodes(leader);
-    faults.waitUntilReadiness(leader, 200);
     cluster.killNodes(lagging);
     faults.loadNumber(4000);
     faults.assertSum(4321);

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogSnapshot;
-import java.net.ConnectException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -56,12 +55,7 @@ class CatalogRollbackTest {
 
     faults.launchNodes(rolledBack.toArray(String[]::new));
     faults.launchNodes(lagging);
-    StorageFaults logs = new StorageFaults(cluster);
-    waitUntil(
-        "the members have refused or served",
-        () ->
-            (logs.readLog(lagging) + logs.readLog(members.get(2))).contains("may be incomplete")
-                || isReady("storage-1"));
+    faults.assertWaitsForMembers(lagging);
 
     cluster.startNodes(leader, "storage-3");
     faults.assertSum(21);
@@ -90,12 +84,16 @@ class CatalogRollbackTest {
   }
 
   @Test
-  void servesIfOneOfThreeMachinesIsDownAndAnotherRestarts() throws Exception {
+  void emptyMemberEndsTheWaitForALostOne() throws Exception {
     cluster.killNodes("catalog-1", "storage-1");
     waitUntilHolderCount(2);
 
     cluster.killNodes("catalog-2", "storage-2");
-    cluster.startNodes("catalog-2", "storage-2");
+    faults.launchNodes("catalog-2", "storage-2");
+    faults.assertWaitsForMembers("catalog-2");
+
+    faults.emptyDisks("catalog-1");
+    cluster.startNodes("catalog-1", "catalog-2", "storage-2");
     faults.assertSum(1);
     cluster.executeSql("CREATE TABLE others (n integer)");
   }
@@ -123,14 +121,6 @@ class CatalogRollbackTest {
 
     cluster.startNodes("storage-1");
     faults.assertSum(21);
-  }
-
-  private boolean isReady(String nodeId) throws Exception {
-    try {
-      return new StorageFaults(cluster).fetchReadinessStatus(nodeId) == 200;
-    } catch (ConnectException _) {
-      return false;
-    }
   }
 
   private void waitUntilHolderCount(int holderCount) throws Exception {

@@ -12,7 +12,6 @@ import dev.skipline.catalog.NodeMetrics;
 import dev.skipline.catalog.NodeReport;
 import dev.skipline.catalog.marker.Announcements;
 import dev.skipline.catalog.marker.HistoryVerifier;
-import dev.skipline.catalog.marker.MarkerHead;
 import dev.skipline.catalog.marker.MarkerWriter;
 import dev.skipline.catalog.raft.AppliedLog;
 import dev.skipline.catalog.raft.LeaderTerm;
@@ -184,7 +183,7 @@ public final class CatalogLeader implements AutoCloseable {
   public CatalogProtocol.NodeRegistration getRegistration(int nodeId) {
     CatalogState state = getVerifiedState();
     return new CatalogProtocol.NodeRegistration(
-        state.getNode(nodeId), detector.getSilence(state, nodeId).toMillis(), MarkerHead.of(state));
+        state.getNode(nodeId), detector.getSilence(state, nodeId).toMillis());
   }
 
   public CompletableFuture<CatalogProtocol.FileLocations> locateFiles(

@@ -50,10 +50,7 @@ record CatalogRestore(
    * @param isWorking whether the current state is verified and can be changed
    */
   @Nullable CatalogState planState(
-      boolean isWorking,
-      String incarnationId,
-      long logGeneration,
-      List<List<NodeAddress>> voterSets) {
+      boolean isWorking, String incarnationId, List<List<NodeAddress>> voterSets) {
     byte[] content = request.backup();
     CatalogState backup =
         content == null
@@ -116,7 +113,6 @@ record CatalogRestore(
             List.copyOf(restoreIds),
             isSameCluster ? current.recovery().replacedClusterId() : current.clusterId(),
             (epoch / EPOCHS_PER_INCARNATION + 1) * EPOCHS_PER_INCARNATION,
-            logGeneration,
             holderSets,
             voterSets);
     return state.applyEntry(

@@ -162,7 +162,7 @@ public final class HistoryVerifier {
         new CatalogCommand.SetRecoveryInfo(
             recovered
                 .recovery()
-                .withEpoch(epoch, log.getGeneration())
+                .withEpoch(epoch)
                 .withHolderSets(MarkerHolders.getHolderSets(recovered))
                 .withMemberSets(log.getVoterSets())));
     log.setMarkedPosition(0);
@@ -175,11 +175,6 @@ public final class HistoryVerifier {
     }
     ReadQuorum quorum = new ReadQuorum(found.state(), replies);
     String failure = quorum.findMissingHolders(log.isStoredOnAllMembers());
-    // A founding discards what only the other members had, so the markers may be the only copy.
-    boolean isNewlyFounded = log.getState().recovery().logGeneration() != log.getGeneration();
-    if (failure == null && isNewlyFounded && !quorum.hasAllNodes()) {
-      failure = quorum.findRollbackRisk();
-    }
     return failure != null ? failure : findOtherQuorum(found.state());
   }
 
@@ -205,7 +200,7 @@ public final class HistoryVerifier {
     boolean isWorking = findRefusal() == null && !writer.areAllHoldersDown();
     CatalogState restored =
         new CatalogRestore(reader, current, announcements, request, this::findOtherQuorum)
-            .planState(isWorking, incarnationId, log.getGeneration(), log.getVoterSets());
+            .planState(isWorking, incarnationId, log.getVoterSets());
     if (restored != null) {
       LOGGER.warn(
           "Restoring load version {} as catalog incarnation {}",

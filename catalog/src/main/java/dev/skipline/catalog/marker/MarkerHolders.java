@@ -36,7 +36,7 @@ final class MarkerHolders {
 
   /**
    * Returns how many holders of a set must store its successor: half, which meets every read
-   * quorum. A set of two needs both, so that a founding can rely on either.
+   * quorum. A set of two needs both, so that the change survives the loss of either disk.
    */
   static int getChangeQuorum(List<Integer> holders) {
     return holders.size() == 2 ? 2 : (holders.size() + 1) / 2;

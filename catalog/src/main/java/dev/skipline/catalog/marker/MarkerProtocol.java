@@ -31,11 +31,8 @@ public final class MarkerProtocol {
    *
    * @param promisedEpoch the node ignores markers of earlier epochs
    * @param head the end of the entries that follow the newest snapshot without a gap
-   * @param isCaughtUp whether the head has reached this process's registration, so that it covers
-   *     whatever the node stored before it started
    */
-  public record Coverage(
-      long promisedEpoch, long snapshotPosition, MarkerHead head, boolean isCaughtUp) {
+  public record Coverage(long promisedEpoch, long snapshotPosition, MarkerHead head) {
     public boolean hasMarkers() {
       return head.position() > 0;
     }

@@ -106,8 +106,8 @@ public final class MarkerService implements AutoCloseable {
     store.deleteAll();
   }
 
-  public void setIdentity(String clusterId, int nodeId, MarkerHead registrationHead) {
-    store.setIdentity(clusterId, nodeId, registrationHead);
+  public void setIdentity(String clusterId, int nodeId) {
+    store.setIdentity(clusterId, nodeId);
     hasNewIdentity.set(true);
   }
 

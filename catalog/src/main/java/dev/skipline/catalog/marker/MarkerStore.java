@@ -61,7 +61,6 @@ final class MarkerStore {
   private @Nullable String clusterId;
   private @Nullable Integer nodeId;
   private @Nullable Integer assumedNodeId;
-  private @Nullable MarkerHead registrationHead;
 
   /** {@code clusterId} and {@code nodeId} are null if the node's disk has no identity. */
   MarkerStore(MarkerDirectory directory, @Nullable String clusterId, @Nullable Integer nodeId)
@@ -125,11 +124,7 @@ final class MarkerStore {
     return clusterId != null || files.isEmpty() ? clusterId : files.last().clusterId();
   }
 
-  /** {@code registrationHead} is that of a state with this process's registration. */
-  synchronized void setIdentity(String clusterId, int nodeId, MarkerHead registrationHead) {
-    if (this.registrationHead == null) {
-      this.registrationHead = registrationHead;
-    }
+  synchronized void setIdentity(String clusterId, int nodeId) {
     this.clusterId = clusterId;
     this.nodeId = nodeId;
   }
@@ -170,7 +165,6 @@ final class MarkerStore {
     clusterId = null;
     nodeId = null;
     assumedNodeId = null;
-    registrationHead = null;
   }
 
   synchronized Coverage promiseEpoch(PromiseRequest request) throws IOException {
@@ -252,8 +246,7 @@ final class MarkerStore {
     return new Coverage(
         Math.max(promisedEpoch, head.epoch()),
         chain.isEmpty() ? 0 : chain.getFirst().head().position(),
-        head,
-        registrationHead != null && head.compareTo(registrationHead) >= 0);
+        head);
   }
 
   synchronized Markers readMarkers(Target target) throws IOException {

@@ -128,24 +128,6 @@ final class CatalogStateMachine extends BaseStateMachine {
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
-  /** Returns the state after the last entry of {@code log}, committed or not. Changes nothing. */
-  CatalogState replayLog(RaftLog log) throws IOException {
-    // The index is read first: an entry that is applied meanwhile is ignored as a repeated request.
-    long appliedIndex = getLastAppliedTermIndex().getIndex();
-    CatalogStateMachine copy = new CatalogStateMachine();
-    copy.applied = applied;
-    for (long index = appliedIndex + 1; index < log.getNextIndex(); index++) {
-      LogEntryProto logEntry = log.get(index);
-      if (logEntry == null) {
-        throw new IOException("the Raft log has no entry at index " + index);
-      }
-      if (logEntry.hasStateMachineLogEntry()) {
-        copy.applyRecord(logEntry);
-      }
-    }
-    return copy.applied.state();
-  }
-
   private void applyRecord(LogEntryProto logEntry) {
     LogRecord record =
         CatalogCodec.decodeRecord(

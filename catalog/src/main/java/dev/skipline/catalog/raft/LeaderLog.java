@@ -35,9 +35,6 @@ public interface LeaderLog {
   /** Raises the marked position, unless it is {@link #UNVERIFIED}. */
   void advanceMarkedPosition(long position);
 
-  /** See {@link LogId#generation}. */
-  long getGeneration();
-
   List<List<NodeAddress>> getVoterSets();
 
   /** Returns whether every member has acknowledged every applied entry. */

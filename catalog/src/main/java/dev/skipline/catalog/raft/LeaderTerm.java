@@ -41,11 +41,6 @@ public record LeaderTerm(RaftMember member, long term) implements LeaderLog {
   }
 
   @Override
-  public long getGeneration() {
-    return member.getLogId().generation();
-  }
-
-  @Override
   public List<List<NodeAddress>> getVoterSets() {
     return member.getVoterSets();
   }

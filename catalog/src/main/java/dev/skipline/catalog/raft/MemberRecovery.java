@@ -28,7 +28,7 @@ final class MemberRecovery {
   private static final Duration FOUNDING_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration LOG_INTERVAL = Duration.ofSeconds(10);
 
-  /** How long an absent member has to answer before its log is superseded. */
+  /** How long the members have to resume or join a log before a new one is founded. */
   private static final Duration FOUNDING_DELAY = Duration.ofSeconds(2);
 
   private final NodeConfig config;
@@ -71,19 +71,17 @@ final class MemberRecovery {
         }
         if (founding.isUrgent() || sinceFoundingPlan.elapsed().compareTo(FOUNDING_DELAY) > 0) {
           sinceFoundingPlan.reset();
-          foundLog(founding, statuses, Sets.difference(asked, statuses.keySet()));
+          foundLog(founding, statuses);
         }
       }
-      case RecoveryStep.Wait _ ->
-          logAbsentMembers(Sets.difference(asked, statuses.keySet()), "no quorum has formed");
+      case RecoveryStep.Wait _ -> logAbsentMembers(Sets.difference(asked, statuses.keySet()));
     }
   }
 
-  private void logAbsentMembers(Set<NodeAddress> absent, String reason) {
+  private void logAbsentMembers(Set<NodeAddress> absent) {
     if (sinceLogMessage.elapsed().compareTo(LOG_INTERVAL) > 0) {
       sinceLogMessage.reset().start();
-      LOGGER.warn(
-          "No catalog leader; waiting to hear from the members {}, because {}", absent, reason);
+      LOGGER.warn("No catalog leader; waiting to hear from the members {}", absent);
     }
   }
 
@@ -129,8 +127,10 @@ final class MemberRecovery {
             hasHeardAll ? Set.of() : Set.of(ThreadLocalRandom.current().nextLong()));
     Map<NodeAddress, MemberStatus> fenced =
         MemberStatus.fetchStatuses(rpc, statuses.keySet(), request);
-    // A member that took the token but did not answer is neither heard from nor fenced.
-    if (fenced.size() == statuses.size()) {
+    // A member that took the token but did not answer is neither heard from nor fenced. A restart
+    // between the two rounds was not reported to the leader.
+    if (fenced.size() == statuses.size()
+        && (hasOtherRestart || !RecoveryStep.hasOtherRestart(config.address(), fenced))) {
       fenced.put(config.address(), own);
       if (chooseStep(fenced, false) instanceof RecoveryStep.Resume(RecoveryFloor floor)) {
         fenced.values().forEach(status -> member.addFenceTokens(status.fenceTokens()));
@@ -141,10 +141,7 @@ final class MemberRecovery {
   }
 
   /** The source goes first, so that no member waits for entries that are not in the new log. */
-  private void foundLog(
-      RecoveryStep.FoundLog founding,
-      Map<NodeAddress, MemberStatus> statuses,
-      Set<NodeAddress> absent)
+  private void foundLog(RecoveryStep.FoundLog founding, Map<NodeAddress, MemberStatus> statuses)
       throws IOException {
     List<NodeAddress> founders = founding.founders();
     MemberStatus source = requireNonNull(statuses.get(founders.getFirst()));
@@ -167,9 +164,7 @@ final class MemberRecovery {
                 founders,
                 term,
                 source.lastLogTerm(),
-                source.lastLogIndex(),
-                !founding.isComplete() && founder.equals(founders.getFirst()),
-                founding.discardedGeneration());
+                source.lastLogIndex());
         if (founder.equals(config.address())) {
           supervisor.foundLog(request);
         } else {
@@ -178,11 +173,7 @@ final class MemberRecovery {
       }
       LOGGER.info("The members {} have founded the Raft log {}", founders, logId);
     } catch (SqlException failure) {
-      if (founding.isComplete()) {
-        LOGGER.info("Cannot found a Raft log: {}", failure.getMessage());
-      } else {
-        logAbsentMembers(absent, String.valueOf(failure.getMessage()));
-      }
+      LOGGER.info("Cannot found a Raft log: {}", failure.getMessage());
     }
   }
 }

@@ -52,9 +52,6 @@ public record MemberStatus(
    * the expected entry.
    *
    * @param keepsEntries whether the receiver's entries are valid in that log
-   * @param discardedGeneration see {@link RecoveryStep.FoundLog}
-   * @param checksMarkers whether the receiver must refuse unless its log and the commit markers can
-   *     replace the logs of the absent members
    */
   record FoundingRequest(
       long runId,
@@ -65,9 +62,7 @@ public record MemberStatus(
       List<NodeAddress> founders,
       long term,
       long lastLogTerm,
-      long lastLogIndex,
-      boolean checksMarkers,
-      long discardedGeneration) {}
+      long lastLogIndex) {}
 
   /**
    * Orders logs by their entries, whatever their IDs: a greater log has every marked entry of a

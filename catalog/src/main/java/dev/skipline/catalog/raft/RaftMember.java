@@ -3,7 +3,6 @@ package dev.skipline.catalog.raft;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import dev.skipline.catalog.state.CatalogCodec;
-import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.NodeAddress;
@@ -163,11 +162,6 @@ public final class RaftMember implements AutoCloseable {
 
   public AppliedLog getAppliedLog() {
     return stateMachine.getAppliedLog();
-  }
-
-  /** Without a leader, a restarted member has applied only its snapshot. */
-  CatalogState replayLog() throws IOException {
-    return stateMachine.replayLog(division.getRaftLog());
   }
 
   /** Returns the latest term in which this member may have voted. */

@@ -3,7 +3,6 @@ package dev.skipline.catalog.raft;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.catalog.raft.MemberStatus.FoundingRequest;
-import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -19,9 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BiFunction;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +35,6 @@ public final class RaftSupervisor implements AutoCloseable {
   private final RpcClient rpc;
   private final RaftDirectory directory;
   private final MemberRecovery recovery;
-  private final BiFunction<CatalogState, Long, @Nullable String> findFoundingProblem;
 
   /** Ends the thread without an interrupt, which would close Ratis's file channels. */
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -49,21 +45,11 @@ public final class RaftSupervisor implements AutoCloseable {
   /** Replaced under the lock. */
   private volatile RaftMember member;
 
-  /**
-   * Opens the member's log and registers its methods with {@code server}.
-   *
-   * @param findFoundingProblem see {@code MarkerSearch.findFoundingProblem}
-   */
-  public RaftSupervisor(
-      NodeConfig config,
-      RpcServer server,
-      RpcClient rpc,
-      BiFunction<CatalogState, Long, @Nullable String> findFoundingProblem)
-      throws IOException {
+  /** Opens the member's log and registers its methods with {@code server}. */
+  public RaftSupervisor(NodeConfig config, RpcServer server, RpcClient rpc) throws IOException {
     this.config = config;
     this.rpc = rpc;
     directory = new RaftDirectory(config.dataDirectory().resolve("raft"));
-    this.findFoundingProblem = findFoundingProblem;
     recovery = new MemberRecovery(config, rpc, this);
     member = openMember();
     server.registerBlocking(
@@ -117,19 +103,7 @@ public final class RaftSupervisor implements AutoCloseable {
     }
   }
 
-  Empty foundLog(FoundingRequest request) throws IOException {
-    String problem =
-        request.checksMarkers()
-            ? findFoundingProblem.apply(member.replayLog(), request.discardedGeneration())
-            : null;
-    if (problem != null) {
-      throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, problem);
-    }
-    openFoundedLog(request);
-    return Empty.INSTANCE;
-  }
-
-  private synchronized void openFoundedLog(FoundingRequest request) throws IOException {
+  synchronized Empty foundLog(FoundingRequest request) throws IOException {
     MemberStatus status =
         switchLog(
             request.runId(),
@@ -144,6 +118,7 @@ public final class RaftSupervisor implements AutoCloseable {
                 Math.max(request.term(), status.term()),
                 TermIndex.valueOf(request.lastLogTerm(), request.lastLogIndex()),
                 true));
+    return Empty.INSTANCE;
   }
 
   /**

@@ -28,21 +28,14 @@ public sealed interface RecoveryStep {
   record JoinLog(LogId logId, List<NodeAddress> members) implements RecoveryStep {}
 
   /**
-   * Moves a majority to a new log ID, which excludes whatever the others know.
+   * Moves a majority to a new log ID. Every member must have answered, since an absent one may have
+   * the only copy of an entry.
    *
    * @param founders the first one's log is continued
    * @param discarding the founders that set their entries aside
-   * @param discardedGeneration the newest generation among those entries, or -1
-   * @param isComplete whether every member has answered; if not, the commit markers must be able to
-   *     replace the others' logs
    * @param isUrgent whether waiting cannot help
    */
-  record FoundLog(
-      List<NodeAddress> founders,
-      Set<NodeAddress> discarding,
-      long discardedGeneration,
-      boolean isComplete,
-      boolean isUrgent)
+  record FoundLog(List<NodeAddress> founders, Set<NodeAddress> discarding, boolean isUrgent)
       implements RecoveryStep {}
 
   /**
@@ -156,15 +149,13 @@ public sealed interface RecoveryStep {
     Map.Entry<NodeAddress, MemberStatus> source = Collections.max(statuses.entrySet(), byLog);
     MemberStatus best = source.getValue();
     Map<NodeAddress, MemberStatus> voters = Maps.filterKeys(statuses, best.listVoters()::contains);
-    boolean isComplete = voters.size() == best.listVoters().size();
     Set<NodeAddress> membersInLog = filterByLog(voters, best.logId()).keySet();
     boolean isStuck =
         membersInLog.size() < voters.size()
             || !voters.values().stream().allMatch(MemberStatus::isCaughtUp);
     if (!isStuck
         || statuses.values().stream().anyMatch(MemberStatus::hasLeader)
-        || (!isComplete && best.isEmpty())
-        || !hasMajorities(best, voters.keySet())
+        || voters.size() < best.listVoters().size()
         || !voters.values().stream()
             .allMatch(status -> status.isEmpty() || hasMajorities(status, statuses.keySet()))
         || !Collections.min(voters.keySet(), byAddress).equals(self)) {
@@ -178,22 +169,16 @@ public sealed interface RecoveryStep {
         .forEach(founders::add);
     // As few logs as possible are discarded, the least first. The other members join later.
     Set<NodeAddress> discarding = new HashSet<>();
-    long discardedGeneration = -1;
     for (var voter : voters.entrySet().stream().sorted(byLog).toList()) {
       if (!hasMajorities(best, founders) && founders.add(voter.getKey())) {
         discarding.add(voter.getKey());
-        discardedGeneration = voter.getValue().getEntryGeneration();
       }
     }
     boolean hasEmptyOutsider =
         voters.values().stream()
             .anyMatch(status -> status.isEmpty() && !status.logId().equals(best.logId()));
     return new FoundLog(
-        List.copyOf(founders),
-        discarding,
-        discardedGeneration,
-        isComplete,
-        isComplete && (hasEmptyOutsider || !hasMajorities(best, membersInLog)));
+        List.copyOf(founders), discarding, hasEmptyOutsider || !hasMajorities(best, membersInLog));
   }
 
   private static Map<NodeAddress, MemberStatus> filterByLog(

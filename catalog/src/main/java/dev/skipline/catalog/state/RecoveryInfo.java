@@ -10,7 +10,6 @@ import java.util.List;
  * @param restoreIds the incarnation that each restore began, oldest first
  * @param replacedClusterId see {@link Lineage}
  * @param epoch grows with every recovery; within one, a position has one entry
- * @param logGeneration the generation of the Raft log in which the epoch began
  * @param holderSets the IDs of the marker holders: one set, or during a change the earlier sets and
  *     then the new one
  * @param memberSets the catalog members: one set, or two during a change
@@ -20,34 +19,25 @@ public record RecoveryInfo(
     List<String> restoreIds,
     String replacedClusterId,
     long epoch,
-    long logGeneration,
     List<List<Integer>> holderSets,
     List<List<NodeAddress>> memberSets) {
-  static final RecoveryInfo EMPTY = new RecoveryInfo(0, List.of(), "", 0, 0, List.of(), List.of());
+  static final RecoveryInfo EMPTY = new RecoveryInfo(0, List.of(), "", 0, List.of(), List.of());
 
-  public RecoveryInfo withEpoch(long newEpoch, long newLogGeneration) {
+  public RecoveryInfo withEpoch(long newEpoch) {
     return new RecoveryInfo(
-        position,
-        restoreIds,
-        replacedClusterId,
-        newEpoch,
-        newLogGeneration,
-        holderSets,
-        memberSets);
+        position, restoreIds, replacedClusterId, newEpoch, holderSets, memberSets);
   }
 
   public RecoveryInfo withHolderSets(List<List<Integer>> sets) {
-    return new RecoveryInfo(
-        position, restoreIds, replacedClusterId, epoch, logGeneration, sets, memberSets);
+    return new RecoveryInfo(position, restoreIds, replacedClusterId, epoch, sets, memberSets);
   }
 
   public RecoveryInfo withMemberSets(List<List<NodeAddress>> sets) {
-    return new RecoveryInfo(
-        position, restoreIds, replacedClusterId, epoch, logGeneration, holderSets, sets);
+    return new RecoveryInfo(position, restoreIds, replacedClusterId, epoch, holderSets, sets);
   }
 
   RecoveryInfo withPosition(long newPosition) {
     return new RecoveryInfo(
-        newPosition, restoreIds, replacedClusterId, epoch, logGeneration, holderSets, memberSets);
+        newPosition, restoreIds, replacedClusterId, epoch, holderSets, memberSets);
   }
 }

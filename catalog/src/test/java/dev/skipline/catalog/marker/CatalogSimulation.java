@@ -206,13 +206,12 @@ final class CatalogSimulation {
         leader.submitCommand(
             new CatalogCommand.RegisterNode(node.disk.nodeId, node.address, node.zone),
             nodeId -> {
-              MarkerHead head = MarkerHead.of(leader.getState());
               if (store.equals(node.store)
                   && state.getLineage().getIncarnationId().equals(store.getIncarnationId())
                   && (node.disk.nodeId == null || node.disk.nodeId == nodeId)) {
                 node.disk.clusterId = state.clusterId();
                 node.disk.nodeId = (int) nodeId;
-                store.setIdentity(state.clusterId(), (int) nodeId, head);
+                store.setIdentity(state.clusterId(), (int) nodeId);
                 node.isRegistered = true;
                 node.hasMoved = false;
                 announceNode(group, node, store);

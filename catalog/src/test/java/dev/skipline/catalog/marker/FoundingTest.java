@@ -86,7 +86,7 @@ class FoundingTest {
     attemptFounding();
     assertThat(laggingMember.disk.logId())
         .isEqualTo(source.disk.logId())
-        .isNotEqualTo(absentMember.disk.logId());
+        .isEqualTo(absentMember.disk.logId());
 
     if (absentMemberReturnsFirst) {
       absentMember.start();

@@ -270,19 +270,8 @@ final class SimulatedGroup {
       }
       case RecoveryStep.JoinLog(LogId logId, List<NodeAddress> logMembers) ->
           member.reopen(new Disk(logId, 0, TreePVector.empty()), logMembers);
-      case RecoveryStep.FoundLog founding -> {
-        if (founding.isComplete() || (usesLogIds() && canReplaceAbsentMembers(founding))) {
-          foundLog(founding, statuses);
-        }
-      }
+      case RecoveryStep.FoundLog founding -> foundLog(founding, statuses);
     }
-  }
-
-  private boolean canReplaceAbsentMembers(RecoveryStep.FoundLog founding) {
-    Member source = getMember(founding.founders().getFirst());
-    return new MarkerSearch(simulation.network::callNow, source.announcements)
-            .findFoundingProblem(source.getAppliedLog().state(), founding.discardedGeneration())
-        == null;
   }
 
   private void foundLog(RecoveryStep.FoundLog founding, Map<NodeAddress, MemberStatus> statuses) {

@@ -158,11 +158,6 @@ final class SimulatedLeader implements LeaderLog {
   }
 
   @Override
-  public long getGeneration() {
-    return member.disk.logId().generation();
-  }
-
-  @Override
   public List<List<NodeAddress>> getVoterSets() {
     return member.getVoterSets();
   }

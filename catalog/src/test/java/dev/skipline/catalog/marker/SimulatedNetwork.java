@@ -63,15 +63,9 @@ final class SimulatedNetwork {
 
   private Coverage applyOldRule(Coverage coverage) {
     if (simulation.oldRule == OldRule.EMPTY_HOLDERS_VOTE && !coverage.hasMarkers()) {
-      return new Coverage(coverage.promisedEpoch(), 1, new MarkerHead(0, 1, 0), true);
+      return new Coverage(coverage.promisedEpoch(), 1, new MarkerHead(0, 1, 0));
     }
-    return simulation.oldRule == OldRule.RESTARTED_HOLDERS_VOTE
-        ? new Coverage(
-            coverage.promisedEpoch(),
-            coverage.snapshotPosition(),
-            coverage.head(),
-            coverage.hasMarkers())
-        : coverage;
+    return coverage;
   }
 
   private <Q, R> CompletableFuture<R> handleRequest(

@@ -50,7 +50,7 @@ class RecoveryStepTest {
             createStatus(new LogId(1, 1), 20, voters));
 
     assertThat(RecoveryStep.chooseStep(self, statuses, voters, false))
-        .isEqualTo(new RecoveryStep.FoundLog(voters, Set.of(), -1, true, true));
+        .isEqualTo(new RecoveryStep.FoundLog(voters, Set.of(), true));
   }
 
   @Test
@@ -66,7 +66,17 @@ class RecoveryStepTest {
             createStatus(new LogId(1, 1), 25, voters));
 
     assertThat(RecoveryStep.chooseStep(MEMBERS.getFirst(), statuses, voters, false))
-        .isEqualTo(new RecoveryStep.FoundLog(voters, Set.of(), -1, true, false));
+        .isEqualTo(new RecoveryStep.FoundLog(voters, Set.of(), false));
+  }
+
+  @Test
+  void restartedMemberWaitsForTheAbsentOne() {
+    List<NodeAddress> voters = MEMBERS.subList(0, 3);
+    MemberStatus status = createStatus(new LogId(1, 1), 30, voters);
+    Map<NodeAddress, MemberStatus> statuses = Map.of(voters.get(0), status, voters.get(1), status);
+
+    assertThat(RecoveryStep.chooseStep(voters.getFirst(), statuses, voters, false))
+        .isEqualTo(new RecoveryStep.Wait());
   }
 
   private static MemberStatus createStatus(LogId logId, long lastIndex, List<NodeAddress> voters) {

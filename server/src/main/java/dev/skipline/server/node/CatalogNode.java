@@ -12,7 +12,6 @@ import dev.skipline.catalog.maintenance.CatalogLeader;
 import dev.skipline.catalog.marker.Announcements;
 import dev.skipline.catalog.marker.MarkerProtocol;
 import dev.skipline.catalog.marker.MarkerProtocol.AnnouncementReply;
-import dev.skipline.catalog.marker.MarkerSearch;
 import dev.skipline.catalog.raft.AppliedLog;
 import dev.skipline.catalog.raft.LeaderTerm;
 import dev.skipline.catalog.raft.RaftMember;
@@ -64,9 +63,7 @@ public final class CatalogNode implements AutoCloseable {
     catalogMembers = config.catalogMembers();
     rpc = new RpcClient(config.secret());
     server = new RpcServer(config.secret());
-    raft =
-        new RaftSupervisor(
-            config, server, rpc, new MarkerSearch(rpc::call, announcements)::findFoundingProblem);
+    raft = new RaftSupervisor(config, server, rpc);
     rpc.setIncarnationSource(() -> raft.getMember().getAppliedLog().state().getIncarnationId());
     server.setFeatureLevelSource(() -> raft.getMember().getAppliedLog().state().featureLevel());
     server.register(

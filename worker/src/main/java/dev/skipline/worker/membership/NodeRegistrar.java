@@ -147,9 +147,8 @@ final class NodeRegistrar {
         new NodeIdentity(
             lineage.incarnationIds().getFirst(),
             (int) catalog.submitCommand(command, StorageMembership.CALL_TIMEOUT));
-    CatalogProtocol.NodeRegistration registration = fetchRegistration(registered.nodeId());
     if (stored == null) {
-      StorageNodeInfo node = registration.node();
+      StorageNodeInfo node = fetchRegistration(registered.nodeId()).node();
       boolean isRetained = node.hasNewDisk();
       if (isRetained) {
         LOGGER.warn(
@@ -162,7 +161,7 @@ final class NodeRegistrar {
       registered.writeTo(directory);
     }
     setIdentity(registered);
-    markers.setIdentity(registered.clusterId(), registered.nodeId(), registration.head());
+    markers.setIdentity(registered.clusterId(), registered.nodeId());
     return registered;
   }
 
