@@ -71,7 +71,7 @@ class CatalogMemberTest {
     faults.waitUntilReadiness("catalog-1", 200);
     cluster.killNodes("catalog-2");
     faults.waitUntilReadiness("catalog-1", 503);
-    cluster.startNodes("catalog-2");
+    cluster.startNodes("catalog-2", "catalog-3");
     faults.waitUntilReadiness("catalog-1", 200);
     faults.assertSum(21);
   }

@@ -5,11 +5,14 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import dev.skipline.catalog.marker.MarkerProtocol.Announcement;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.rpc.NodeAddress;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +39,34 @@ public final class Announcements {
   @Nullable String findOtherClusterId(CatalogState state) {
     return findMostCommon(
         listAnnouncements().stream()
-            .map(Announcement::clusterId)
-            .filter(id ->
-                !state.clusterId().equals(id) && !state.recovery().replacedClusterId().equals(id)));
+            .filter(node -> isForeign(node, state))
+            .map(Announcement::clusterId));
+  }
+
+  /**
+   * Returns the addresses at which a node of another cluster was the last to contact this catalog,
+   * or none if {@code state} has been used.
+   */
+  List<NodeAddress> listForeignNodes(CatalogState state) {
+    if (!state.isUnused()) {
+      return List.of();
+    }
+    Set<NodeAddress> addresses = new LinkedHashSet<>(state.recovery().foreignNodes());
+    for (Announcement node : listAnnouncements()) {
+      if (isForeign(node, state)) {
+        addresses.add(node.address());
+      } else {
+        addresses.remove(node.address());
+      }
+    }
+    return List.copyOf(addresses);
+  }
+
+  private static boolean isForeign(Announcement node, CatalogState state) {
+    String clusterId = node.clusterId();
+    return clusterId != null
+        && !clusterId.equals(state.clusterId())
+        && !clusterId.equals(state.recovery().replacedClusterId());
   }
 
   /** Returns the incarnation of a cluster to which the most nodes belong. */

@@ -114,7 +114,8 @@ record CatalogRestore(
             isSameCluster ? current.recovery().replacedClusterId() : current.clusterId(),
             (epoch / EPOCHS_PER_INCARNATION + 1) * EPOCHS_PER_INCARNATION,
             holderSets,
-            voterSets);
+            voterSets,
+            List.of());
     return state.applyEntry(
         new CatalogEntry(incarnationId, 0, new CatalogCommand.SetRecoveryInfo(recovery)));
   }

@@ -57,12 +57,11 @@ public final class HistoryVerifier {
     if (log.getMarkedPosition() == LeaderLog.UNVERIFIED) {
       return problem;
     }
-    CatalogState state = log.getState();
-    boolean replacesLostCatalog =
-        state.isUnused() && announcements.findOtherClusterId(state) != null;
-    return replacesLostCatalog
-        ? "the catalog is empty, but storage nodes hold an earlier cluster's data; run `skipline admin restore`"
-        : null;
+    List<NodeAddress> foreignNodes = announcements.listForeignNodes(log.getState());
+    return foreignNodes.isEmpty()
+        ? null
+        : "the catalog is empty, but storage nodes hold an earlier cluster's data; run `skipline admin restore`, or restart the nodes %s with empty directories to discard that data"
+            .formatted(foreignNodes);
   }
 
   public void checkVerified() {
@@ -102,6 +101,20 @@ public final class HistoryVerifier {
         LOGGER.warn("Not serving: {}", failure);
       }
       problem = failure == null ? CHECKING : failure;
+    }
+    if (log.getMarkedPosition() != LeaderLog.UNVERIFIED) {
+      recordForeignNodes();
+    }
+  }
+
+  /** Makes the refusal of an empty catalog outlast elections, restarts and those nodes' silence. */
+  private void recordForeignNodes() {
+    CatalogState state = log.getState();
+    List<NodeAddress> foreignNodes = announcements.listForeignNodes(state);
+    if (!foreignNodes.equals(state.recovery().foreignNodes())) {
+      log.commitCommand(
+          new CatalogCommand.SetRecoveryInfo(state.recovery().withForeignNodes(foreignNodes)));
+      LOGGER.warn("The storage nodes that hold an earlier cluster's data are now {}", foreignNodes);
     }
   }
 

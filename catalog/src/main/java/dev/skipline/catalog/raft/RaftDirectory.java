@@ -9,6 +9,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
 import dev.skipline.storage.io.DurableFiles;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -45,6 +46,28 @@ record RaftDirectory(Path path) {
       throw new IOException(path + " holds more than one Raft log: " + names);
     }
     return names.isEmpty() ? null : LogId.of(UUID.fromString(names.getFirst()));
+  }
+
+  /**
+   * Reads the log and makes it durable, or throws the disk's error. Call it before Ratis opens the
+   * log, which truncates a segment at a read error.
+   */
+  void syncLog(LogId logId) throws IOException {
+    Path metadata = getMetadataPath(logId);
+    Path segmentDirectory = requireNonNull(metadata.getParent());
+    DurableFiles.createDirectories(segmentDirectory);
+    for (Path file : MoreFiles.listFiles(segmentDirectory)) {
+      String name = file.getFileName().toString();
+      if (file.equals(metadata) || name.startsWith("log_inprogress_")) {
+        // After a failed fsync, Linux keeps unwritten pages as clean, so no later fsync writes
+        // them.
+        DurableFiles.writeFile(file, Files.readAllBytes(file));
+      } else if (name.startsWith("log_")) {
+        Files.copy(file, OutputStream.nullOutputStream());
+      } else if (name.endsWith(".tmp")) {
+        Files.delete(file);
+      }
+    }
   }
 
   void renameLog(LogId oldId, LogId newId) throws IOException {

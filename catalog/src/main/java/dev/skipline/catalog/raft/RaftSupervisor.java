@@ -12,6 +12,7 @@ import dev.skipline.rpc.NodeConfig;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcServer;
 import java.io.IOException;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -155,24 +156,28 @@ public final class RaftSupervisor implements AutoCloseable {
 
   /**
    * Sets a corrupt log or snapshot aside, so that the member recovers like one with an empty disk.
+   * Throws, and keeps the log, if the disk fails.
    */
   private RaftMember openMember() throws IOException {
     LogId logId = directory.findLogId();
-    try {
-      if (logId != null) {
+    if (logId != null) {
+      directory.syncLog(logId);
+      try {
         return openStoredLog(logId);
+      } catch (IOException | RuntimeException failure) {
+        if (config.catalogMembers().size() == 1
+            || directory.isFull()
+            || Throwables.getCausalChain(failure).stream()
+                .anyMatch(RaftSupervisor::rulesOutCorruption)) {
+          throw failure;
+        }
+        // Ratis reports some I/O errors without their cause.
+        directory.syncLog(logId);
+        LOGGER.error(
+            "Moved the corrupt Raft storage to {}",
+            directory.moveAside("raft-corrupt-" + System.currentTimeMillis()),
+            failure);
       }
-    } catch (IOException | RuntimeException failure) {
-      if (config.catalogMembers().size() == 1
-          || directory.isFull()
-          || Throwables.getCausalChain(failure).stream()
-              .anyMatch(RaftSupervisor::rulesOutCorruption)) {
-        throw failure;
-      }
-      LOGGER.error(
-          "Moved the corrupt Raft storage to {}",
-          directory.moveAside("raft-corrupt-" + System.currentTimeMillis()),
-          failure);
     }
     return openLog(createLogId(System.currentTimeMillis()));
   }
@@ -214,10 +219,17 @@ public final class RaftSupervisor implements AutoCloseable {
   /** Ratis reports damaged files with many exception types, so the other causes are listed. */
   private static boolean rulesOutCorruption(Throwable failure) {
     return failure instanceof Error
-        || String.valueOf(failure.getMessage()).contains("Too many open files")
+        || isSystemCallFailure(failure)
+        || failure instanceof OverlappingFileLockException
         || (failure instanceof FileSystemException && !(failure instanceof NoSuchFileException))
         || (failure instanceof SqlException error
             && error.getState() == SqlState.FEATURE_NOT_SUPPORTED);
+  }
+
+  /** The JDK has no exception type for a failed read, write or fsync, but throws it natively. */
+  private static boolean isSystemCallFailure(Throwable failure) {
+    StackTraceElement[] frames = failure.getStackTrace();
+    return failure instanceof IOException && frames.length > 0 && frames[0].isNativeMethod();
   }
 
   private void superviseMember() {

@@ -44,7 +44,8 @@ public final class CatalogNode implements AutoCloseable {
   private static final long LEADERSHIP_POLL_MILLIS = 200;
 
   private final NodeAddress address;
-  private final CatalogCommand.Initialize initialization;
+  private final User administrator;
+  private final int replicaCount;
   private final RpcClient rpc;
   private final RpcServer server;
   private final RaftSupervisor raft;
@@ -56,9 +57,9 @@ public final class CatalogNode implements AutoCloseable {
   private volatile @Nullable CatalogLeader leader;
   private @Nullable RewriteScheduler rewrites;
 
-  private CatalogNode(NodeConfig config, CatalogCommand.Initialize initialization)
-      throws IOException {
-    this.initialization = initialization;
+  private CatalogNode(NodeConfig config, User administrator, int replicaCount) throws IOException {
+    this.administrator = administrator;
+    this.replicaCount = replicaCount;
     address = config.address();
     catalogMembers = config.catalogMembers();
     rpc = new RpcClient(config.secret());
@@ -124,9 +125,7 @@ public final class CatalogNode implements AutoCloseable {
           config.catalogMembers());
     }
     CatalogState.checkReplicaCount(replicaCount);
-    var initialization =
-        new CatalogCommand.Initialize(UUID.randomUUID().toString(), administrator, replicaCount);
-    CatalogNode node = new CatalogNode(config, initialization);
+    CatalogNode node = new CatalogNode(config, administrator, replicaCount);
     try {
       node.server.listen(config.bindHost(), config.bindPort());
       node.raft.awaitRecovery();
@@ -192,6 +191,11 @@ public final class CatalogNode implements AutoCloseable {
     return current;
   }
 
+  /** Each term has its own cluster ID, since a process can outlive the log that it initialized. */
+  private CatalogCommand.Initialize createInitialization() {
+    return new CatalogCommand.Initialize(UUID.randomUUID().toString(), administrator, replicaCount);
+  }
+
   private @Nullable CatalogLeader findLeader() {
     CatalogLeader current = leader;
     return current != null && current.getTerm().isCurrent() ? current : updateLeader();
@@ -204,7 +208,8 @@ public final class CatalogNode implements AutoCloseable {
       if (current != null) {
         current.close();
       }
-      current = term == null ? null : new CatalogLeader(term, rpc, announcements, initialization);
+      current =
+          term == null ? null : new CatalogLeader(term, rpc, announcements, createInitialization());
       leader = current;
       if (rewrites != null) {
         rewrites.close();

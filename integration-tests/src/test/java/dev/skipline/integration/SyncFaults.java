@@ -1,0 +1,53 @@
+package dev.skipline.integration;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Makes {@code fsync} fail with EIO in chosen nodes of a cluster. */
+record SyncFaults(TestCluster cluster) {
+  /**
+   * Restarts the running nodes with {@code sync-fault.c} preloaded, and waits until they are ready.
+   */
+  void restartWithLibrary(String... nodeIds) throws Exception {
+    var local = cluster.getLocalCluster();
+    Path library = local.getDirectory().resolve("sync-fault.so");
+    CommandResult.run(
+            new ProcessBuilder("gcc", "-shared", "-fPIC", "-xc", "-", "-o", library.toString()),
+            Resources.toString(Resources.getResource("sync-fault.c"), UTF_8))
+        .assertSuccess();
+    for (String nodeId : nodeIds) {
+      var node = local.getNode(nodeId);
+      long pid = local.findProcess(node).orElseThrow().pid();
+      String commandLine = Files.readString(Path.of("/proc/" + pid + "/cmdline"));
+      cluster.killNodes(nodeId);
+      Files.deleteIfExists(local.getDirectory().resolve("run", nodeId + ".ready"));
+      ProcessBuilder builder =
+          new ProcessBuilder(Splitter.on('\0').omitEmptyStrings().splitToList(commandLine))
+              .directory(local.getDirectory().toFile())
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(local.getLogFile(node).toFile()));
+      builder.environment().put("LD_PRELOAD", library.toString());
+      builder.environment().put("SYNC_FAULT_FILE", getFaultFile().toString());
+      Files.writeString(
+          local.getDirectory().resolve("run", nodeId + ".pid"), builder.start().pid() + "\n");
+    }
+    cluster.startNodes(nodeIds);
+  }
+
+  void beginFault() throws IOException {
+    Files.createFile(getFaultFile());
+  }
+
+  void endFault() throws IOException {
+    Files.delete(getFaultFile());
+  }
+
+  private Path getFaultFile() {
+    return cluster.getLocalCluster().getDirectory().resolve("sync-fault");
+  }
+}
