@@ -75,3 +75,41 @@ none of them isolated:
 
 `bench faults` now learns for 40 s of each minute. One run of four scenarios checked 2,748 queries with no violation; at
 least 50 of them read a learned rollup.
+
+## Last figures before the removal
+
+Learning was [removed](choice-of-base.md). Both sets of runs below had it on.
+
+### At production density
+
+Commit 5ee1d75 on 12 storage machines of 4 cores and two brokers of 8. The table has 864M rows × 40 columns over 45 days,
+which is production's rows per hour and core, with two replicas and no declared index or rollup. Learned structures may use 150% of
+its bytes. Caches are on and a load commits every minute. The mixes ran once each, in this order, in windows of 25 to 35 s, with held-back
+templates. *Short* queries have a p99 limit of 1 s. 120 sampled answers equalled full scans.
+
+```sh
+bin/skipline generate --create-schema --minimal-schema --dimension-tables --load --loads 1080 --rows-per-load 800000 --seed 11
+bin/skipline bench --rows-per-load 800000 --seed 11 --load-interval 60 --mix drill-down --templates held-back --rate 100
+```
+
+| Mix | Queries/s | State | Failed | Short p99, ms | CPU ms per query |
+|---|---|---|---|---|---|
+| Reference | 600 | First 105 s after a restart, with nothing learned | **11%**, then **1.6%** | | 63 to 84 |
+| Reference | 600 | The next three minutes | 0 | 260 to 290; **1,800 and 2,200** in two of five windows | 48 to 57 |
+| Reference | 1,200; 1,800; 3,000 | Still building | **12%; 6.5%; 17%** | | 39; 27; 20 |
+| Incident | 3,000 | | 0 | 400 | 9 |
+| Care and fraud | 100 | First four minutes | up to **0.4%** | **1,600 to 5,100** | 245 to 342 |
+| Care and fraud | 600 | One index partly built | **22%** | | 98 |
+| BI | 100 | First minute; second | **9.5%**; 0 | 615 to **1,218** in the second | 596 to 310 |
+| BI | 600 | | **8.5%** | | 99 |
+| Drill-down | 100 | | up to **0.5%** | 422 to **1,302** | 273 to 333 |
+| Drill-down | 600 | | **20%** | | 98 |
+| History | 600 | After a minute at 100 | 0 | 106 | 29 |
+
+The short p99 is that of the slowest short class. Twenty large joins, windows and sorts over one or two weeks took 0.3 to 11.7 s each at commit 3997231.
+
+### Larger than memory
+
+Commit de8fe03 on 30 storage machines of 2 cores, each with 6.2 GB of data, 1.3 GB of page cache and a disk capped at 2,000 reads/s
+and 125 MiB/s. The table has 312M rows × 250 columns and three replicas. In single runs of 35 s, the reference mix met its limits at 200
+queries/s; **1.4%** failed at 400 and **5%** at 600. Stalls of up to 20 s, whose cause is unknown, also failed **8%** of one run at 100.
