@@ -3,6 +3,8 @@ package dev.skipline.engine.operator;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.sort.RowComparator;
+import dev.skipline.engine.sort.WindowSlicing;
+import dev.skipline.engine.sort.WindowSort;
 import dev.skipline.engine.vector.Vectors;
 import java.util.HashMap;
 import java.util.List;
@@ -31,11 +33,11 @@ public record PartitionSummary(
 
     Builder(WindowSort sort, OperatorContext context) {
       this.sort = sort;
-      marginRows = (int) SpilledWindowPartition.findMargin(sort.windows());
+      marginRows = (int) WindowSlicing.findMargin(sort.windows());
       head = Vectors.concatenateBatches(sort.getTypes(), List.of());
       tail = head;
       for (Plan.Window window : sort.windows()) {
-        if (PrefixAggregate.isUsedBy(window)) {
+        if (WindowSlicing.isPrefixAggregate(window)) {
           aggregates.put(window, new PrefixAggregate(window, sort.getInput().outputs(), context));
         }
       }

@@ -17,6 +17,7 @@ import dev.skipline.engine.plan.RowLayout;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.sort.Sorter;
+import dev.skipline.engine.sort.WindowSort;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
 import java.util.BitSet;

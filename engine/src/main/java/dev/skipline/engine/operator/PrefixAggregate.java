@@ -9,7 +9,6 @@ import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.engine.plan.WindowCall;
 import java.util.List;
 
 /** A window's aggregate of the rows of a partition that have been added so far. */
@@ -26,12 +25,6 @@ final class PrefixAggregate implements AutoCloseable {
             context);
     memory = context.memory();
     aggregator = new Aggregator(inputs.groups(), memory);
-  }
-
-  /** Whether {@code window} is an aggregate whose frames begin with the partition. */
-  static boolean isUsedBy(Plan.Window window) {
-    return window.call().aggregate() != null
-        && window.call().start().kind() == WindowCall.BoundKind.UNBOUNDED_PRECEDING;
   }
 
   void addRows(Batch rows) {

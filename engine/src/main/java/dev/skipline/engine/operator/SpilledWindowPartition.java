@@ -2,15 +2,14 @@ package dev.skipline.engine.operator;
 
 import com.google.common.collect.Iterables;
 import dev.skipline.core.expression.Expression.ColumnReference;
-import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.SortKey;
-import dev.skipline.engine.plan.WindowCall;
+import dev.skipline.engine.sort.WindowSlicing;
+import dev.skipline.engine.sort.WindowSort;
 import dev.skipline.engine.spill.RowBuffer;
 import dev.skipline.engine.spill.SpillFile;
 import java.util.ArrayDeque;
@@ -29,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * the aggregate states of all rows before those.
  */
 final class SpilledWindowPartition implements BatchCursor {
-  /** The most neighboring rows that a slice may need on either side. */
-  private static final int MAX_MARGIN_ROWS = 1 << 20;
-
   private final List<Plan.Window> windows;
   private final List<ColumnReference> columns;
 
@@ -74,11 +70,11 @@ final class SpilledWindowPartition implements BatchCursor {
     file = context.spillSpace().createFile();
     buffer = new RowBuffer(sort.getTypes(), context.memory());
     blockMemory = new MemoryReservation(context.memory());
-    marginRows = (int) findMargin(windows);
-    readsPeers = windows.stream().anyMatch(window -> readsPeers(window.call()));
+    marginRows = (int) WindowSlicing.findMargin(windows);
+    readsPeers = windows.stream().anyMatch(window -> WindowSlicing.readsPeers(window.call()));
     for (Plan.Window window : windows) {
-      if (PrefixAggregate.isUsedBy(window)) {
-        (isWholePartition(window.call()) ? totals : prefixes)
+      if (WindowSlicing.isPrefixAggregate(window)) {
+        (WindowSlicing.isWholePartition(window.call()) ? totals : prefixes)
             .put(window, new PrefixAggregate(window, columns, context));
       }
     }
@@ -98,73 +94,6 @@ final class SpilledWindowPartition implements BatchCursor {
     returnedRowCount = preceding.tail().rowCount();
     droppedRowCount = preceding.rowCount() - returnedRowCount;
     returnedPeerGroupCount = preceding.peerGroupCount();
-  }
-
-  /** Returns the most rows from the current one that any of {@code windows} reads. */
-  static long findMargin(List<Plan.Window> windows) {
-    return windows.stream().mapToLong(window -> findMargin(window.call())).max().orElseThrow();
-  }
-
-  /** Whether slices can compute all {@code windows}. They evaluate arguments more than once. */
-  static boolean supportsWindows(List<Plan.Window> windows) {
-    return windows.stream()
-        .map(Plan.Window::call)
-        .allMatch(call ->
-            findMargin(call) <= MAX_MARGIN_ROWS
-                && call.listExpressions().stream().noneMatch(BrokerExpressions::isVolatile));
-  }
-
-  /**
-   * Returns how many rows from the current one the function reads, or the greatest long if
-   * unbounded.
-   */
-  private static long findMargin(WindowCall call) {
-    return switch (call.kind()) {
-      case ROW_NUMBER, RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> 0;
-      case NTILE -> call.arguments().getFirst() instanceof Constant ? 0 : Long.MAX_VALUE;
-      case LAG, LEAD ->
-          call.arguments().get(1) instanceof Constant(Long offset, _)
-              ? Math.abs(offset)
-              : Long.MAX_VALUE;
-      case AGGREGATE, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> {
-        // A prefix state stands in for earlier rows only in an aggregate.
-        boolean needsStart =
-            call.kind() != WindowCall.Kind.AGGREGATE && call.kind() != WindowCall.Kind.LAST_VALUE;
-        yield isWholePartition(call)
-            ? (call.kind() == WindowCall.Kind.AGGREGATE ? 0 : Long.MAX_VALUE)
-            : Math.max(
-                call.start().kind() == WindowCall.BoundKind.UNBOUNDED_PRECEDING && !needsStart
-                    ? 0
-                    : findMargin(call, call.start()),
-                findMargin(call, call.end()));
-      }
-    };
-  }
-
-  private static long findMargin(WindowCall call, WindowCall.Bound bound) {
-    return switch (bound.kind()) {
-      case UNBOUNDED_PRECEDING, UNBOUNDED_FOLLOWING -> Long.MAX_VALUE;
-      case CURRENT_ROW -> 0;
-      case PRECEDING, FOLLOWING ->
-          call.unit() == WindowCall.FrameUnit.ROWS ? Math.abs(bound.offset()) : Long.MAX_VALUE;
-    };
-  }
-
-  private static boolean isWholePartition(WindowCall call) {
-    return call.start().kind() == WindowCall.BoundKind.UNBOUNDED_PRECEDING
-        && (call.end().kind() == WindowCall.BoundKind.UNBOUNDED_FOLLOWING
-            || (call.end().kind() == WindowCall.BoundKind.CURRENT_ROW
-                && call.unit() != WindowCall.FrameUnit.ROWS
-                && call.order().isEmpty()));
-  }
-
-  static boolean readsPeers(WindowCall call) {
-    return switch (call.kind()) {
-      case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> true;
-      case ROW_NUMBER, NTILE, LAG, LEAD -> false;
-      case AGGREGATE, FIRST_VALUE, LAST_VALUE, NTH_VALUE ->
-          call.unit() != WindowCall.FrameUnit.ROWS && !isWholePartition(call);
-    };
   }
 
   /** Adds the next rows of the partition. All must be added before the first read. */

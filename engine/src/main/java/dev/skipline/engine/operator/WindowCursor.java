@@ -10,6 +10,8 @@ import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.sort.WindowSlicing;
+import dev.skipline.engine.sort.WindowSort;
 import dev.skipline.engine.spill.RowBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,7 +138,7 @@ final class WindowCursor extends OperatorCursor {
       if (spilled == null
           && context.shouldSpill(
               buffer.getByteCount() + WORKING_BYTES_PER_ROW * buffer.getRowCount() / 2)
-          && SpilledWindowPartition.supportsWindows(sort.windows())) {
+          && WindowSlicing.supportsWindows(sort.windows())) {
         spilled = new SpilledWindowPartition(sort, null, context);
         buffer.drainBatches(spilled::addRows);
       }

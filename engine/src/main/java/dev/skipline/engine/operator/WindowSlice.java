@@ -1,15 +1,14 @@
 package dev.skipline.engine.operator;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.TextVector;
-import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.sort.WindowSlicing;
+import dev.skipline.engine.sort.WindowSort;
 import dev.skipline.engine.vector.Vectors;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -34,9 +33,6 @@ public record WindowSlice(Plan.Window top, @Nullable List<Boundary> boundaries) 
    */
   public static final ColumnReference SUMMARY_COLUMN = new ColumnReference(0, DataType.TEXT);
 
-  /** Each task's request holds up to four times as many rows. */
-  private static final int MAX_MARGIN_ROWS = 1024;
-
   /**
    * A partition of which other tasks have rows.
    *
@@ -44,23 +40,6 @@ public record WindowSlice(Plan.Window top, @Nullable List<Boundary> boundaries) 
    * @param followingRows as many as a frame reaches
    */
   public record Boundary(PartitionSummary whole, PartitionSummary preceding, Batch followingRows) {}
-
-  /** Whether the windows of {@code sort} can be evaluated in slices. */
-  public static boolean supportsSort(WindowSort sort) {
-    return SpilledWindowPartition.supportsWindows(sort.windows())
-        && SpilledWindowPartition.findMargin(sort.windows()) <= MAX_MARGIN_ROWS
-        && sort.windows().stream()
-            .filter(PrefixAggregate::isUsedBy)
-            .allMatch(
-                window -> AggregateStates.isCompact(requireNonNull(window.call().aggregate())));
-  }
-
-  /** Whether a slice may end within a peer group. */
-  public static boolean canDividePeers(WindowSort sort) {
-    return sort.windows().stream()
-        .map(Plan.Window::call)
-        .noneMatch(SpilledWindowPartition::readsPeers);
-  }
 
   /**
    * Returns the summaries or the windows' rows. {@code sortedRows} opens rows of the given types.
@@ -162,7 +141,7 @@ public record WindowSlice(Plan.Window top, @Nullable List<Boundary> boundaries) 
 
   private static Batch collectLeadingRows(WindowSort sort, List<PartitionSummary> summaries) {
     List<Batch> heads = new ArrayList<>();
-    int missingCount = (int) SpilledWindowPartition.findMargin(sort.windows());
+    int missingCount = (int) WindowSlicing.findMargin(sort.windows());
     for (int index = 0; index < summaries.size() && missingCount > 0; index++) {
       Batch head = summaries.get(index).head();
       heads.add(head.sliceRows(0, Math.min(missingCount, head.rowCount())));

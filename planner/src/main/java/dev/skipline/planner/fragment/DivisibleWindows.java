@@ -2,10 +2,10 @@ package dev.skipline.planner.fragment;
 
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.engine.exchange.Fragment;
-import dev.skipline.engine.operator.WindowSlice;
-import dev.skipline.engine.operator.WindowSort;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.SortKey;
+import dev.skipline.engine.sort.WindowSlicing;
+import dev.skipline.engine.sort.WindowSort;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,7 @@ public record DivisibleWindows(Fragment fragment, Plan.Window top) {
     }
     WindowSort sort = WindowSort.of(top);
     return skipRowOperators(sort.getInput()) instanceof Plan.Source
-            && WindowSlice.supportsSort(sort)
+            && WindowSlicing.supportsSort(sort)
         ? new DivisibleWindows(fragment, top)
         : null;
   }
@@ -53,7 +53,7 @@ public record DivisibleWindows(Fragment fragment, Plan.Window top) {
     WindowSort sort = WindowSort.of(top);
     List<SortKey> order = new ArrayList<>(sort.order());
     for (int index = 0;
-        index < sort.expressions().size() && WindowSlice.canDividePeers(sort);
+        index < sort.expressions().size() && WindowSlicing.canDividePeers(sort);
         index++) {
       int column = index;
       if (Vectors.hasSortKeys(sort.expressions().get(column).type())

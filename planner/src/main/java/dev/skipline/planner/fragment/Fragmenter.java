@@ -10,15 +10,14 @@ import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.exchange.Fragment;
 import dev.skipline.engine.exchange.Partitioning;
 import dev.skipline.engine.exchange.RowFilter;
-import dev.skipline.engine.operator.WindowSlice;
-import dev.skipline.engine.operator.WindowSort;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.RowLayout;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.plan.WindowCall;
+import dev.skipline.engine.sort.WindowSlicing;
+import dev.skipline.engine.sort.WindowSort;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.planner.plan.DependentKeys;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -96,7 +95,7 @@ public final class Fragmenter {
       case Plan.Project project
           when project.input() instanceof Plan.RemoteScan scan
               && scan.output().isAggregated()
-              && DependentKeys.hasLargeArrays(project.expressions()) ->
+              && FragmentConstants.hasLargeArrays(project.expressions()) ->
           placeOnBroker(plan);
       case Plan.Project project -> {
         PlanPlacement input = placeOperator(project.input(), needsOrder);
@@ -275,7 +274,7 @@ public final class Fragmenter {
     WindowCall call = window.call();
     WindowSort sort = WindowSort.of(window);
     if (call.partitionKeys().isEmpty()
-        && WindowSlice.supportsSort(sort)
+        && WindowSlicing.supportsSort(sort)
         && sort.windows().stream().noneMatch(PlanProperties::requiresBroker)) {
       return placeUnpartitionedWindows(sort, rowLimit);
     }

@@ -1,4 +1,4 @@
-package dev.skipline.engine.operator;
+package dev.skipline.engine.sort;
 
 import static dev.skipline.engine.plan.PlanExpressions.collectColumnIds;
 
@@ -8,7 +8,6 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.plan.WindowCall;
-import dev.skipline.engine.sort.RowComparator;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -65,12 +64,12 @@ public record WindowSort(
     return Vectors.getTypes(expressions);
   }
 
-  List<SortKey> getPartitionOrder() {
+  public List<SortKey> getPartitionOrder() {
     return order.subList(0, windows.getFirst().call().partitionKeys().size());
   }
 
   /** Whether the given rows of two batches of sorted rows are in one partition. */
-  boolean isSamePartition(Batch left, int leftRow, Batch right, int rightRow) {
+  public boolean isSamePartition(Batch left, int leftRow, Batch right, int rightRow) {
     return RowComparator.compareRows(left, leftRow, right, rightRow, getPartitionOrder()) == 0;
   }
 
@@ -78,7 +77,7 @@ public record WindowSort(
    * Returns the start in {@code batch} of its last partition, or else its first, that follows the
    * partition of the first row of {@code current}. Returns the row count if there is none.
    */
-  int findPartitionStart(Batch batch, Batch current, boolean findsLast) {
+  public int findPartitionStart(Batch batch, Batch current, boolean findsLast) {
     int lastRow = batch.rowCount() - 1;
     if (isSamePartition(current, 0, batch, lastRow)) {
       return batch.rowCount();
