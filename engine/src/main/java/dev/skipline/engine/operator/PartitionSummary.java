@@ -1,9 +1,9 @@
 package dev.skipline.engine.operator;
 
 import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.aggregate.WindowSlicing;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.sort.RowComparator;
-import dev.skipline.engine.sort.WindowSlicing;
 import dev.skipline.engine.sort.WindowSort;
 import dev.skipline.engine.vector.Vectors;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package dev.skipline.planner.fragment;
 
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.engine.aggregate.WindowSlicing;
 import dev.skipline.engine.exchange.Fragment;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.SortKey;
-import dev.skipline.engine.sort.WindowSlicing;
 import dev.skipline.engine.sort.WindowSort;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
-package dev.skipline.engine.sort;
+package dev.skipline.engine.aggregate;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression.Constant;
-import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.WindowCall;
+import dev.skipline.engine.sort.WindowSort;
 import java.util.List;
 
 /** Decides which windows can be evaluated on slices of a sorted partition. */
