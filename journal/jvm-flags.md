@@ -114,8 +114,8 @@ reproduced it in two runs of two.
 
 Two changes went in together, and the test has passed since:
 `-Djava.lang.foreign.native.threshold.power.copy=0`, which disables that loop, and the removal of
-compact object headers, which move an array's first element to offset 12. Which one cures it is not
-known. A standalone program with the same code, 20 million copies for each of four length
+compact object headers, which move an array's first element to offset 12. Later runs showed that the
+property cures it ([J2](bugs/J2-miscompiled-copy.md)). A standalone program with the same code, 20 million copies for each of four length
 distributions, did not reproduce it with either header size. Compact headers gain nothing measurable
 above, so they stay off.
 

@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
@@ -36,6 +37,9 @@ abstract class ConsumerStage implements Stage {
    * between nodes.
    */
   private static final int MAX_DIRECT_ROUND_COUNT = 3;
+
+  /** After this many, only each task must fit the memory, and all outputs the spill quota. */
+  private static final int MAX_UNSPILLED_ROUND_COUNT = 8;
 
   /** Rounds in which no task ends, or all results are discarded. */
   private static final int MAX_FUTILE_ROUND_COUNT = 12;
@@ -152,8 +156,13 @@ abstract class ConsumerStage implements Stage {
     if (listRemoteSources().isEmpty()) {
       return StageOutput.sumBytes(listSources()) <= context.policy().maxBrokerBytes();
     }
+    LongSummaryStatistics inputBytes =
+        tasks.stream().mapToLong(TaskPlan::inputBytes).summaryStatistics();
+    boolean spillsOutputs =
+        round >= MAX_UNSPILLED_ROUND_COUNT
+            && 2 * inputBytes.getSum() < context.operators().spillSpace().getAvailableBytes();
     return round >= MAX_DIRECT_ROUND_COUNT
-        && BROKER_BYTES_PER_INPUT_BYTE * tasks.stream().mapToLong(TaskPlan::inputBytes).sum()
+        && BROKER_BYTES_PER_INPUT_BYTE * (spillsOutputs ? inputBytes.getMax() : inputBytes.getSum())
             < context.query().getMemory().getUnreservedBytes();
   }
 

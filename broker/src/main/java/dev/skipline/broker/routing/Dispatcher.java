@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -159,6 +160,7 @@ final class Dispatcher<T> implements AutoCloseable {
         task.isRelocated = true;
         task.file = protocol.getFile(task.value, router::findCurrentPart);
         task.failedNodeIds.clear();
+        probeLostReplicas(task.file);
         node = chooseReplica(chooser, task);
       }
       if (node != null) {
@@ -178,6 +180,20 @@ final class Dispatcher<T> implements AutoCloseable {
     return attempts;
   }
 
+  /** If every replica is lost, waits until one answers a new probe or all probes have failed. */
+  private void probeLostReplicas(StoredFile file) {
+    List<RoutedNode> nodes =
+        file.replicas().stream().map(router::findNode).filter(Objects::nonNull).toList();
+    if (nodes.stream().allMatch(RoutedNode::isLost)) {
+      List<CompletableFuture<?>> probes = new ArrayList<>();
+      nodes.forEach(node -> probes.add(node.startProbe()));
+      while (!probes.isEmpty() && nodes.stream().noneMatch(RoutedNode::isReachable)) {
+        context.awaitResult(CompletableFuture.anyOf(probes.toArray(CompletableFuture[]::new)));
+        probes.removeIf(CompletableFuture::isDone);
+      }
+    }
+  }
+
   private @Nullable RoutedNode chooseReplica(ReplicaChooser chooser, DispatchedTask<T> task) {
     RoutedNode node =
         chooser.chooseReplica(
@@ -192,7 +208,8 @@ final class Dispatcher<T> implements AutoCloseable {
     SqlException failure = task.failure;
     if (failure != null
         && (failure.getState() == SqlState.INSUFFICIENT_RESOURCES
-            || failure.getState() == SqlState.QUERY_CANCELED)) {
+            || failure.getState() == SqlState.QUERY_CANCELED
+            || failure.getState() == SqlState.INTERNAL_ERROR)) {
       return failure;
     }
     return SqlException.of(
@@ -264,12 +281,7 @@ final class Dispatcher<T> implements AutoCloseable {
       body = reply.body();
     } catch (CompletionException failure) {
       SqlException error = SqlException.from(failure);
-      if (error.getState() == SqlState.CLUSTER_UNAVAILABLE) {
-        attempt.node.markUnreachable();
-      } else if (error.getState() != SqlState.INSUFFICIENT_RESOURCES
-          && error.getState() != SqlState.QUERY_CANCELED) {
-        throw error;
-      }
+      attempt.node.recordFailure(error);
       retryAttempt(attempt, _ -> true, error);
       return null;
     }
@@ -309,6 +321,7 @@ final class Dispatcher<T> implements AutoCloseable {
         if (other.tasks.stream().anyMatch(task -> task.isDone)) {
           if (other.isHedged) {
             router.recordLatency(other.node, other.startNanos);
+            other.node.allowStallHedge();
           }
           retryAttempt(other, _ -> false, null);
         }

@@ -19,7 +19,6 @@ import dev.skipline.engine.operator.OperatorContext;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.planner.database.QueryContext;
@@ -48,7 +47,8 @@ final class GroupExchange {
             router,
             queryContext,
             ExchangePolicy.DEFAULT,
-            new OperatorContext(memory, queryContext.getCancellation(), SpillSpace.NONE, Map.of()));
+            new OperatorContext(
+                memory, queryContext.getCancellation(), router.getSpillSpace(), Map.of()));
     ScanStage partials = ScanStage.ofPartials(context, scan, query, brokerPartials);
     GroupMerge merge = requireNonNull(partials.getMerge());
     List<ColumnReference> columns = new ArrayList<>();

@@ -42,12 +42,17 @@ final class Hedger<T> {
         // A fetch runs on the bulk connection, and silence is measured on the other one.
         attempt.node.sendProbe();
       }
-      if (attempt.isHedged) {
+      if (mayBeHung(attempt, nowNanos) && attempt.node.tryAcquireStallHedge(nowNanos)) {
+        attempt.tasks.forEach(this::forgetRefusals);
+        attempt.hedgeNanos = nowNanos;
+        attempt.isHedged = true;
+        sender.accept(attempt.tasks);
+      } else if (attempt.isHedged) {
         if (attempt.node.isUnresponsive()
             && nowNanos - attempt.hedgeNanos > RoutingPolicy.REHEDGE_INTERVAL_NANOS) {
           // A replica that refused a task earlier may now be the only one that answers.
           List<DispatchedTask<T>> stalled = attempt.tasks.stream().filter(this::isStalled).toList();
-          stalled.forEach(task -> task.failedNodeIds.clear());
+          stalled.forEach(this::forgetRefusals);
           attempt.hedgeNanos = nowNanos;
           sender.accept(stalled);
         }
@@ -58,6 +63,22 @@ final class Hedger<T> {
         sender.accept(attempt.tasks);
       }
     }
+  }
+
+  /**
+   * Keeps the failures of unreachable nodes, or silent replicas would be tried in turn for ever.
+   */
+  private void forgetRefusals(DispatchedTask<T> task) {
+    task.failedNodeIds.removeIf(
+        (int nodeId) -> router.findNode(nodeId) instanceof RoutedNode node && node.isReachable());
+  }
+
+  /** A node whose read does not return still answers pings, and reports a busy disk. */
+  private boolean mayBeHung(Attempt<T> attempt, long nowNanos) {
+    return nowNanos - (attempt.isHedged ? attempt.hedgeNanos : attempt.startNanos)
+        > RoutingPolicy.MIN_STALL_NANOS
+            + 2 * slowestAcceptedNanos
+            + RoutingPolicy.STALL_NANOS_PER_ROW * attempt.rowCount;
   }
 
   /** Returns whether a request should have ended by {@code dueNanos}, given its extra rows. */

@@ -1,9 +1,12 @@
 package dev.skipline.broker.routing;
 
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.worker.read.ReadProtocol;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -29,6 +32,7 @@ final class RoutedNode {
   private volatile long probeNanos = System.nanoTime();
   private volatile boolean unreachable;
   private volatile boolean down;
+  private long nextStallHedgeNanos = System.nanoTime();
 
   /** The moving average of the logarithm of a reply's latency over the typical latency. */
   private double logSlowdown;
@@ -160,16 +164,45 @@ final class RoutedNode {
 
   /** Opens the connection if necessary, and records whether the node answers, and its load. */
   void sendProbe() {
-    var _ =
-        client
-            .call(address, ReadProtocol.GET_LOAD, Empty.INSTANCE, RoutingPolicy.PROBE_TIMEOUT)
-            .whenComplete((reported, _) -> {
-              if (reported == null) {
-                markUnreachable();
-              } else {
-                recordLoad(reported);
-              }
-            });
+    var _ = startProbe();
+  }
+
+  /** Like {@link #sendProbe}; the result completes normally once the outcome is recorded. */
+  CompletableFuture<?> startProbe() {
+    return client
+        .call(address, ReadProtocol.GET_LOAD, Empty.INSTANCE, RoutingPolicy.PROBE_TIMEOUT)
+        .thenAccept(this::recordLoad)
+        .exceptionally(_ -> {
+          markUnreachable();
+          return null;
+        });
+  }
+
+  /** Records the failure of a request, or rethrows it if it would recur on every node. */
+  void recordFailure(SqlException failure) {
+    if (!ReadProtocol.isNodeFailure(failure)) {
+      throw failure;
+    }
+    if (failure.getState() == SqlState.CLUSTER_UNAVAILABLE) {
+      markUnreachable();
+    } else if (failure.getState() == SqlState.INTERNAL_ERROR) {
+      // Another role may listen at the address.
+      sendProbe();
+    }
+  }
+
+  /** Limits the hedges of requests that may be hung, since they may as well be merely long. */
+  synchronized boolean tryAcquireStallHedge(long nowNanos) {
+    if (nowNanos - nextStallHedgeNanos < 0) {
+      return false;
+    }
+    nextStallHedgeNanos = nowNanos + RoutingPolicy.MIN_STALL_NANOS;
+    return true;
+  }
+
+  /** Lifts that limit once, after another replica has answered a hedged request first. */
+  synchronized void allowStallHedge() {
+    nextStallHedgeNanos = System.nanoTime();
   }
 
   void beginRequest() {

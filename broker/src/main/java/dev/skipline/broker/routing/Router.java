@@ -9,6 +9,7 @@ import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.planner.access.GroupQuery;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
@@ -32,6 +33,7 @@ public final class Router {
   private static final int WIDE_GROUPING_MEMORY_DIVISOR = 18;
 
   private final RpcClient client;
+  private final SpillSpace spillSpace;
   private final ScanCostModel costModel = new ScanCostModel();
 
   private record Grouping(long tableId, List<Expression> values) {
@@ -53,7 +55,12 @@ public final class Router {
   private long balanceNanos = System.nanoTime();
 
   public Router(RpcClient client) {
+    this(client, SpillSpace.NONE);
+  }
+
+  public Router(RpcClient client, SpillSpace spillSpace) {
     this.client = client;
+    this.spillSpace = spillSpace;
   }
 
   /** Follows the catalog; one thread calls it, in position order. */
@@ -101,6 +108,10 @@ public final class Router {
 
   ScanCostModel getCostModel() {
     return costModel;
+  }
+
+  SpillSpace getSpillSpace() {
+    return spillSpace;
   }
 
   RpcClient getClient() {

@@ -26,6 +26,11 @@ final class RoutingPolicy {
   static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(30);
   static final long REHEDGE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
+  /** After this time and that of its rows, a request may be hung, and is hedged without budget. */
+  static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(10_000);
+
+  static final long STALL_NANOS_PER_ROW = 300;
+
   /** Hedges allowed per request sent, and in one burst. */
   static final double HEDGE_RATIO = 0.03;
 

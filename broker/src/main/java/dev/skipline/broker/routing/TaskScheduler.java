@@ -284,13 +284,7 @@ final class TaskScheduler implements AutoCloseable {
       body = reply.body();
     } catch (CompletionException failure) {
       SqlException error = SqlException.from(failure);
-      if (error.getState() == SqlState.CLUSTER_UNAVAILABLE) {
-        attempt.node.markUnreachable();
-      } else if (error.getState() != SqlState.INSUFFICIENT_RESOURCES
-          && error.getState() != SqlState.QUERY_CANCELED
-          && error.getState() != SqlState.IO_ERROR) {
-        throw error;
-      }
+      attempt.node.recordFailure(error);
       if (task.failedNodeIds.size() >= MAX_FAILURES_PER_TASK) {
         throw error;
       }

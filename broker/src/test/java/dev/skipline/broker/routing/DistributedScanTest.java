@@ -49,6 +49,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Runs scans against RPC servers that return one row per chunk and misbehave at random. */
 class DistributedScanTest {
@@ -64,7 +65,9 @@ class DistributedScanTest {
     DELAYED,
     MISSING_FILES,
     OVERLOADED,
-    LOSES_HELD_RESULT
+    LOSES_HELD_RESULT,
+    INTERNAL_ERROR,
+    HUNG
   }
 
   private final ClusterSecret secret = new ClusterSecret("0123456789abcdef0123456789abcdef");
@@ -121,7 +124,7 @@ class DistributedScanTest {
   }
 
   private ReadProtocol.Body answerScan(Behavior behavior, ReadProtocol.ScanRequest request)
-      throws InterruptedException {
+      throws Exception {
     List<SegmentScan> scans = request.resultGroups().getFirst();
     long[] chunkIds =
         scans.stream()
@@ -149,6 +152,8 @@ class DistributedScanTest {
       case HELD, LOSES_HELD_RESULT -> held;
       case MISSING_FILES ->
           new ReadProtocol.Unreadable(scans.getLast().segment(), "file is missing");
+      case INTERNAL_ERROR -> throw new IllegalStateException("injected failure");
+      case HUNG -> new CompletableFuture<ReadProtocol.Body>().get();
       case OVERLOADED -> throw new SqlException(SqlState.INSUFFICIENT_RESOURCES, "queue is full");
     };
   }
@@ -239,6 +244,65 @@ class DistributedScanTest {
           .hasMessageContaining("no replica of file 1-0");
       assertThat(context.getStatistics().getContactedNodeCount()).isZero();
     }
+  }
+
+  /** The catalog considers the nodes up, as when only this broker is cut off from them. */
+  @Test
+  @Timeout(90)
+  void failsWhenEveryReplicaIsSilent() throws Exception {
+    List<ServerSocket> silentNodes = new ArrayList<>();
+    try {
+      for (int nodeId = 0; nodeId < 3; nodeId++) {
+        silentNodes.add(new ServerSocket(0, 64, InetAddress.getLoopbackAddress()));
+        addresses.set(nodeId, new NodeAddress("127.0.0.1", silentNodes.getLast().getLocalPort()));
+        publishNodes();
+        // The connections then time out one after another.
+        Thread.sleep(1000);
+      }
+      assertThatThrownBy(() -> scanSegments(List.of(List.of(0, 1, 2))))
+          .hasMessageContaining("no replica of file 1-0");
+    } finally {
+      for (ServerSocket socket : silentNodes) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void readsLostReplicaThatAnswersAgain() {
+    client.callBlocking(
+        addresses.getFirst(), ReadProtocol.GET_LOAD, Empty.INSTANCE, Duration.ofSeconds(30));
+    assertEachChunkIsReadOnce(List.of(List.of(0)));
+    router.findNode(0).setDown(true);
+    router.findNode(0).markUnreachable();
+    assertEachChunkIsReadOnce(List.of(List.of(0)));
+  }
+
+  /** The node answers pings, and a new router has no hedge budget. */
+  @Test
+  @Timeout(60)
+  void repeatsHungRequestOnAnotherReplica() {
+    behaviors.put(0, Behavior.HUNG);
+    preferFirstNode();
+    assertEachChunkIsReadOnce(List.of(List.of(0, 1)));
+  }
+
+  private void preferFirstNode() {
+    client.callBlocking(
+        addresses.getFirst(), ReadProtocol.GET_LOAD, Empty.INSTANCE, Duration.ofSeconds(30));
+    router.findNode(1).setDown(true);
+  }
+
+  @Test
+  void internalErrorFailsQueryOnlyIfEveryReplicaRaisesIt() {
+    behaviors.put(0, Behavior.INTERNAL_ERROR);
+    preferFirstNode();
+    assertEachChunkIsReadOnce(List.of(List.of(0, 1)));
+    behaviors.put(1, Behavior.INTERNAL_ERROR);
+    assertThatThrownBy(() -> scanSegments(List.of(List.of(0, 1))))
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            failure -> assertThat(failure.getState()).isEqualTo(SqlState.INTERNAL_ERROR));
   }
 
   @Test

@@ -79,7 +79,7 @@ final class ReadCluster implements AutoCloseable {
   final RemotePartStorage storage;
   private final Multiset<Integer> scansByNodeId = ConcurrentHashMultiset.create();
   final RpcClient client = new RpcClient(SECRET);
-  final Router router = new Router(client);
+  final Router router;
   private final List<StorageNodeInfo> nodes = new ArrayList<>();
   private final List<Column> columns;
   private int valueCount;
@@ -127,6 +127,7 @@ final class ReadCluster implements AutoCloseable {
       Duration heldResultTimeout)
       throws IOException {
     this.columns = columns;
+    router = new Router(client, new SpillSpace(directory.resolve("broker"), 1L << 30));
     for (int nodeId = 0; nodeId < serverCount; nodeId++) {
       int scanningNodeId = nodeId;
       FileStore store = new FileStore(directory.resolve("storage-" + nodeId));

@@ -221,20 +221,20 @@ class ReadFailureTest {
 
   @Test
   void repeatsPartitionsOfNodeThatReachesNoSource() throws Exception {
-    try (ReadCluster cluster = createLargeCluster(Set.of(0))) {
-      long retryCount = 0;
-      // The node is not chosen for every merge.
-      for (int round = 0; round < 30 && retryCount == 0; round++) {
-        QueryContext context = createSmallContext();
-        try (ScanStream scan = holdPartialsOnNodes(cluster, context)) {
-          long rowsRead = context.getStatistics().getCount(QueryStatistics.Counter.ROWS_READ);
-          assertFirstGroupsMerge(scan);
-          assertThat(context.getStatistics().getCount(QueryStatistics.Counter.ROWS_READ))
-              .isEqualTo(rowsRead);
-          retryCount = context.getStatistics().getCount(QueryStatistics.Counter.RETRIES);
-        }
+    QueryContext context = createSmallContext();
+    try (ReadCluster cluster = createLargeCluster(Set.of(0));
+        ScanStream scan = holdPartialsOnNodes(cluster, context)) {
+      long rowsRead = context.getStatistics().getCount(QueryStatistics.Counter.ROWS_READ);
+      // The merge has more tasks than there are nodes, and each healthy node gets one.
+      while (cluster.router.listHealthyNodeIds().size() < ReadCluster.SERVER_COUNT) {
+        Thread.sleep(10);
       }
-      assertThat(retryCount).isPositive();
+      assertFirstGroupsMerge(scan);
+      assertThat(context.getStatistics().getCount(QueryStatistics.Counter.MERGE_PARTITIONS))
+          .isGreaterThan(ReadCluster.SERVER_COUNT);
+      assertThat(context.getStatistics().getCount(QueryStatistics.Counter.ROWS_READ))
+          .isEqualTo(rowsRead);
+      assertThat(context.getStatistics().getCount(QueryStatistics.Counter.RETRIES)).isPositive();
     }
   }
 
@@ -244,6 +244,18 @@ class ReadFailureTest {
         ScanStream scan = holdPartialsOnNodes(cluster, createSmallContext())) {
       cluster.listNodeIdsByScanCount().subList(0, 2).forEach(cluster::refuseConnections);
       assertFirstGroupsMerge(scan);
+    }
+  }
+
+  @Test
+  void brokerMergesOneTaskAtATimeIfNoNodeReachesAnother() throws Exception {
+    QueryContext context = new QueryContext(true, true, new MemoryBudget("query", 96 << 20, null));
+    try (ReadCluster cluster = createLargeCluster(Set.of(0, 1, 2, 3, 4, 5));
+        ScanStream scan = holdPartialsOnNodes(cluster, context)) {
+      List<Batch> groups = mergePartials(scan);
+      assertThat(ReadCluster.streamColumn(groups, 0).sorted().toArray())
+          .isEqualTo(LongStream.range(0, LARGE_PART_ROWS).toArray());
+      assertThat(ReadCluster.streamColumn(groups, 1).distinct()).containsExactly(24L);
     }
   }
 

@@ -2,14 +2,25 @@ package dev.skipline.broker.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.PartStorage;
+import dev.skipline.planner.access.PartSynopses;
 import dev.skipline.planner.access.ResultCache;
 import dev.skipline.planner.access.ScanStream;
+import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.access.SharedCache;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.storage.part.Part;
 import dev.skipline.worker.read.ReadProtocol;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,19 +28,54 @@ import org.junit.jupiter.api.io.TempDir;
 class SharedCacheTest {
   @TempDir Path directory;
 
-  private static QueryStatistics runOnNewBroker(ReadCluster cluster) {
+  private static QueryStatistics runOnNewBroker(ReadCluster cluster, PartStorage storage) {
     QueryContext context = ReadCluster.createContext();
     cluster.assertCountsByValue(
-        cluster.runQuery(cluster.storage, new ResultCache(1 << 30), ScanOutput.NO_LIMIT, context));
+        cluster.runQuery(storage, new ResultCache(1 << 30), ScanOutput.NO_LIMIT, context));
     return context.getStatistics();
   }
 
-  /** Entries are stored asynchronously, so a query right after the first may still scan. */
-  private static void awaitSharedHit(ReadCluster cluster) {
-    for (int attempt = 0;
-        runOnNewBroker(cluster).getCount(QueryStatistics.Counter.ROWS_READ) > 0;
-        attempt++) {
-      assertThat(attempt).isLessThan(20);
+  /** Waits for each store and lookup, so that a miss is a defect even on a busy machine. */
+  private record SynchronousCacheStorage(ReadCluster cluster) implements PartStorage, SharedCache {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    @Override
+    public List<PartSynopses> loadSynopses(
+        List<Part> parts, Set<Integer> columnIds, QueryContext context) {
+      return cluster.storage.loadSynopses(parts, columnIds, context);
+    }
+
+    @Override
+    public ScanStream startScan(List<ScanTask> tasks, ScanOutput output, QueryContext context) {
+      return cluster.storage.startScan(tasks, output, context);
+    }
+
+    @Override
+    public SharedCache getSharedCache() {
+      return this;
+    }
+
+    @Override
+    public Map<String, byte[]> fetchValues(
+        int partition, List<String> keys, Duration timeout, QueryContext context) {
+      waitUntil(() -> cluster.router.findCacheNode(partition) != null);
+      return cluster.storage.getSharedCache().fetchValues(partition, keys, TIMEOUT, context);
+    }
+
+    @Override
+    public void storeValues(int partition, Map<String, byte[]> values) {
+      waitUntil(() -> cluster.router.findCacheNode(partition) != null);
+      cluster.storage.getSharedCache().storeValues(partition, values);
+      List<String> keys = List.copyOf(values.keySet());
+      waitUntil(() ->
+          fetchValues(partition, keys, TIMEOUT, ReadCluster.createContext()).size() == keys.size());
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+      for (long startNanos = System.nanoTime(); !condition.getAsBoolean(); ) {
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+      }
     }
   }
 
@@ -37,15 +83,17 @@ class SharedCacheTest {
   void secondBrokerReadsNoRowAndSurvivesLossOfCacheNode() throws Exception {
     try (ReadCluster cluster =
         new ReadCluster(directory, 6, 1, 300_000, 100, ReadProtocol.HELD_RESULT_TIMEOUT)) {
-      assertThat(runOnNewBroker(cluster).getCount(QueryStatistics.Counter.ROWS_READ))
+      PartStorage storage = new SynchronousCacheStorage(cluster);
+      assertThat(runOnNewBroker(cluster, storage).getCount(QueryStatistics.Counter.ROWS_READ))
           .isEqualTo(1_800_000);
-      awaitSharedHit(cluster);
-      assertThat(runOnNewBroker(cluster).getCount(QueryStatistics.Counter.SHARED_CACHE_HITS))
-          .isEqualTo(6);
+      QueryStatistics second = runOnNewBroker(cluster, storage);
+      assertThat(second.getCount(QueryStatistics.Counter.ROWS_READ)).isZero();
+      assertThat(second.getCount(QueryStatistics.Counter.SHARED_CACHE_HITS)).isEqualTo(6);
       long rescannedRows = 0;
       for (int nodeId = 0; nodeId < ReadCluster.SERVER_COUNT; nodeId++) {
         try (var _ = cluster.silenceNode(nodeId)) {
-          rescannedRows += runOnNewBroker(cluster).getCount(QueryStatistics.Counter.ROWS_READ);
+          rescannedRows +=
+              runOnNewBroker(cluster, cluster.storage).getCount(QueryStatistics.Counter.ROWS_READ);
         }
       }
       assertThat(rescannedRows).isPositive();

@@ -68,7 +68,7 @@ record ExtremeRowGroupsReader(
     List<Object> shape =
         List.of(
             pruner.table().schema().id(),
-            query.groups().keys(),
+            query.groups().keys().hashCode(),
             call.hashCode(),
             query.selection().order(),
             query.selection().conjuncts().size(),

@@ -135,13 +135,9 @@ final class PageFetcher implements AutoCloseable {
     states.get(index).pageBytes = 0;
   }
 
-  /** A source answers QUERY_CANCELED once its result is discarded, and IO_ERROR for a bad disk. */
   private boolean isLoss(SqlException failure) {
     cancellation.throwIfCanceled();
-    return failure.getState() == SqlState.CLUSTER_UNAVAILABLE
-        || failure.getState() == SqlState.QUERY_CANCELED
-        || failure.getState() == SqlState.INSUFFICIENT_RESOURCES
-        || failure.getState() == SqlState.IO_ERROR;
+    return ReadProtocol.isNodeFailure(failure);
   }
 
   private void startPrefetch(SourceState state) {

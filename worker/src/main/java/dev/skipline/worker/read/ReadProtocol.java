@@ -1,5 +1,7 @@
 package dev.skipline.worker.read;
 
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.join.SharedArrays;
 import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.core.vector.VectorList;
@@ -53,7 +55,25 @@ public final class ReadProtocol {
   /** No reply carries a larger result; the node holds it instead. */
   public static final long MAX_INLINE_BYTES = 1 << 20;
 
+  /** A source answers QUERY_CANCELED once its result is discarded. */
+  private static final Set<SqlState> NODE_FAILURE_STATES =
+      Set.of(
+          SqlState.CLUSTER_UNAVAILABLE,
+          SqlState.QUERY_CANCELED,
+          SqlState.INSUFFICIENT_RESOURCES,
+          SqlState.IO_ERROR,
+          SqlState.UNDEFINED_FILE,
+          SqlState.DATA_CORRUPTED,
+          SqlState.ADMIN_SHUTDOWN,
+          SqlState.PROTOCOL_VIOLATION,
+          SqlState.INTERNAL_ERROR);
+
   private ReadProtocol() {}
+
+  /** Returns whether a request that ended with {@code failure} may succeed on another node. */
+  public static boolean isNodeFailure(SqlException failure) {
+    return NODE_FAILURE_STATES.contains(failure.getState());
+  }
 
   /**
    * All of one query's chunks on one node. A result above {@code maxInlineBytes} is held.
