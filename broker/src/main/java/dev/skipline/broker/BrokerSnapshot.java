@@ -3,7 +3,6 @@ package dev.skipline.broker;
 import dev.skipline.broker.routing.RemotePartStorage;
 import dev.skipline.broker.routing.StageBuilder;
 import dev.skipline.catalog.CatalogLease;
-import dev.skipline.core.access.AccessCatalog;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -43,11 +42,6 @@ record BrokerSnapshot(
   @Override
   public Map<String, User> getUsers() {
     return lease.getState().users();
-  }
-
-  @Override
-  public AccessCatalog getAccess() {
-    return lease.getState().access();
   }
 
   @Override

@@ -22,16 +22,6 @@ public final class ColumnNames {
     this.includesImplicitNames = includesImplicitNames;
   }
 
-  /**
-   * Returns a superset of the names of the table columns that {@code query} reads; {@link #ALL} if
-   * it selects or renames columns by position.
-   */
-  public static Set<String> collectReadNames(Query query) {
-    ColumnNames collector = new ColumnNames(true);
-    collector.visitValue(query);
-    return collector.names;
-  }
-
   public static Set<String> collectNames(Node node) {
     ColumnNames collector = new ColumnNames(false);
     collector.visitValue(node);

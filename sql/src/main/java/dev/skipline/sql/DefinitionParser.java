@@ -15,24 +15,15 @@ final class DefinitionParser {
 
   private final TokenStream tokens;
   private final QueryParser queries;
-  private final AccessParser access;
 
   DefinitionParser(TokenStream tokens, QueryParser queries) {
     this.tokens = tokens;
     this.queries = queries;
-    access = new AccessParser(tokens, queries);
   }
 
   SqlStatement parseCreate() {
-    if (tokens.accept("table") || tokens.accept("unlogged", "table")) {
-      return parseCreateTable(false);
-    }
-    boolean hasScope = tokens.acceptAny("local", "global");
-    if (tokens.accept("temporary", "table") || tokens.accept("temp", "table")) {
-      return parseCreateTable(true);
-    }
-    if (hasScope) {
-      throw tokens.createSyntaxError();
+    if (tokens.accept("table")) {
+      return parseCreateTable();
     }
     if (tokens.accept("index")) {
       return parseCreateIndex();
@@ -40,16 +31,8 @@ final class DefinitionParser {
     if (tokens.accept("materialized", "view")) {
       return parseCreateMaterializedView();
     }
-    boolean replaces = tokens.accept("or", "replace", "view");
-    if (replaces || tokens.accept("view")) {
-      return access.parseCreateView(replaces);
-    }
-    if (tokens.accept("schema")) {
-      return access.parseCreateSchema();
-    }
-    boolean isUser = tokens.accept("user");
-    if (isUser || tokens.accept("role")) {
-      return new UserParser(tokens).parseCreateUser(isUser);
+    if (tokens.accept("user")) {
+      return new UserParser(tokens).parseCreateUser();
     }
     if (tokens.accept("workload", "group")) {
       return new UserParser(tokens).parseCreateGroup();
@@ -71,24 +54,12 @@ final class DefinitionParser {
       }
       return new SqlStatement.AlterSystem(name, OptionParser.parseValue(tokens));
     }
-    if (tokens.accept("view") || tokens.accept("materialized", "view")) {
-      return access.parseAlterView();
-    }
-    if (tokens.accept("schema")) {
-      return access.parseAlterSchema();
-    }
-    if (tokens.accept("default", "privileges")) {
-      return access.parseDefaultPrivileges();
-    }
     if (!tokens.accept("table")) {
       throw tokens.createUnsupportedError("ALTER ");
     }
     boolean ifExists = tokens.accept("if", "exists");
     RelationName table = tokens.readRelationName();
-    SqlStatement statement = access.parseRelationAction(table, ifExists);
-    if (statement == null) {
-      statement = new SqlStatement.AlterTable(table, ifExists, parseTableAction());
-    }
+    SqlStatement statement = new SqlStatement.AlterTable(table, ifExists, parseTableAction());
     if (tokens.isAt(",")) {
       throw SqlErrors.createUnsupportedError("ALTER TABLE with more than one action");
     }
@@ -103,9 +74,6 @@ final class DefinitionParser {
     if (tokens.accept("workload", "group")) {
       return new UserParser(tokens).parseDropGroup();
     }
-    if (tokens.accept("schema")) {
-      return access.parseDropSchemas();
-    }
     RelationKind kind;
     if (tokens.accept("table")) {
       kind = RelationKind.TABLE;
@@ -114,18 +82,16 @@ final class DefinitionParser {
       tokens.accept("concurrently");
     } else if (tokens.accept("materialized", "view")) {
       kind = RelationKind.MATERIALIZED_VIEW;
-    } else if (tokens.accept("view")) {
-      kind = RelationKind.VIEW;
     } else {
       throw tokens.createUnsupportedError("DROP ");
     }
+    SqlStatement statement =
+        new SqlStatement.DropRelations(
+            kind, tokens.accept("if", "exists"), tokens.readList(tokens::readRelationName));
     // A table's indexes and materialized views are always dropped with it.
-    boolean ifExists = tokens.accept("if", "exists");
-    List<RelationName> names = tokens.readList(tokens::readRelationName);
-    if (kind == RelationKind.TABLE) {
-      tokens.rejectKeywords("restrict");
-    }
-    return new SqlStatement.DropRelations(kind, ifExists, names, access.parseCascade());
+    tokens.rejectKeywords("restrict");
+    tokens.accept("cascade");
+    return statement;
   }
 
   SqlStatement parseRestore() {
@@ -151,9 +117,7 @@ final class DefinitionParser {
     tokens.expect("on");
     RelationName table;
     String columnName = null;
-    if (tokens.accept("schema")) {
-      return new SqlStatement.CommentOnSchema(tokens.readIdentifier(), parseCommentText());
-    } else if (tokens.acceptAny("table", "view") || tokens.accept("materialized", "view")) {
+    if (tokens.accept("table")) {
       table = tokens.readRelationName();
     } else if (tokens.accept("column")) {
       List<String> names = tokens.readList(tokens::readLabel, ".");
@@ -177,15 +141,9 @@ final class DefinitionParser {
     return Strings.emptyToNull(text);
   }
 
-  private SqlStatement parseCreateTable(boolean isTemporary) {
+  private SqlStatement parseCreateTable() {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     RelationName name = tokens.readRelationName();
-    if (isTemporary) {
-      if (name.schema() != null && !name.isTemporary()) {
-        throw SqlErrors.createUnsupportedError("a temporary table outside the schema pg_temp");
-      }
-      name = new RelationName(RelationName.TEMPORARY_SCHEMA, name.name());
-    }
     if (tokens.isAt("(") && !Set.of(",", ")").contains(tokens.peekSymbol(2))) {
       List<SqlStatement.ColumnDefinition> columns = tokens.readParenthesizedList(this::parseColumn);
       return new SqlStatement.CreateTable(name, ifNotExists, columns, parseTableOptions());

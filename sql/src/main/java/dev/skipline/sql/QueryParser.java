@@ -10,7 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.ObjIntConsumer;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class QueryParser {
   private final TokenStream tokens;
 
-  /** Receives each name in a FROM clause with its offset in the text. */
-  ObjIntConsumer<RelationName> offsetListener = (_, _) -> {};
+  /** Where the text has the names of FROM items that lack a schema. */
+  final NavigableSet<Integer> unqualifiedNameOffsets = new TreeSet<>();
 
   private final ExpressionParser expressions;
   private final Map<String, Integer> referenceCounts = new HashMap<>();
@@ -186,8 +187,8 @@ final class QueryParser {
     relationCount++;
     int offset = tokens.peekToken(0).start();
     RelationName name = tokens.readRelationName();
-    offsetListener.accept(name, offset);
     if (name.schema() == null) {
+      unqualifiedNameOffsets.add(offset);
       referenceCounts.merge(name.name(), 1, Integer::sum);
     }
     return name;

@@ -4,10 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/**
- * The schemas in which unqualified names are sought, in order, after {@code pg_temp} and {@code
- * pg_catalog}.
- */
+/** The schemas in which unqualified names are sought, in order, after {@code pg_catalog}. */
 public record SearchPath(List<String> schemas) {
   /** Parses the setting {@code search_path}. As in PostgreSQL, it may name absent schemas. */
   public static SearchPath parse(String text) {
@@ -17,16 +14,16 @@ public record SearchPath(List<String> schemas) {
             : SqlParser.parseNames(text.replaceAll("(?<!\")\\$user", "\"\\$user\""), ","));
   }
 
-  /** Returns the path with {@code userName} for {@code $user}, and only the usable schemas. */
-  public SearchPath resolveSchemas(String userName, Predicate<String> isUsable) {
-    List<String> usable = new ArrayList<>(schemas.size());
+  /** Returns the path with {@code userName} for {@code $user}, and only the existing schemas. */
+  public SearchPath resolveSchemas(String userName, Predicate<String> exists) {
+    List<String> existing = new ArrayList<>(schemas.size());
     for (String entry : schemas) {
       String schema = entry.equals("$user") ? userName : entry;
-      if (isUsable.test(schema)) {
-        usable.add(schema);
+      if (exists.test(schema)) {
+        existing.add(schema);
       }
     }
-    return new SearchPath(usable);
+    return new SearchPath(existing);
   }
 
   /** Returns the qualified names that {@code name} may denote, in order of precedence. */
@@ -35,7 +32,6 @@ public record SearchPath(List<String> schemas) {
       return List.of(name);
     }
     List<RelationName> candidates = new ArrayList<>(schemas.size() + 2);
-    candidates.add(new RelationName(RelationName.TEMPORARY_SCHEMA, name.name()));
     candidates.add(new RelationName(RelationName.CATALOG_SCHEMA, name.name()));
     schemas.forEach(schema -> candidates.add(new RelationName(schema, name.name())));
     return candidates;

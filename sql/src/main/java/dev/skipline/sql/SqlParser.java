@@ -4,7 +4,6 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,14 +70,16 @@ public final class SqlParser {
     return parseFully(sql, parser -> parser.queries.parseQuery());
   }
 
-  static ViewText parseViewText(String sql) {
-    IdentityHashMap<RelationName, Integer> offsets = new IdentityHashMap<>();
-    return parseFully(
-        sql,
-        parser -> {
-          parser.queries.offsetListener = offsets::put;
-          return new ViewText(parser.queries.parseQuery(), offsets);
-        });
+  /** Returns {@code query}, which has no CTE, with the schema public before each table name. */
+  public static String qualifyTableNames(String query) {
+    QueryParser parser = new SqlParser(query).queries;
+    var _ = parser.parseQuery();
+    StringBuilder text = new StringBuilder(query);
+    for (int offset : parser.unqualifiedNameOffsets.descendingSet()) {
+      String separator = Character.isWhitespace(query.charAt(offset - 1)) ? "" : " ";
+      text.insert(offset, separator + RelationName.PUBLIC_SCHEMA + ".");
+    }
+    return text.toString();
   }
 
   public static TypeName parseType(String sql) {
@@ -115,9 +116,8 @@ public final class SqlParser {
           case "drop" -> definitions::parseDrop;
           case "restore" -> definitions::parseRestore;
           case "purge" -> definitions::parsePurge;
-          case "grant" -> () -> new AccessParser(tokens, queries).parseGrant(false);
-          case "revoke" -> () -> new AccessParser(tokens, queries).parseGrant(true);
-          case "reassign" -> new AccessParser(tokens, queries)::parseReassign;
+          case "grant" -> () -> new UserParser(tokens).parseGrant(false);
+          case "revoke" -> () -> new UserParser(tokens).parseGrant(true);
           case "set" -> this::parseSet;
           case "reset" ->
               () ->
@@ -160,6 +160,7 @@ public final class SqlParser {
               "load",
               "notify",
               "prepare",
+              "reassign",
               "refresh",
               "reindex",
               "security",
@@ -225,10 +226,7 @@ public final class SqlParser {
     if (tokens.accept("transaction")) {
       return new SqlStatement.SetTransaction(parseTransactionModes(""), true);
     }
-    if (!Set.of("to", "=").contains(tokens.peekSymbol(1)) && tokens.accept("role")) {
-      return new SqlStatement.SetSetting("role", OptionParser.parseValue(tokens), local, "SET");
-    }
-    if (tokens.isAt("authorization") || tokens.isAt("constraints")) {
+    if (tokens.isAt("role") || tokens.isAt("authorization") || tokens.isAt("constraints")) {
       throw tokens.createUnsupportedError("SET ");
     }
     return OptionParser.parseAssignment(tokens, local);

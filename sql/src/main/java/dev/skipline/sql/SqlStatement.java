@@ -1,6 +1,5 @@
 package dev.skipline.sql;
 
-import dev.skipline.core.access.Grant;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import java.util.List;
@@ -98,9 +97,7 @@ public sealed interface SqlStatement
       RelationName name, boolean ifNotExists, Query query, String queryText)
       implements Definition {}
 
-  /** If it {@code cascades}, it also drops the views that read the relations. */
-  record DropRelations(
-      RelationKind kind, boolean ifExists, List<RelationName> names, boolean cascades)
+  record DropRelations(RelationKind kind, boolean ifExists, List<RelationName> names)
       implements Definition {}
 
   record AlterTable(RelationName table, boolean ifExists, TableAction action)
@@ -138,26 +135,16 @@ public sealed interface SqlStatement
    * The options of CREATE USER and ALTER USER; null if absent.
    *
    * @param groupName empty for DEFAULT
-   * @param ldapGroup empty for NULL
    */
   record UserOptions(
-      @Nullable String password,
-      @Nullable String connectionLimit,
-      @Nullable String groupName,
-      User.@Nullable Login login,
-      @Nullable String ldapGroup,
-      List<String> roles) {
+      @Nullable String password, @Nullable String connectionLimit, @Nullable String groupName) {
     /** Whether it changes more than the password. */
     public boolean needsAdministrator() {
-      return connectionLimit != null
-          || groupName != null
-          || login != null
-          || ldapGroup != null
-          || !roles.isEmpty();
+      return connectionLimit != null || groupName != null;
     }
   }
 
-  record CreateUser(String name, User.Login login, UserOptions options) implements Definition {}
+  record CreateUser(String name, UserOptions options) implements Definition {}
 
   /** A null {@code name} is the current user. */
   record AlterUser(@Nullable String name, UserOptions options) implements Definition {}
@@ -186,61 +173,6 @@ public sealed interface SqlStatement
       implements Definition {}
 
   record DropUsers(boolean ifExists, List<String> names) implements Definition {}
-
-  /**
-   * A statement about schemas, views, owners or grants. A null {@code owner} is the current user.
-   */
-  sealed interface AccessDefinition extends Definition {}
-
-  record CreateSchema(String name, boolean ifNotExists, @Nullable String owner)
-      implements AccessDefinition {}
-
-  record DropSchemas(boolean ifExists, List<String> names, boolean cascades)
-      implements AccessDefinition {}
-
-  record SetSchemaOwner(String name, @Nullable String owner) implements AccessDefinition {}
-
-  record CommentOnSchema(String name, @Nullable String text) implements AccessDefinition {}
-
-  record CreateView(
-      RelationName name,
-      boolean replaces,
-      List<String> columnNames,
-      Map<String, String> options,
-      String queryText)
-      implements AccessDefinition {}
-
-  /** SET SCHEMA, or RENAME TO of a view. */
-  record MoveRelation(
-      RelationName name, boolean ifExists, @Nullable String newSchema, @Nullable String newName)
-      implements AccessDefinition {}
-
-  record SetRelationOwner(RelationName name, boolean ifExists, @Nullable String owner)
-      implements AccessDefinition {}
-
-  record ReassignOwned(List<String> oldOwners, @Nullable String owner)
-      implements AccessDefinition {}
-
-  /** GRANT or REVOKE on {@code relations}, or in any other scope on {@code schemas}. */
-  record ChangeGrants(
-      Scope scope,
-      List<RelationName> relations,
-      List<String> schemas,
-      Set<Grant> grants,
-      List<String> grantees,
-      boolean revokes)
-      implements AccessDefinition {
-    public enum Scope {
-      RELATIONS,
-      SCHEMAS,
-      RELATIONS_IN_SCHEMAS,
-      /** ALTER DEFAULT PRIVILEGES. */
-      NEW_RELATIONS
-    }
-  }
-
-  record ChangeMembership(List<String> roles, List<String> members, boolean revokes)
-      implements AccessDefinition {}
 
   /** A statement that reads or changes only the state of its session. */
   sealed interface SessionCommand extends SqlStatement {

@@ -1,21 +1,17 @@
 package dev.skipline.sql;
 
-import static java.util.Objects.requireNonNullElse;
-
+import com.google.common.base.Ascii;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings.Owner;
-import java.util.List;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the statements about users and workload groups, each after the kind of its object. */
 final class UserParser {
-  /** They hold for every role. */
-  private static final String[] IMPLIED_OPTIONS = {
-    "inherit", "nocreatedb", "nocreaterole", "noreplication", "nobypassrls"
-  };
 
   private final TokenStream tokens;
 
@@ -23,16 +19,13 @@ final class UserParser {
     this.tokens = tokens;
   }
 
-  /** A user can log in unless it says otherwise, and a role cannot. */
-  SqlStatement parseCreateUser(boolean isUser) {
+  SqlStatement parseCreateUser() {
     String name = tokens.readIdentifier();
     SqlStatement.UserOptions options = parseUserOptions();
-    User.Login login =
-        requireNonNullElse(options.login(), isUser ? User.Login.PASSWORD : User.Login.NONE);
-    if (login == User.Login.PASSWORD && options.password() == null) {
-      throw new SqlException(SqlState.SYNTAX_ERROR, "PASSWORD 'text' or USING LDAP is required");
+    if (options.password() == null) {
+      throw new SqlException(SqlState.SYNTAX_ERROR, "PASSWORD 'text' is required");
     }
-    return new SqlStatement.CreateUser(name, login, options);
+    return new SqlStatement.CreateUser(name, options);
   }
 
   SqlStatement parseAlterUser() {
@@ -47,7 +40,7 @@ final class UserParser {
     if (options.password() == null && !options.needsAdministrator()) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,
-          "PASSWORD 'text', LOGIN, NOLOGIN, USING LDAP, LDAP GROUP, CONNECTION LIMIT, WORKLOAD GROUP, SET or RESET is required");
+          "PASSWORD 'text', CONNECTION LIMIT, WORKLOAD GROUP, SET or RESET is required");
     }
     return new SqlStatement.AlterUser(name, options);
   }
@@ -85,9 +78,6 @@ final class UserParser {
     String password = null;
     String connectionLimit = null;
     String groupName = null;
-    User.Login login = null;
-    String ldapGroup = null;
-    List<String> roles = List.of();
     tokens.accept("with");
     while (tokens.isAt(Token.Kind.WORD)) {
       if (password == null
@@ -97,21 +87,29 @@ final class UserParser {
         connectionLimit = OptionParser.parseValue(tokens);
       } else if (groupName == null && tokens.accept("workload", "group")) {
         groupName = tokens.accept("default") ? "" : tokens.readIdentifier();
-      } else if (tokens.accept("using", "ldap")) {
-        login = User.Login.LDAP;
-      } else if (tokens.accept("login")) {
-        login = login == User.Login.LDAP ? login : User.Login.PASSWORD;
-      } else if (tokens.accept("nologin")) {
-        login = User.Login.NONE;
-      } else if (ldapGroup == null && tokens.accept("ldap", "group")) {
-        ldapGroup = tokens.accept("null") ? "" : tokens.readString();
-      } else if (roles.isEmpty() && tokens.accept("in", "role")) {
-        roles = tokens.readList(tokens::readIdentifier);
-      } else if (!tokens.acceptAny(IMPLIED_OPTIONS)) {
+      } else if (!tokens.accept("login")) {
         throw tokens.createUnsupportedError("user option ");
       }
     }
-    return new SqlStatement.UserOptions(
-        password, connectionLimit, groupName, login, ldapGroup, roles);
+    return new SqlStatement.UserOptions(password, connectionLimit, groupName);
+  }
+
+  /** Parses what follows GRANT, or REVOKE if it {@code revokes}. */
+  SqlStatement parseGrant(boolean revokes) {
+    Set<User.Privilege> privileges = EnumSet.noneOf(User.Privilege.class);
+    do {
+      String name = tokens.peekSymbol(0);
+      if (!tokens.acceptAny("read", "load", "admin") || tokens.isAt("on")) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "the privileges are READ, LOAD and ADMIN and apply to all tables, as in GRANT READ TO name");
+      }
+      privileges.add(User.Privilege.valueOf(Ascii.toUpperCase(name)));
+    } while (tokens.accept(","));
+    tokens.expect(revokes ? "from" : "to");
+    return new SqlStatement.AlterPrivileges(
+        tokens.readList(tokens::readIdentifier),
+        revokes ? Set.of() : privileges,
+        revokes ? privileges : Set.of());
   }
 }

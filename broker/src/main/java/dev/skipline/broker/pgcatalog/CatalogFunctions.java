@@ -7,7 +7,6 @@ import static dev.skipline.core.type.DataType.TEXT;
 import static dev.skipline.core.type.DataType.UNKNOWN;
 
 import com.google.common.primitives.Longs;
-import dev.skipline.core.access.ObjectProperties;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
@@ -42,9 +41,8 @@ public final class CatalogFunctions {
           defineRelationFunction(
               TEXT,
               relation ->
-                  isVisible(relation)
-                      ? Identifiers.quoteIdentifier(relation.name())
-                      : relation.getFullName().toSql());
+                  (isVisible(relation) ? "" : relation.schema() + ".")
+                      + Identifiers.quoteIdentifier(relation.name()));
       case "regtypein", "to_regtype" ->
           BrokerFunction.of(
               BIGINT,
@@ -65,14 +63,11 @@ public final class CatalogFunctions {
               .asNonStrict();
       case "regnamespacein" ->
           BrokerFunction.of(
-              BIGINT,
-              arguments -> session.getCatalog().getNamespaceOids().get(arguments.getText(0)),
-              TEXT);
+              BIGINT, arguments -> CatalogObjects.NAMESPACE_OIDS.get(arguments.getText(0)), TEXT);
       case "regnamespaceout" ->
           BrokerFunction.of(
               TEXT,
-              arguments ->
-                  session.getCatalog().getNamespaceOids().inverse().get(arguments.getLong(0)),
+              arguments -> CatalogObjects.NAMESPACE_OIDS.inverse().get(arguments.getLong(0)),
               BIGINT);
       // Functions have no OIDs; pg_type.typinput holds names.
       case "regprocin" ->
@@ -101,25 +96,20 @@ public final class CatalogFunctions {
               UNKNOWN);
       case "pg_get_viewdef" ->
           BrokerFunction.of(
-                  TEXT, arguments -> applyToRelation(arguments, this::formatView), UNKNOWN, BOOLEAN)
+                  TEXT,
+                  arguments -> applyToRelation(arguments, session.getCatalog()::formatDefinition),
+                  UNKNOWN,
+                  BOOLEAN)
               .withRequiredCount(1);
       case "pg_get_indexdef" ->
           BrokerFunction.of(TEXT, this::formatIndex, BIGINT, INTEGER, BOOLEAN).withRequiredCount(1);
       case "pg_encoding_to_char" ->
           BrokerFunction.of(
               TEXT, arguments -> arguments.getLong(0) == UTF8_ENCODING_ID ? "UTF8" : "", INTEGER);
-      case "obj_description" ->
-          BrokerFunction.of(TEXT, this::findComment, UNKNOWN, TEXT).withRequiredCount(1);
-      case "col_description" ->
-          BrokerFunction.of(
-              TEXT,
-              arguments ->
-                  applyToRelation(
-                      arguments, relation -> relation.findComment(arguments.getLong(1))),
-              UNKNOWN,
-              BIGINT);
       // These describe kinds of objects that do not exist here, and give NULL for a missing object.
-      case "shobj_description",
+      case "obj_description",
+          "col_description",
+          "shobj_description",
           "pg_get_expr",
           "pg_get_constraintdef",
           "pg_get_serial_sequence",
@@ -132,10 +122,7 @@ public final class CatalogFunctions {
           BrokerFunction.of(TEXT, _ -> null, UNKNOWN, UNKNOWN, UNKNOWN).withRequiredCount(1);
       case "pg_function_is_visible", "pg_collation_is_visible" ->
           BrokerFunction.of(BOOLEAN, _ -> null, BIGINT);
-      default ->
-          new PrivilegeFunctions(
-                  session, text -> session.getCatalog().findRelation(resolveOid(text)))
-              .findFunction(name);
+      default -> new PrivilegeFunctions(session).findFunction(name);
     };
   }
 
@@ -152,22 +139,6 @@ public final class CatalogFunctions {
             .getCatalog()
             .findRelation(resolveOid(String.valueOf(arguments.values().getFirst())));
     return relation == null ? null : body.apply(relation);
-  }
-
-  private @Nullable String formatView(CatalogRelation relation) {
-    return ViewFormatter.formatQuery(relation, session.getCatalog());
-  }
-
-  private @Nullable Object findComment(BrokerFunction.Arguments arguments) {
-    Long oid = Longs.tryParse(String.valueOf(arguments.values().getFirst()));
-    String schema = session.getCatalog().getNamespaceOids().inverse().get(oid);
-    return schema != null
-        ? session
-            .getCatalog()
-            .getSchemaProperties(schema)
-            .comments()
-            .get(ObjectProperties.OBJECT_COMMENT_KEY)
-        : applyToRelation(arguments, relation -> relation.findComment(0));
   }
 
   private long resolveOid(String oidOrName) {
@@ -219,7 +190,7 @@ public final class CatalogFunctions {
     }
     int columnNumber = arguments.hasValue(1) ? (int) arguments.getLong(1) : 0;
     if (columnNumber == 0) {
-      return index.formatIndex(session.getCatalog().getBaseTable(index));
+      return session.getCatalog().formatDefinition(index);
     }
     List<Column> columns = index.columns().get();
     return columnNumber < 0 || columnNumber > columns.size()

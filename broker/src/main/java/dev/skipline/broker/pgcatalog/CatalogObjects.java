@@ -3,12 +3,8 @@ package dev.skipline.broker.pgcatalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.BiMap;
-import com.google.common.collect.HashBiMap;
+import com.google.common.collect.ImmutableBiMap;
 import com.google.common.hash.Hashing;
-import dev.skipline.core.access.AccessCatalog;
-import dev.skipline.core.access.ObjectProperties;
-import dev.skipline.core.access.Securable;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
@@ -24,9 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,11 +31,12 @@ public final class CatalogObjects {
 
   public static final long DATABASE_OID = 5;
 
-  /** The OID of {@link ObjectProperties#ADMINISTRATORS}. */
+  /** A role without login that owns every object, as objects have no owners of their own. */
   static final long OWNER_OID = 6171;
 
-  private static final Map<String, Long> FIXED_NAMESPACE_OIDS =
-      Map.of(
+  static final String OWNER_NAME = "pg_database_owner";
+  public static final ImmutableBiMap<String, Long> NAMESPACE_OIDS =
+      ImmutableBiMap.of(
           RelationName.CATALOG_SCHEMA,
           11L,
           RelationName.PUBLIC_SCHEMA,
@@ -49,9 +44,7 @@ public final class CatalogObjects {
           "information_schema",
           13000L,
           "system",
-          13001L,
-          RelationName.TEMPORARY_SCHEMA,
-          13002L);
+          13001L);
 
   /** PostgreSQL's OIDs of the catalogs that pg_dump knows by number. */
   private static final Map<String, Long> FIXED_OIDS =
@@ -68,37 +61,24 @@ public final class CatalogObjects {
   private static final long FIRST_USER_OID = 16384;
 
   private final Snapshot snapshot;
-  private final AccessCatalog access;
-  private final User user;
   private final SearchPath searchPath;
-  private final BiMap<String, Long> namespaceOids = HashBiMap.create();
   private final Map<Long, CatalogRelation> relationsByOid = new LinkedHashMap<>();
   private final Map<RelationName, CatalogRelation> relationsByName = new HashMap<>();
 
   /** {@code viewDescriber} returns the columns of a materialized view. */
   public CatalogObjects(
       Snapshot snapshot,
-      User user,
       SearchPath searchPath,
       Collection<ComputedTable> computedTables,
       BiFunction<Table, Projection.Rollup, List<Column>> viewDescriber) {
     this.snapshot = snapshot;
-    access = snapshot.getAccess();
-    this.user = user;
     this.searchPath = searchPath;
-    Set<String> schemas = new TreeSet<>(access.schemas().keySet());
-    schemas.addAll(AccessCatalog.SYSTEM_SCHEMAS);
-    schemas.add(RelationName.TEMPORARY_SCHEMA);
-    for (String schema : schemas) {
-      long oid = FIXED_NAMESPACE_OIDS.getOrDefault(schema, deriveOid(schema + "."));
-      namespaceOids.put(schema, findFreeOid(oid, namespaceOids.values()));
-    }
     for (ComputedTable table : computedTables) {
-      addRelation(table.getFullName().toStoredName(), table::columns, null, null);
+      addRelation(table.getFullName(), table::columns, null, null);
     }
     for (Table table : new TreeMap<>(snapshot.getTables()).values()) {
       TableSchema schema = table.schema();
-      addRelation(schema.name(), schema::columns, table, null);
+      addRelation(createPublicName(schema.name()), schema::columns, table, null);
       for (Projection projection : schema.projections()) {
         Supplier<List<Column>> columns =
             switch (projection) {
@@ -110,11 +90,9 @@ public final class CatalogObjects {
                           .toList();
               case Projection.Rollup rollup -> () -> viewDescriber.apply(table, rollup);
             };
-        addRelation(projection.name(), columns, table, projection);
+        addRelation(createPublicName(projection.name()), columns, table, projection);
       }
     }
-    new TreeMap<>(access.views())
-        .forEach((name, view) -> addRelation(name, view::columns, null, null));
   }
 
   /** Derives an OID from a name, so that all brokers agree on it without storing it. */
@@ -123,25 +101,16 @@ public final class CatalogObjects {
         name, FIRST_USER_OID + (Hashing.murmur3_32_fixed().hashString(name, UTF_8).asInt() >>> 2));
   }
 
-  static long deriveRelationOid(String storedName) {
-    return deriveOid(
-        storedName.contains(".") ? storedName : RelationName.PUBLIC_SCHEMA + "." + storedName);
+  static long deriveRelationOid(String tableName) {
+    return deriveOid(createPublicName(tableName).toString());
   }
 
-  static long getRoleOid(String name) {
-    return name.equals(ObjectProperties.ADMINISTRATORS) ? OWNER_OID : deriveOid(name);
-  }
-
-  private static long findFreeOid(long preferred, Set<Long> used) {
-    long oid = preferred;
-    while (used.contains(oid)) {
-      oid++;
-    }
-    return oid;
+  private static RelationName createPublicName(String name) {
+    return new RelationName(RelationName.PUBLIC_SCHEMA, name);
   }
 
   private void addRelation(
-      String storedName,
+      RelationName name,
       Supplier<List<Column>> columns,
       @Nullable Table table,
       @Nullable Projection projection) {
@@ -151,23 +120,13 @@ public final class CatalogObjects {
           case Projection.Rollup _ -> RelationKind.MATERIALIZED_VIEW;
           case null -> table == null ? RelationKind.VIEW : RelationKind.TABLE;
         };
-    String ownedName = table == null ? storedName : table.schema().name();
-    ObjectProperties properties =
-        access
-            .getProperties(Securable.ofRelation(storedName))
-            .withOwner(access.getProperties(Securable.ofRelation(ownedName)).owner());
+    long oid = deriveOid(name.toString());
+    while (relationsByOid.containsKey(oid)) {
+      oid++;
+    }
     CatalogRelation relation =
         new CatalogRelation(
-            findFreeOid(deriveRelationOid(storedName), relationsByOid.keySet()),
-            access.getSchemaName(storedName),
-            access.getLocalName(storedName),
-            kind,
-            columns,
-            table,
-            projection,
-            access.views().get(storedName),
-            properties,
-            table != null && access.maySeeStatistics(user, ownedName));
+            oid, requireNonNull(name.schema()), name.name(), kind, columns, table, projection);
     relationsByOid.put(relation.oid(), relation);
     relationsByName.put(relation.getFullName(), relation);
   }
@@ -180,25 +139,12 @@ public final class CatalogObjects {
     return streamRelations().filter(relation -> relation.kind() == kind);
   }
 
-  /** Returns the users and roles with what they inherit. */
   public Stream<User> streamUsers() {
-    return getUsers().values().stream().map(each -> each.inheritRoles(getUsers()));
+    return snapshot.getUsers().values().stream();
   }
 
-  Map<String, User> getUsers() {
-    return snapshot.getUsers();
-  }
-
-  AccessCatalog getAccess() {
-    return access;
-  }
-
-  BiMap<String, Long> getNamespaceOids() {
-    return namespaceOids;
-  }
-
-  ObjectProperties getSchemaProperties(String schema) {
-    return access.getProperties(Securable.ofSchema(schema));
+  @Nullable String formatDefinition(CatalogRelation relation) {
+    return relation.formatDefinition(searchPath);
   }
 
   @Nullable CatalogRelation findRelation(long oid) {
@@ -213,10 +159,6 @@ public final class CatalogObjects {
         .orElse(null);
   }
 
-  @Nullable CatalogRelation findStoredRelation(String storedName) {
-    return relationsByName.get(RelationName.ofStoredName(storedName, access));
-  }
-
   /** Whether {@code name} resolves to {@code relation} on the search path. */
   boolean denotesRelation(RelationName name, CatalogRelation relation) {
     CatalogRelation found = findRelation(name);
@@ -225,20 +167,6 @@ public final class CatalogObjects {
 
   /** Returns the table that an index or materialized view belongs to. */
   CatalogRelation getBaseTable(CatalogRelation relation) {
-    return requireNonNull(findStoredRelation(relation.getTableSchema().name()));
-  }
-
-  /** Returns the relations that a view or materialized view reads. */
-  Stream<CatalogRelation> streamSources(CatalogRelation relation) {
-    return relation.view() != null
-        ? relation.view().references().values().stream()
-            .flatMap(reference -> Stream.ofNullable(findStoredRelation(reference.storedName())))
-        : relation.kind() == RelationKind.MATERIALIZED_VIEW
-            ? Stream.of(getBaseTable(relation))
-            : Stream.empty();
-  }
-
-  boolean maySeeDefinition(CatalogRelation view) {
-    return view.properties().isOwnedBy(user) || user.hasPrivilege(User.Privilege.READ);
+    return requireNonNull(findRelation(createPublicName(relation.getTableSchema().name())));
   }
 }

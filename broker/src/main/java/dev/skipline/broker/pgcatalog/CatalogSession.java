@@ -11,11 +11,8 @@ public interface CatalogSession {
 
   CatalogObjects getCatalog();
 
-  /** Returns the current role, with the privileges and roles that it inherits. */
+  /** Returns the session's user with its current privileges. */
   User getUser();
-
-  /** Like {@link #getUser}, whatever SET ROLE says. */
-  User getLoginUser();
 
   WorkloadSettings getWorkloadSettings();
 

@@ -3,10 +3,7 @@ package dev.skipline.broker.pgcatalog;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Lists;
-import dev.skipline.core.access.AccessCatalog;
 import dev.skipline.core.schema.Column;
-import dev.skipline.core.schema.User;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.engine.plan.BrokerFunction;
@@ -30,30 +27,12 @@ public record ComputedTable(
     Function<CatalogSession, List<List<@Nullable Object>>> source) {
   private static final Pattern COLUMN = Pattern.compile("(\\w+) ([^=]+?)(?: = ?(.*))?");
 
-  /**
-   * A user without READ, LOAD or ADMIN gets only the rows whose {@code table_name} is that of a
-   * table on which it has a privilege, and none of a table without that column.
-   */
   public static ComputedTable of(VirtualTable table) {
-    int nameIndex = Lists.transform(table.columns(), Column::name).indexOf("table_name");
     return new ComputedTable(
         table.schemaName(),
         table.name(),
         table.columns(),
-        session -> {
-          User user = session.getUser();
-          if (!user.privileges().isEmpty()) {
-            return table.source().listRows(session.getSnapshot(), user);
-          }
-          AccessCatalog access = session.getSnapshot().getAccess();
-          return nameIndex < 0
-              ? List.of()
-              : table.source().listRows(session.getSnapshot(), user).stream()
-                  .filter(row ->
-                      row.get(nameIndex) instanceof String name
-                          && access.maySeeStatistics(user, name))
-                  .toList();
-        });
+        session -> table.source().listRows(session.getSnapshot(), session.getUser()));
   }
 
   /**

@@ -26,13 +26,10 @@ public final class InformationSchemaTables {
             SCHEMA,
             "schemata",
             "catalog_name text, schema_name text, schema_owner text",
-            session ->
-                session.getCatalog().getNamespaceOids().keySet().stream()
-                    .map(name ->
-                        createRow(
-                            RelationName.DATABASE,
-                            name,
-                            session.getCatalog().getSchemaProperties(name).owner()))),
+            _ ->
+                CatalogObjects.NAMESPACE_OIDS.keySet().stream()
+                    .map(
+                        name -> createRow(RelationName.DATABASE, name, CatalogObjects.OWNER_NAME))),
         ComputedTable.define(
             SCHEMA,
             "tables",
@@ -53,12 +50,7 @@ public final class InformationSchemaTables {
                 session
                     .getCatalog()
                     .streamRelations(RelationKind.VIEW)
-                    .map(view ->
-                        createRow(
-                            RelationName.DATABASE,
-                            view.schema(),
-                            view.name(),
-                            ViewFormatter.formatQuery(view, session.getCatalog())))),
+                    .map(view -> createRow(RelationName.DATABASE, view.schema(), view.name()))),
         ComputedTable.define(
             SCHEMA,
             "columns",

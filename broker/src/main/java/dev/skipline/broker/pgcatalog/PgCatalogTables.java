@@ -8,8 +8,9 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
 import com.google.common.io.Resources;
-import dev.skipline.core.access.ObjectProperties;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.User;
+import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.type.PostgresType;
 import dev.skipline.sql.Identifiers;
 import dev.skipline.sql.RelationKind;
@@ -21,7 +22,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,8 +70,7 @@ public final class PgCatalogTables {
             relispartition bool = f, relpartbound text,
             relfrozenxid oid = 0, relminmxid oid = 0
             """,
-            catalog ->
-                catalog.streamRelations().map(relation -> describeRelation(relation, catalog))),
+            catalog -> catalog.streamRelations().map(PgCatalogTables::describeRelation)),
         defineTable(
             "pg_attribute",
             """
@@ -84,13 +83,6 @@ public final class PgCatalogTables {
             atthasmissing bool = f, attmissingval text
             """,
             catalog -> catalog.streamRelations().flatMap(PgCatalogTables::describeColumns)),
-        defineTable(
-            "pg_description",
-            "objoid oid, classoid oid, objsubid int, description text",
-            catalog ->
-                Stream.concat(
-                    catalog.streamRelations().flatMap(PgCatalogTables::describeComments),
-                    describeSchemaComments(catalog))),
         defineTable(
             "pg_index",
             """
@@ -119,7 +111,7 @@ public final class PgCatalogTables {
                         createRow(
                             table.schema(),
                             table.name(),
-                            table.properties().owner(),
+                            CatalogObjects.OWNER_NAME,
                             null,
                             hasIndex(table)))),
         defineTable(
@@ -136,12 +128,7 @@ public final class PgCatalogTables {
             catalog ->
                 catalog
                     .streamRelations(RelationKind.VIEW)
-                    .map(view ->
-                        createRow(
-                            view.schema(),
-                            view.name(),
-                            view.properties().owner(),
-                            ViewFormatter.formatQuery(view, catalog)))),
+                    .map(view -> createRow(view.schema(), view.name(), CatalogObjects.OWNER_NAME))),
         defineTable(
             "pg_matviews",
             "schemaname text, matviewname text, matviewowner text, ispopulated bool, definition text",
@@ -152,9 +139,9 @@ public final class PgCatalogTables {
                         createRow(
                             view.schema(),
                             view.name(),
-                            view.properties().owner(),
+                            CatalogObjects.OWNER_NAME,
                             requireNonNull(view.projection()).ready(),
-                            ViewFormatter.formatQuery(view, catalog)))),
+                            catalog.formatDefinition(view)))),
         defineTable(
             "pg_indexes",
             "schemaname text, tablename text, indexname text, tablespace text, indexdef text",
@@ -167,7 +154,7 @@ public final class PgCatalogTables {
                             catalog.getBaseTable(index).name(),
                             index.name(),
                             null,
-                            index.formatIndex(catalog.getBaseTable(index))))));
+                            catalog.formatDefinition(index)))));
   }
 
   private static List<ComputedTable> listExtensionTables() {
@@ -190,23 +177,21 @@ public final class PgCatalogTables {
                     Stream.of(
                         describeMember(
                             "pg_namespace",
-                            requireNonNull(catalog.getNamespaceOids().get("system")))),
+                            requireNonNull(CatalogObjects.NAMESPACE_OIDS.get("system")))),
                     catalog
                         .streamRelations()
                         .filter(relation -> relation.schema().equals("system"))
                         .map(relation -> describeMember("pg_class", relation.oid())),
                     catalog
-                        .streamRelations()
-                        .flatMap(view -> describeDependencies(view, catalog)))));
+                        .streamRelations(RelationKind.MATERIALIZED_VIEW)
+                        .map(view -> describeDependency(view, catalog)))));
   }
 
   /** pg_dump orders views by these rows. */
-  private static Stream<List<@Nullable Object>> describeDependencies(
+  private static List<@Nullable Object> describeDependency(
       CatalogRelation view, CatalogObjects catalog) {
     long classOid = getCatalogOid("pg_class");
-    return catalog
-        .streamSources(view)
-        .map(source -> createRow(classOid, view.oid(), classOid, source.oid(), "n"));
+    return createRow(classOid, view.oid(), classOid, catalog.getBaseTable(view).oid(), "n");
   }
 
   private static List<@Nullable Object> describeMember(String catalogName, long oid) {
@@ -221,19 +206,30 @@ public final class PgCatalogTables {
     return List.of(
         defineTable(
             "pg_namespace",
-            "oid oid, nspname text, nspowner oid, nspacl text[]",
+            "oid oid, nspname text, nspowner oid = 6171, nspacl text[]",
+            _ ->
+                CatalogObjects.NAMESPACE_OIDS.entrySet().stream()
+                    .map(schema -> createRow(schema.getValue(), schema.getKey()))),
+        ComputedTable.define(
+            RelationName.CATALOG_SCHEMA,
+            "pg_roles",
+            """
+            oid oid, rolname text, rolsuper bool, rolcanlogin bool, rolconnlimit int = -1,
+            rolinherit bool = t, rolcreaterole bool = f, rolcreatedb bool = f,
+            rolreplication bool = f, rolvaliduntil timestamptz, rolbypassrls bool = f
+            """,
+            PgCatalogTables::describeRoles),
+        defineTable(
+            "pg_user",
+            "usename text, usesysid oid, usesuper bool, usecreatedb bool = f",
             catalog ->
-                catalog.getNamespaceOids().entrySet().stream()
-                    .map(schema -> {
-                      ObjectProperties properties = catalog.getSchemaProperties(schema.getKey());
-                      return createRow(
-                          schema.getValue(),
-                          schema.getKey(),
-                          CatalogObjects.getRoleOid(properties.owner()),
-                          catalog.getAccess().schemas().containsKey(schema.getKey())
-                              ? AccessTables.formatAcl(properties, true)
-                              : null);
-                    })),
+                catalog
+                    .streamUsers()
+                    .map(user ->
+                        createRow(
+                            user.name(),
+                            CatalogObjects.deriveOid(user.name()),
+                            user.hasPrivilege(User.Privilege.ADMIN)))),
         defineTable(
             "pg_type",
             """
@@ -271,8 +267,25 @@ public final class PgCatalogTables {
             _ -> Stream.of(createRow("pg_default"))));
   }
 
-  private static List<@Nullable Object> describeRelation(
-      CatalogRelation relation, CatalogObjects catalog) {
+  private static Stream<List<@Nullable Object>> describeRoles(CatalogSession session) {
+    return Stream.concat(
+        Stream.of(createRow(CatalogObjects.OWNER_OID, CatalogObjects.OWNER_NAME, false, false)),
+        session
+            .getCatalog()
+            .streamUsers()
+            .map(user ->
+                createRow(
+                    CatalogObjects.deriveOid(user.name()),
+                    user.name(),
+                    user.hasPrivilege(User.Privilege.ADMIN),
+                    true,
+                    session
+                        .getWorkloadSettings()
+                        .getUserProfile(user.name())
+                        .getLimit(WorkloadSettings.Limit.CONNECTION_LIMIT))));
+  }
+
+  private static List<@Nullable Object> describeRelation(CatalogRelation relation) {
     long methodOid =
         switch (relation.kind()) {
           case TABLE, MATERIALIZED_VIEW -> TABLE_METHOD_OID;
@@ -282,15 +295,14 @@ public final class PgCatalogTables {
     return createRow(
         relation.oid(),
         relation.name(),
-        catalog.getNamespaceOids().get(relation.schema()),
+        CatalogObjects.NAMESPACE_OIDS.get(relation.schema()),
         relation.kind().getCatalogCode(),
-        CatalogObjects.getRoleOid(relation.properties().owner()),
+        CatalogObjects.OWNER_OID,
         methodOid,
         (double) (float) relation.getRowCount(),
         hasIndex(relation),
         relation.columns().get().size(),
-        relation.listOptions(),
-        AccessTables.formatAcl(relation.properties(), false));
+        relation.listOptions());
   }
 
   private static Stream<List<@Nullable Object>> describeColumns(CatalogRelation relation) {
@@ -305,22 +317,7 @@ public final class PgCatalogTables {
                 index + 1,
                 requireNonNullElse(
                     column.fractionDigits(), PostgresType.getModifier(column.type())),
-                relation.isNotNull(column),
-                AccessTables.formatColumnAcl(relation.properties(), column.name())));
-  }
-
-  private static Stream<List<@Nullable Object>> describeComments(CatalogRelation table) {
-    return IntStream.rangeClosed(0, table.columns().get().size())
-        .filter(number -> table.findComment(number) != null)
-        .mapToObj(number ->
-            createRow(table.oid(), getCatalogOid("pg_class"), number, table.findComment(number)));
-  }
-
-  private static Stream<List<@Nullable Object>> describeSchemaComments(CatalogObjects catalog) {
-    return catalog.getNamespaceOids().entrySet().stream()
-        .flatMap(schema ->
-            catalog.getSchemaProperties(schema.getKey()).comments().values().stream()
-                .map(text -> createRow(schema.getValue(), getCatalogOid("pg_namespace"), 0, text)));
+                relation.isNotNull(column)));
   }
 
   private static List<@Nullable Object> describeIndex(
@@ -377,7 +374,7 @@ public final class PgCatalogTables {
             .anyMatch(Projection.Index.class::isInstance);
   }
 
-  static ComputedTable defineTable(
+  private static ComputedTable defineTable(
       String name,
       String columns,
       Function<CatalogObjects, Stream<List<@Nullable Object>>> source) {

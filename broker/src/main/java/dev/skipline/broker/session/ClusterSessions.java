@@ -101,7 +101,7 @@ final class ClusterSessions {
             name,
             columnList.strip() + ", broker text",
             session -> {
-              Caller caller = Caller.of(session.getLoginUser());
+              Caller caller = Caller.of(session.getUser());
               return Stream.concat(
                   addressedRows.apply(caller),
                   peers.callPeers(method, caller, LISTING_TIMEOUT).stream()

@@ -3,9 +3,8 @@ package dev.skipline.broker.session;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
-import com.google.common.collect.MoreCollectors;
 import dev.skipline.broker.pgcatalog.CatalogRelation;
-import dev.skipline.core.access.Securable;
+import dev.skipline.core.auth.ScramVerifier;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
@@ -23,12 +22,14 @@ import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlLimits;
 import dev.skipline.sql.SqlStatement;
-import dev.skipline.storage.part.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -39,7 +40,6 @@ final class DefinitionExecutor {
   private final RunningStatement statement;
   private final QueryProcessor processor;
   private final SessionDatabase database;
-  private final Rights rights;
 
   /** The statement's one commit. */
   private Consumer<QueryContext> commit = _ -> {};
@@ -48,59 +48,49 @@ final class DefinitionExecutor {
     this.statement = statement;
     this.processor = processor;
     this.database = statement.session.database;
-    rights = statement.getRights();
   }
 
   void commitChanges(QueryContext context) {
     commit.accept(context);
   }
 
-  /** Validates the authorized statement, collects its changes and returns its command tag. */
+  /** Checks the statement, collects its changes and returns its command tag. */
   String resolveDefinition(SqlStatement.Definition definition) {
-    String userName = rights.user().name();
+    String userName = statement.getUser().name();
+    if (!changesOwnLogin(definition, userName)) {
+      statement.getUser().checkPrivilege(User.Privilege.ADMIN);
+    }
     return switch (definition) {
-      case SqlStatement.AccessDefinition access ->
-          resolveAccess(definitions -> definitions.resolveDefinition(access));
       case SqlStatement.CreateTable create -> {
         createRelation(
             create.name(),
             create.ifNotExists(),
-            name ->
-                AccessDefinitions.addOwner(
-                    TableDefinitions.bindCreateTable(name, create), name, rights));
+            name -> TableDefinitions.bindCreateTable(name, create));
         yield "CREATE TABLE";
       }
       case SqlStatement.CreateIndex create -> {
         TableSchema table = processor.getTable(create.table());
         createRelation(
-            nameSibling(
-                table,
+            new RelationName(
+                RelationName.PUBLIC_SCHEMA,
                 create.name() != null
                     ? create.name()
                     : chooseIndexName(table, create.keyColumns())),
             create.ifNotExists(),
-            name -> TableDefinitions.bindCreateIndex(table, name.toStoredName(), create));
+            name -> TableDefinitions.bindCreateIndex(table, name.name(), create));
         yield "CREATE INDEX";
       }
       case SqlStatement.CreateMaterializedView create -> {
-        createRelation(create.name(), create.ifNotExists(), name -> bindView(create, name));
+        createRelation(
+            create.name(),
+            create.ifNotExists(),
+            _ -> RollupBinder.bindDefinition(create, processor));
         yield "CREATE MATERIALIZED VIEW";
       }
-      case SqlStatement.DropRelations drop ->
-          resolveAccess(definitions -> {
-            definitions.dropRelations(resolveDropped(drop), drop.cascades());
-            return "DROP " + Ascii.toUpperCase(drop.kind().getSqlName());
-          });
-      case SqlStatement.AlterTable(RelationName view, _, SqlStatement.RenameTable(String name))
-          when isView(view) ->
-          resolveAccess(definitions ->
-              definitions.resolveDefinition(
-                  new SqlStatement.MoveRelation(view, false, null, name)));
-      case SqlStatement.Comment comment when isView(comment.table()) ->
-          resolveAccess(definitions -> {
-            definitions.setComment(comment);
-            return "COMMENT";
-          });
+      case SqlStatement.DropRelations drop -> {
+        setChanges(resolveDropped(drop));
+        yield "DROP " + Ascii.toUpperCase(drop.kind().getSqlName());
+      }
       case SqlStatement.AlterTable alter -> {
         if (!alter.ifExists() || processor.findRelation(alter.table()) != null) {
           alterTable(processor.getTable(alter.table()), alter.action());
@@ -140,14 +130,20 @@ final class DefinitionExecutor {
         setChange(bindSystemSetting(name, value));
         yield "ALTER SYSTEM";
       }
-      case SqlStatement.CreateUser create -> {
-        setChanges(RoleDefinitions.bindCreateUser(create));
+      case SqlStatement.CreateUser(String name, var options) -> {
+        long id = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+        String verifier = createVerifier(requireNonNull(options.password()));
+        setUserChanges(
+            new SchemaChange.CreateUser(new User(name, id, verifier, Set.of())), name, options);
         yield "CREATE ROLE";
       }
       case SqlStatement.AlterUser(String name, var options) -> {
-        User user =
-            RoleDefinitions.resolveUser(Objects.requireNonNullElse(name, userName), rights.users());
-        setChanges(RoleDefinitions.bindAlterUser(user, options));
+        User user = resolveUser(Objects.requireNonNullElse(name, userName));
+        String verifier = options.password() == null ? null : createVerifier(options.password());
+        setUserChanges(
+            new SchemaChange.AlterUser(user.name(), user.id(), verifier, Set.of(), Set.of()),
+            user.name(),
+            options);
         yield "ALTER ROLE";
       }
       case SqlStatement.AlterDefault alter -> {
@@ -176,7 +172,7 @@ final class DefinitionExecutor {
       case SqlStatement.AlterPrivileges(var names, var granted, var revoked) -> {
         setChanges(
             Lists.transform(
-                RoleDefinitions.resolveUsers(names, false, rights.users()),
+                resolveUsers(names, false),
                 user ->
                     new SchemaChange.AlterUser(user.name(), user.id(), null, granted, revoked)));
         yield granted.isEmpty() ? "REVOKE" : "GRANT";
@@ -184,32 +180,53 @@ final class DefinitionExecutor {
       case SqlStatement.DropUsers(boolean ifExists, var names) -> {
         setChanges(
             Lists.transform(
-                RoleDefinitions.resolveUsers(names, ifExists, rights.users()),
-                user -> new SchemaChange.DropUser(user.name())));
+                resolveUsers(names, ifExists), user -> new SchemaChange.DropUser(user.name())));
         yield "DROP ROLE";
       }
     };
   }
 
-  /** Returns {@code name} in the schema of {@code table}. */
-  private RelationName nameSibling(TableSchema table, String name) {
-    return new RelationName(rights.access().getSchemaName(table.name()), name);
+  /**
+   * Whether {@code definition} changes only the password or session defaults of {@code userName}.
+   */
+  private static boolean changesOwnLogin(SqlStatement.Definition definition, String userName) {
+    return switch (definition) {
+      case SqlStatement.AlterUser(String name, var options) ->
+          !options.needsAdministrator() && (name == null || name.equals(userName));
+      case SqlStatement.AlterDefault(var owner, String name, _, _) ->
+          owner == WorkloadSettings.Owner.USER && (name == null || name.equals(userName));
+      default -> false;
+    };
   }
 
-  private SchemaChange bindView(SqlStatement.CreateMaterializedView create, RelationName name) {
-    var change =
-        (SchemaChange.CreateProjection)
-            RollupBinder.bindDefinition(create, name.toStoredName(), processor);
-    TableSchema table =
-        processor.getSnapshot().getTables().values().stream()
-            .map(Table::schema)
-            .filter(schema -> schema.id() == change.tableId())
-            .collect(MoreCollectors.onlyElement());
-    if (name.isTemporary() || table.isTemporary()) {
-      throw SqlErrors.createUnsupportedError("a materialized view of a temporary table");
+  private void setUserChanges(SchemaChange change, String name, SqlStatement.UserOptions options) {
+    List<SchemaChange> changes = new ArrayList<>(List.of(change));
+    changes.addAll(WorkloadDefinitions.bindUserOptions(name, options));
+    setChanges(changes);
+  }
+
+  private List<User> resolveUsers(List<String> names, boolean skipsMissing) {
+    return names.stream()
+        .distinct()
+        .filter(name -> !skipsMissing || processor.getSnapshot().getUsers().containsKey(name))
+        .map(this::resolveUser)
+        .toList();
+  }
+
+  private User resolveUser(String name) {
+    User user = processor.getSnapshot().getUsers().get(name);
+    if (user == null) {
+      throw SqlException.of(SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist", name);
     }
-    new StatementAuthorizer(statement, processor).checkOwner(Securable.ofRelation(table.name()));
-    return change;
+    return user;
+  }
+
+  /** As in PostgreSQL, a client may send the verifier instead of the password; psql does. */
+  private static String createVerifier(String password) {
+    return (password.startsWith("SCRAM-SHA-256$")
+            ? ScramVerifier.parseUntrusted(password)
+            : ScramVerifier.create(password))
+        .format();
   }
 
   /** {@code binder} gets the name with its schema. */
@@ -223,34 +240,21 @@ final class DefinitionExecutor {
     }
   }
 
-  private boolean isView(RelationName name) {
-    CatalogRelation relation = processor.getCatalog().findRelation(name);
-    return relation != null
-        && (relation.view() != null || relation.kind() == RelationKind.MATERIALIZED_VIEW);
-  }
-
-  /** Returns the command tag that {@code resolver} returns. */
-  private String resolveAccess(Function<AccessDefinitions, String> resolver) {
-    AccessDefinitions definitions = new AccessDefinitions(statement, processor);
-    String tag = resolver.apply(definitions);
-    setChanges(definitions.listChanges());
-    return tag;
-  }
-
   private String chooseIndexName(TableSchema table, List<String> keyColumns) {
-    String stem = rights.access().getLocalName(table.name()) + "_" + String.join("_", keyColumns);
+    String stem = table.name() + "_" + String.join("_", keyColumns);
     String prefix = Ascii.truncate(stem, SqlLimits.MAX_IDENTIFIER_LENGTH / 2, "") + "_idx";
     String name = prefix;
     for (int suffix = 1;
-        processor.getCatalog().findRelation(nameSibling(table, name)) != null;
+        processor.getCatalog().findRelation(new RelationName(RelationName.PUBLIC_SCHEMA, name))
+            != null;
         suffix++) {
       name = prefix + suffix;
     }
     return name;
   }
 
-  private List<CatalogRelation> resolveDropped(SqlStatement.DropRelations drop) {
-    List<CatalogRelation> relations = new ArrayList<>();
+  private Set<SchemaChange> resolveDropped(SqlStatement.DropRelations drop) {
+    Set<SchemaChange> changes = new LinkedHashSet<>();
     for (RelationName name : drop.names()) {
       CatalogRelation relation = processor.getCatalog().findRelation(name);
       if (relation == null) {
@@ -270,13 +274,15 @@ final class DefinitionExecutor {
             name,
             relation.kind().getSqlName(),
             drop.kind().getSqlName());
-      } else if (relation.table() == null && relation.view() == null) {
-        throw Rights.createDenial("to drop the system table \"%s\"", name);
       } else {
-        relations.add(relation);
+        long tableId = relation.getTableSchema().id();
+        changes.add(
+            relation.projection() == null
+                ? new SchemaChange.DropTable(tableId)
+                : new SchemaChange.DropProjection(tableId, relation.projection().id()));
       }
     }
-    return relations;
+    return changes;
   }
 
   private void alterTable(TableSchema table, SqlStatement.TableAction action) {
@@ -295,8 +301,9 @@ final class DefinitionExecutor {
           setChange(
               new SchemaChange.RenameTable(
                   table.id(),
-                  TableDefinitions.resolveNewName(nameSibling(table, name), processor)
-                      .toStoredName()));
+                  TableDefinitions.resolveNewName(
+                          new RelationName(RelationName.PUBLIC_SCHEMA, name), processor)
+                      .name()));
       case SqlStatement.RenameColumn(String columnName, String name) ->
           setChange(
               new SchemaChange.RenameColumn(

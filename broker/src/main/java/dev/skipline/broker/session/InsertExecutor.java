@@ -89,13 +89,10 @@ final class InsertExecutor {
                 create.query(), Parameters.ofTypes(Lists.transform(parameters, Constant::type), 0))
             .listColumns();
     SchemaChange creation =
-        AccessDefinitions.addOwner(
-            TableDefinitions.bindCreateTable(
-                name,
-                new SqlStatement.CreateTable(
-                    name, false, defineColumns(outputs, create.columnNames()), create.options())),
+        TableDefinitions.bindCreateTable(
             name,
-            statement.getRights());
+            new SqlStatement.CreateTable(
+                name, false, defineColumns(outputs, create.columnNames()), create.options()));
     SessionDatabase database = statement.session.database;
     database.stageChanges(() -> database.changeSchema(creation, statement.context));
     if (!create.hasData()) {
@@ -103,7 +100,7 @@ final class InsertExecutor {
     }
     TableSchema table;
     try (Snapshot created = database.openSnapshot(statement.context)) {
-      table = requireNonNull(created.getTables().get(name.toStoredName())).schema();
+      table = requireNonNull(created.getTables().get(name.name())).schema();
     }
     // The query reads the statement's snapshot, in which the new table hides no other.
     return "SELECT "

@@ -1,6 +1,7 @@
 package dev.skipline.broker.session;
 
 import com.google.common.base.Strings;
+import dev.skipline.core.schema.User;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
 import java.util.List;
@@ -56,5 +57,10 @@ record LoadSettings(@Nullable String loadId, List<String> replacedLoadIds) {
 
   boolean isEmpty() {
     return loadId == null && replacedLoadIds.isEmpty();
+  }
+
+  /** Replacing a load also removes rows. */
+  User.Privilege getRequiredPrivilege() {
+    return replacedLoadIds.isEmpty() ? User.Privilege.LOAD : User.Privilege.ADMIN;
   }
 }

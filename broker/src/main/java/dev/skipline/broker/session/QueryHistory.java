@@ -73,15 +73,11 @@ final class QueryHistory {
                             statement.createRecord(null, List.of()).abbreviate(MAX_TEXT_LENGTH)),
                     IntStream.range(0, CAPACITY).mapToObj(finished::get).filter(Objects::nonNull))
                 .filter(record -> caller.mayAccess(record.user()))
-                .map(record -> describeRecord(record, caller.isAdministrator())));
+                .map(QueryHistory::describeRecord));
   }
 
-  private static List<@Nullable Object> describeRecord(
-      QueryRecord record, boolean isAdministrator) {
-    QueryStatistics statistics =
-        record.statistics().isRestricted() && !isAdministrator
-            ? new QueryStatistics()
-            : record.statistics();
+  private static List<@Nullable Object> describeRecord(QueryRecord record) {
+    QueryStatistics statistics = record.statistics();
     StageProfile.Request slowest = statistics.findSlowestRequest().orElse(null);
     String state =
         switch (record.sqlState()) {

@@ -8,9 +8,6 @@ import dev.skipline.broker.pgcatalog.CatalogSession;
 import dev.skipline.broker.pgcatalog.ColumnOrigin;
 import dev.skipline.broker.pgcatalog.ComputedTable;
 import dev.skipline.broker.pgcatalog.UtilityFunctions;
-import dev.skipline.core.access.AccessCatalog;
-import dev.skipline.core.access.Grant;
-import dev.skipline.core.access.ViewDefinition;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
@@ -48,19 +45,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Binds, optimizes and runs the queries of one statement on its snapshot. */
 final class QueryProcessor implements BindingEnvironment, CatalogSession {
   private final RunningStatement statement;
   private final Snapshot snapshot;
-  private final AccessCatalog access;
-  private final Rights rights;
   private final SearchPath searchPath;
   private final StageScheduler scheduler;
   private final boolean executes;
-  private final boolean explains;
   private final ExpressionFactory factory;
   private final Map<String, BrokerFunction> functions = new HashMap<>();
   private final Instant statementTime;
@@ -73,11 +66,11 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
   QueryProcessor(RunningStatement statement, Instant transactionTime, StageScheduler.Mode mode) {
     this.statement = statement;
     snapshot = statement.getSnapshot();
-    access = snapshot.getAccess();
-    rights = statement.getRights();
     searchPath =
-        statement.settings.getSearchPath().resolveSchemas(rights.user().name(), this::isUsable);
-    explains = mode != StageScheduler.Mode.EXECUTE;
+        statement
+            .settings
+            .getSearchPath()
+            .resolveSchemas(statement.getUser().name(), CatalogObjects.NAMESPACE_OIDS::containsKey);
     executes = mode != StageScheduler.Mode.EXPLAIN;
     scheduler =
         new StageScheduler(
@@ -179,7 +172,6 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
 
   @Override
   public @Nullable NamedRelation findRelation(RelationName name) {
-    checkSchemaUsage(name);
     for (RelationName candidate : searchPath.listCandidates(name)) {
       NamedRelation relation = findInSchema(candidate);
       if (relation != null) {
@@ -189,51 +181,23 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
     return null;
   }
 
-  /** Throws if {@code name} is qualified by a schema that the user may not use. */
-  void checkSchemaUsage(RelationName name) {
-    String schema = name.schema();
-    if (schema != null && access.schemas().containsKey(schema) && !isUsable(schema)) {
-      throw Rights.createDenial("for schema \"%s\": it needs the USAGE privilege", schema);
-    }
-  }
-
-  private boolean isUsable(String schema) {
-    return AccessCatalog.SYSTEM_SCHEMAS.contains(schema)
-        || (access.schemas().containsKey(schema)
-            && rights.access().hasSchemaPrivilege(rights.user(), schema, Grant.Privilege.USAGE));
-  }
-
-  @Override
-  public @Nullable NamedRelation findStoredRelation(String storedName) {
-    return findInSchema(RelationName.ofStoredName(storedName, access));
-  }
-
   private @Nullable NamedRelation findInSchema(RelationName name) {
     ComputedTable computed = statement.session.manager.computedTables.get(name);
     if (computed != null) {
       return new NamedRelation.Computed(
           name, computed.columns(), () -> readComputedTable(computed));
     }
-    String storedName = name.toStoredName();
-    String schema = access.getSchemaName(storedName);
-    if (!schema.equals(name.schema())) {
+    if (!name.isPublic()) {
       return null;
     }
-    Table table = snapshot.getTables().get(storedName);
-    if (table != null) {
-      return new NamedRelation.Stored(name, table);
-    }
-    ViewDefinition view = access.views().get(storedName);
-    if (view != null) {
-      return new NamedRelation.View(name, view);
-    }
-    return access.schemas().containsKey(schema) ? findMaterializedView(name, storedName) : null;
+    Table table = snapshot.getTables().get(name.name());
+    return table != null ? new NamedRelation.Stored(name, table) : findMaterializedView(name);
   }
 
-  private @Nullable NamedRelation findMaterializedView(RelationName name, String storedName) {
+  private @Nullable NamedRelation findMaterializedView(RelationName name) {
     for (Table table : snapshot.getTables().values()) {
       for (Projection projection : table.schema().projections()) {
-        if (projection instanceof Projection.Rollup rollup && rollup.name().equals(storedName)) {
+        if (projection instanceof Projection.Rollup rollup && rollup.name().equals(name.name())) {
           return new NamedRelation.MaterializedView(name, table, rollup);
         }
       }
@@ -243,25 +207,15 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
 
   /** Returns the definition of a table, or throws. */
   TableSchema getTable(RelationName name) {
-    return switch (findRelation(name)) {
-      case NamedRelation.Stored stored -> stored.table().schema();
-      case NamedRelation.View _ ->
-          throw SqlException.of(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a view, not a table", name);
-      case null, default ->
-          throw SqlException.of(SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist", name);
-    };
+    if (findRelation(name) instanceof NamedRelation.Stored stored) {
+      return stored.table().schema();
+    }
+    throw SqlException.of(SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist", name);
   }
 
   @Override
-  public Predicate<String> authorizeRead(NamedRelation relation, @Nullable RelationName viewName) {
-    Predicate<String> isReadable =
-        statement.reads.authorizeRead(relation, viewName, rights, access);
-    if (explains && statement.context.getStatistics().isRestricted()) {
-      throw Rights.createDenial(
-          "to explain a query that reads \"%s\" through a view: it needs SELECT on all that the view reads",
-          relation.name());
-    }
-    return isReadable;
+  public void checkReadPrivilege() {
+    getUser().checkPrivilege(User.Privilege.READ);
   }
 
   private Batch readComputedTable(ComputedTable table) {
@@ -302,7 +256,6 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
       catalog =
           new CatalogObjects(
               snapshot,
-              rights.user(),
               searchPath,
               statement.session.manager.computedTables.values(),
               this::describeView);
@@ -334,12 +287,7 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
 
   @Override
   public User getUser() {
-    return rights.user();
-  }
-
-  @Override
-  public User getLoginUser() {
-    return rights.loginUser();
+    return statement.getUser();
   }
 
   @Override

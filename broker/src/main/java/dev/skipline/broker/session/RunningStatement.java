@@ -7,6 +7,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.memory.MemoryHolder;
 import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.core.task.WorkloadGroup;
@@ -34,7 +35,6 @@ final class RunningStatement implements AutoCloseable, MemoryHolder {
   final SqlSession session;
   final Settings settings;
   final QueryContext context;
-  final ReadAuthorizer reads;
 
   /** Held during each step, and to finish. */
   private final ReentrantLock lock = new ReentrantLock();
@@ -48,13 +48,12 @@ final class RunningStatement implements AutoCloseable, MemoryHolder {
   private @Nullable SharedSnapshot snapshot;
 
   /** Current even if the snapshot is that of an earlier statement. */
-  private @Nullable Rights rights;
+  private @Nullable User user;
 
   private @Nullable BatchCursor cursor;
   private boolean logsSuccess = true;
   private boolean finished;
   private volatile boolean isSuspended;
-  private boolean hasUncheckedPause;
   private volatile long loadVersion;
   private final AtomicLong rowCount = new AtomicLong();
 
@@ -88,7 +87,6 @@ final class RunningStatement implements AutoCloseable, MemoryHolder {
             ? null
             : session.manager.scheduleTask(
                 () -> context.cancel(createTimeoutError()), timeoutMillis);
-    reads = new ReadAuthorizer(context.getStatistics());
     context.setUserName(session.loginUser.name());
     context.getMemory().setHolder(this);
   }
@@ -130,7 +128,7 @@ final class RunningStatement implements AutoCloseable, MemoryHolder {
             .addCount(QueryStatistics.Counter.CATALOG_READ_NANOS, System.nanoTime() - readNanos);
       }
       try {
-        rights = readRights(latest.snapshot);
+        user = readUser(latest.snapshot);
         snapshot = session.chooseSnapshot(latest);
       } finally {
         latest.releaseReference();
@@ -142,7 +140,7 @@ final class RunningStatement implements AutoCloseable, MemoryHolder {
 
   /** Uses the closed snapshot of an earlier statement, for one that needs only its definitions. */
   void reuseSnapshot(Snapshot closed) {
-    rights = readRights(closed);
+    user = readUser(closed);
     snapshot = new SharedSnapshot(closed);
     loadVersion = closed.getLoadVersion();
   }
@@ -155,29 +153,24 @@ final class RunningStatement implements AutoCloseable, MemoryHolder {
     }
   }
 
-  /** Returns the rights as of this statement, so that a revoked one ends at once. */
-  Rights getRights() {
-    if (rights == null) {
+  /** Returns the session's user as of this statement, so that a revoked privilege ends at once. */
+  User getUser() {
+    if (user == null) {
       var _ = getSnapshot();
     }
-    return requireNonNull(rights);
+    return requireNonNull(user);
   }
 
-  private Rights readRights(Snapshot latest) {
-    return Rights.of(session, settings.getValue(Setting.ROLE), latest);
-  }
-
-  /** Ends a result that the client resumes after its privileges were revoked. */
-  private void checkRightsAgain() {
-    hasUncheckedPause = false;
-    if (!getRights().isAdministrator()) {
-      runStep(() -> {
-        try (Snapshot latest = session.database.openSnapshot(context)) {
-          reads.checkAgain(readRights(latest));
-          return latest;
-        }
-      });
+  private User readUser(Snapshot latest) {
+    User current =
+        session.isWarmUp() ? session.loginUser : latest.getUsers().get(session.loginUser.name());
+    if (current == null || !current.hasSameIdentity(session.loginUser)) {
+      throw SqlException.of(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "role \"%s\" was dropped after this session logged in",
+          session.loginUser.name());
     }
+    return current;
   }
 
   long getLoadVersion() {
@@ -203,7 +196,6 @@ final class RunningStatement implements AutoCloseable, MemoryHolder {
 
   void suspendResult() {
     isSuspended = true;
-    hasUncheckedPause = true;
   }
 
   boolean isSuspended() {
@@ -241,18 +233,11 @@ final class RunningStatement implements AutoCloseable, MemoryHolder {
     MemoryReservation outputMemory = new MemoryReservation(session.control.getMemory());
     cursor = new OutputCursor(rows, outputMemory);
     context.getCancellation().addListener(_ -> Thread.startVirtualThread(this::abandon));
-    return new StatementResult.AuthorizedCursor() {
-      @Override
-      public void checkPrivileges() {
-        checkRightsAgain();
-      }
+    return new BatchCursor() {
 
       @Override
       public @Nullable Batch readBatch() {
         isSuspended = false;
-        if (hasUncheckedPause) {
-          checkRightsAgain();
-        }
         Batch batch =
             runStep(() -> Optional.ofNullable(cursor == null ? null : cursor.readBatch()))
                 .orElse(null);

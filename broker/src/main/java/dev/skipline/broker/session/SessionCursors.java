@@ -63,9 +63,6 @@ final class SessionCursors {
 
   StatementResult fetchRows(SqlStatement.FetchRows command) {
     Cursor cursor = getCursor(command.name());
-    if (!cursor.hasEnded) {
-      cursor.rows.checkPrivileges();
-    }
     BatchCursor rows =
         new BatchCursor() {
           private long remainingCount = command.rowCount();

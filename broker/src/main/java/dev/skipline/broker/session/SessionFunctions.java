@@ -7,6 +7,7 @@ import static dev.skipline.core.type.DataType.INTEGER;
 import static dev.skipline.core.type.DataType.TEXT;
 
 import com.google.common.collect.Iterables;
+import dev.skipline.core.schema.User;
 import dev.skipline.core.type.DataType;
 import dev.skipline.engine.plan.BrokerFunction;
 import dev.skipline.planner.database.QueryContext;
@@ -31,11 +32,8 @@ final class SessionFunctions {
       case "load_version" -> BrokerFunction.of(BIGINT, _ -> statement.getLoadVersion());
       case "version" ->
           BrokerFunction.of(TEXT, _ -> "PostgreSQL " + Setting.SERVER_VERSION.defaultValue);
-      case "current_user", "current_role", "user" -> {
-        String userName = statement.getRights().user().name();
-        yield BrokerFunction.of(TEXT, _ -> userName);
-      }
-      case "session_user" -> BrokerFunction.of(TEXT, _ -> statement.session.loginUser.name());
+      case "current_user", "current_role", "user", "session_user" ->
+          BrokerFunction.of(TEXT, _ -> statement.session.loginUser.name());
       case "current_database", "current_catalog" ->
           BrokerFunction.of(TEXT, _ -> RelationName.DATABASE);
       case "current_schema" ->
@@ -118,10 +116,10 @@ final class SessionFunctions {
             new ClusterSessions.SignalRequest(
                 (int) arguments.getLong(0),
                 signal,
-                ClusterSessions.Caller.of(caller.getRights().loginUser()),
+                ClusterSessions.Caller.of(caller.getUser()),
                 0));
     if (result.isFound() && !result.isPermitted()) {
-      caller.getRights().checkAdministrator();
+      caller.getUser().checkPrivilege(User.Privilege.ADMIN);
     }
     return result.isPermitted();
   }

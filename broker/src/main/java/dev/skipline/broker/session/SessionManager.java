@@ -1,8 +1,6 @@
 package dev.skipline.broker.session;
 
-import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
-import dev.skipline.broker.pgcatalog.AccessTables;
 import dev.skipline.broker.pgcatalog.ComputedTable;
 import dev.skipline.broker.pgcatalog.InformationSchemaTables;
 import dev.skipline.broker.pgcatalog.PgCatalogTables;
@@ -66,7 +64,6 @@ public final class SessionManager implements AutoCloseable {
     cluster = new ClusterSessions(this, peers);
     List<ComputedTable> tables = new ArrayList<>(PgCatalogTables.listTables());
     tables.addAll(InformationSchemaTables.listTables());
-    tables.addAll(AccessTables.listTables());
     tables.addAll(
         List.of(
             history.defineTable(cluster),
@@ -174,7 +171,7 @@ public final class SessionManager implements AutoCloseable {
         "users",
         """
         name text, can_read bool, can_load bool, is_admin bool, workload_group text,
-        connection_limit int, settings text, login text, roles text[], ldap_group text
+        connection_limit int, settings text
         """,
         session -> {
           WorkloadSettings workloads = database.getWorkloadSettings();
@@ -191,10 +188,7 @@ public final class SessionManager implements AutoCloseable {
                       workloads
                           .getUserProfile(user.name())
                           .getLimit(WorkloadSettings.Limit.CONNECTION_LIMIT),
-                      WorkloadDefinitions.formatDefaults(workloads.resolveDefaults(user.name())),
-                      Ascii.toLowerCase(user.login().name()),
-                      user.roles().stream().sorted().toList(),
-                      user.ldapGroup()));
+                      WorkloadDefinitions.formatDefaults(workloads.resolveDefaults(user.name()))));
         });
   }
 

@@ -41,7 +41,7 @@ final class SqlSession implements Session {
 
   final SessionManager manager;
 
-  /** The user as of the login. {@link RunningStatement#getRights} has the current privileges. */
+  /** The user as of the login. {@link RunningStatement#getUser} has the current privileges. */
   final User loginUser;
 
   final SessionDatabase database;
@@ -221,7 +221,15 @@ final class SqlSession implements Session {
     stagePrecedingChanges(tree, statement.context);
     reuseDefinitions(tree, statement);
     QueryProcessor processor = createProcessor(statement);
-    new StatementAuthorizer(statement, processor).authorizeStatement(tree);
+    switch (tree) {
+      case SqlStatement.CopyFrom _, SqlStatement.Insert _ ->
+          statement
+              .getUser()
+              .checkPrivilege(LoadSettings.of(statement.settings).getRequiredPrivilege());
+      case SqlStatement.ChangeRows _, SqlStatement.CreateTableAs _ ->
+          statement.getUser().checkPrivilege(User.Privilege.ADMIN);
+      default -> {}
+    }
     return switch (tree) {
       case Query query -> openRows(processor.planQuery(query, parameters), statement);
       case SqlStatement.Explain(Query query, var options) -> {
@@ -315,15 +323,8 @@ final class SqlSession implements Session {
   /** Returns the command tag. */
   private String executeCommand(SqlStatement.SessionCommand command) {
     switch (command) {
-      case SqlStatement.SetSetting set -> {
-        Setting setting = Setting.getByName(set.name());
-        transaction.setValue(setting, set.value(), set.local());
-        if (setting == Setting.ROLE && set.value() != null) {
-          try (RunningStatement statement = startStatement("SET ROLE", List.of(), 0)) {
-            var _ = statement.runStep(statement::getRights);
-          }
-        }
-      }
+      case SqlStatement.SetSetting set ->
+          transaction.setValue(Setting.getByName(set.name()), set.value(), set.local());
       case SqlStatement.SetTransaction set -> setValues(set.settings(), set.local());
       case SqlStatement.ResetAll _ -> transaction.resetSettings();
       case SqlStatement.DiscardAll _ -> {
@@ -407,7 +408,7 @@ final class SqlSession implements Session {
         try (RunningStatement statement = startStatement("COMMIT", List.of(), 0)) {
           if (transaction.getStatus() == TransactionStatus.IN_BLOCK) {
             // A block may stay open past the removal of its user.
-            var _ = statement.runStep(statement::getRights);
+            var _ = statement.runStep(statement::getUser);
             statement.releaseSnapshot();
           }
           statement
@@ -484,9 +485,7 @@ final class SqlSession implements Session {
 
   @Override
   public QueryStatistics getLastStatistics() {
-    return lastStatement == null || lastStatement.context.getStatistics().isRestricted()
-        ? new QueryStatistics()
-        : lastStatement.context.getStatistics();
+    return lastStatement == null ? new QueryStatistics() : lastStatement.context.getStatistics();
   }
 
   @Override

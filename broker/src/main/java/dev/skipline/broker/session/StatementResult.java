@@ -30,13 +30,6 @@ public sealed interface StatementResult extends AutoCloseable {
       this(command, columns, List.of(), cursor);
     }
 
-    /** Throws if the rows may no longer be read. Call it when a client resumes the result. */
-    public void checkPrivileges() {
-      if (cursor instanceof AuthorizedCursor authorized) {
-        authorized.checkPrivileges();
-      }
-    }
-
     public String formatTag(long rowCount) {
       return command.equals("SHOW") || command.equals("EXPLAIN")
           ? command
@@ -47,11 +40,6 @@ public sealed interface StatementResult extends AutoCloseable {
     public void close() {
       cursor.close();
     }
-  }
-
-  /** The rows of a query, which needed privileges. */
-  interface AuthorizedCursor extends BatchCursor {
-    void checkPrivileges();
   }
 
   /** A COPY FROM STDIN that awaits its data. Its command tag is "COPY" and the row count. */

@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import dev.skipline.broker.pgcatalog.CatalogSession;
-import dev.skipline.core.access.AccessCatalog;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
@@ -38,37 +37,19 @@ final class TableDefinitions {
 
   /** Throws unless a new relation may have {@code name}; returns the name in its schema. */
   static RelationName resolveNewName(RelationName name, CatalogSession session) {
-    AccessCatalog access = session.getSnapshot().getAccess();
-    String schema =
-        name.schema() != null
-            ? name.schema()
-            : session.getSearchPath().schemas().stream()
-                .filter(access.schemas()::containsKey)
-                .findFirst()
-                .orElseThrow(() ->
-                    new SqlException(
-                        SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));
-    if (!name.isTemporary()) {
-      checkStoredSchema(schema, access);
+    if (!name.isPublic()) {
+      throw SqlErrors.createUnsupportedError("a relation outside the schema public");
     }
-    RelationName resolved = new RelationName(schema, name.name());
-    if (name.name().startsWith("pg_")
-        || !access.getSchemaName(resolved.toStoredName()).equals(schema)) {
+    if (name.schema() == null
+        && !session.getSearchPath().schemas().contains(RelationName.PUBLIC_SCHEMA)) {
+      throw new SqlException(
+          SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in");
+    }
+    if (name.name().startsWith("pg_")) {
       throw SqlException.of(
-          SqlState.RESERVED_NAME,
-          "relation name \"%s\" begins with pg_, or with the name of a schema and a dot",
-          name.name());
+          SqlState.RESERVED_NAME, "relation name \"%s\" has the reserved prefix pg_", name.name());
     }
-    return resolved;
-  }
-
-  static void checkStoredSchema(String schema, AccessCatalog access) {
-    if (AccessCatalog.SYSTEM_SCHEMAS.contains(schema)) {
-      throw Rights.createDenial("to change the system schema \"%s\"", schema);
-    }
-    if (!access.schemas().containsKey(schema)) {
-      throw SqlException.of(SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist", schema);
-    }
+    return new RelationName(RelationName.PUBLIC_SCHEMA, name.name());
   }
 
   static Column resolveColumn(TableSchema table, String name) {
@@ -132,7 +113,7 @@ final class TableDefinitions {
     return new SchemaChange.CreateTable(
         new TableSchema(
             0,
-            name.toStoredName(),
+            name.name(),
             0,
             columns,
             timeColumnId,

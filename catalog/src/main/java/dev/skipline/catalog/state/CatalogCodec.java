@@ -2,7 +2,6 @@ package dev.skipline.catalog.state;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
@@ -92,20 +91,6 @@ public final class CatalogCodec {
           Map.entry(CatalogCommand.CheckNoNewLoad.class, "check_no_new_load"),
           Map.entry(SchemaChange.BeginErasure.class, "begin_erasure"),
           Map.entry(SchemaChange.ReplaceColumn.class, "replace_column"),
-          Map.entry(SchemaChange.ChangeAccess.class, "change_access"),
-          Map.entry(AccessChange.CreateSchema.class, "create_schema"),
-          Map.entry(AccessChange.DropSchema.class, "drop_schema"),
-          Map.entry(AccessChange.DefineView.class, "define_view"),
-          Map.entry(AccessChange.DropView.class, "drop_view"),
-          Map.entry(AccessChange.MoveRelation.class, "move_relation"),
-          Map.entry(AccessChange.CheckOwner.class, "check_owner"),
-          Map.entry(AccessChange.SetOwner.class, "set_owner"),
-          Map.entry(AccessChange.ReassignObjects.class, "reassign_objects"),
-          Map.entry(AccessChange.ChangeGrants.class, "change_grants"),
-          Map.entry(AccessChange.SetComment.class, "set_object_comment"),
-          Map.entry(AccessChange.ChangeMembership.class, "change_membership"),
-          Map.entry(AccessChange.SetLogin.class, "set_login"),
-          Map.entry(AccessChange.SetLdapGroup.class, "set_ldap_group"),
           Map.entry(Projection.Index.class, "index"),
           Map.entry(Projection.Rollup.class, "rollup"),
           Map.entry(Expression.ColumnReference.class, "column"),
@@ -114,12 +99,7 @@ public final class CatalogCodec {
           Map.entry(Expression.Call.class, "call"));
 
   static final List<Class<?>> SEALED_TYPES =
-      List.of(
-          CatalogCommand.class,
-          SchemaChange.class,
-          AccessChange.class,
-          Projection.class,
-          Expression.class);
+      List.of(CatalogCommand.class, SchemaChange.class, Projection.class, Expression.class);
 
   private static final SmileMapper MAPPER = createMapper();
 

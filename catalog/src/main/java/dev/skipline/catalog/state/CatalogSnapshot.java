@@ -3,7 +3,6 @@ package dev.skipline.catalog.state;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
-import dev.skipline.core.access.AccessCatalog;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -40,13 +39,11 @@ public record CatalogSnapshot(
     Map<Long, Map<Integer, Long>> rowRevisions,
     WorkloadSettings workloads,
     RecoveryInfo recovery,
-    int featureLevel,
-    AccessCatalog access) {
+    int featureLevel) {
   public CatalogSnapshot {
     pendingWrites = requireNonNullElse(pendingWrites, Map.of());
     rowRevisions = requireNonNullElse(rowRevisions, Map.of());
     workloads = requireNonNullElse(workloads, WorkloadSettings.EMPTY);
-    access = requireNonNullElse(access, AccessCatalog.INITIAL);
     recovery = requireNonNullElse(recovery, RecoveryInfo.EMPTY);
   }
 
@@ -103,8 +100,7 @@ public record CatalogSnapshot(
         new TreeMap<>(state.rowRevisions()),
         state.workloads(),
         state.recovery(),
-        state.featureLevel(),
-        state.access());
+        state.featureLevel());
   }
 
   public CatalogState toState() {
@@ -139,7 +135,6 @@ public record CatalogSnapshot(
         retained == null ? RetainedPartSet.EMPTY : retained.toPartSet(),
         TreePMap.from(Maps.transformValues(rowRevisions, TreePMap::from)),
         workloads,
-        access,
         recovery,
         results,
         featureLevel);

@@ -1,6 +1,5 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.core.access.AccessCatalog;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
@@ -54,7 +53,6 @@ public record CatalogState(
     RetainedPartSet retained,
     PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions,
     WorkloadSettings workloads,
-    AccessCatalog access,
     RecoveryInfo recovery,
     RecentResults recentResults,
     int featureLevel) {
@@ -86,7 +84,6 @@ public record CatalogState(
           RetainedPartSet.EMPTY,
           TreePMap.empty(),
           WorkloadSettings.EMPTY,
-          AccessCatalog.INITIAL,
           RecoveryInfo.EMPTY,
           RecentResults.EMPTY,
           0);
@@ -175,7 +172,6 @@ public record CatalogState(
         retained,
         rowRevisions,
         workloads,
-        access,
         recovery,
         recentResults,
         featureLevel);

@@ -83,7 +83,6 @@ final class SchemaEditor {
       case SchemaChange.CreateUser create -> new RoleEditor(editor).createUser(create.user());
       case SchemaChange.AlterUser alter -> new RoleEditor(editor).alterUser(alter);
       case SchemaChange.DropUser drop -> new RoleEditor(editor).dropUser(drop.name());
-      case SchemaChange.ChangeAccess(var access) -> new AccessEditor(editor).applyChange(access);
       case SchemaChange.CreateWorkloadGroup create ->
           new WorkloadEditor(editor).createGroup(create.name());
       case SchemaChange.DropWorkloadGroup drop -> new WorkloadEditor(editor).dropGroup(drop.name());
@@ -206,10 +205,9 @@ final class SchemaEditor {
     schema.projections().forEach(projection -> checkNameIsFree(projection.name()));
   }
 
-  /** Tables, indexes and all views share one namespace, as in PostgreSQL. */
-  void checkNameIsFree(String name) {
+  /** Tables, indexes and materialized views share one namespace, as in PostgreSQL. */
+  private void checkNameIsFree(String name) {
     if (editor.tables.containsKey(name)
-        || editor.access.views().containsKey(name)
         || editor.tables.values().stream()
             .flatMap(table -> table.schema().projections().stream())
             .anyMatch(projection -> projection.name().equals(name))) {

@@ -3,7 +3,6 @@ package dev.skipline.catalog.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
-import dev.skipline.core.access.AccessCatalog;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.User;
@@ -43,7 +42,6 @@ final class StateEditor {
   RetainedPartSet retained;
   PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions;
   WorkloadSettings workloads;
-  AccessCatalog access;
   private String clusterId;
   private int replicaCount;
   private int featureLevel;
@@ -82,7 +80,6 @@ final class StateEditor {
     retained = previous.retained();
     rowRevisions = previous.rowRevisions();
     workloads = previous.workloads();
-    access = previous.access();
   }
 
   /** Returns the state after all of {@code steps}, or throws the first rejection. */
@@ -110,10 +107,7 @@ final class StateEditor {
     long value = 0;
     switch (entry.command()) {
       case CatalogCommand.Initialize command -> initializeCluster(command);
-      case CatalogCommand.ChangeSchema(var change) -> {
-        new SchemaEditor(this).applyChange(change);
-        new AccessEditor(this).followRelations();
-      }
+      case CatalogCommand.ChangeSchema(var change) -> new SchemaEditor(this).applyChange(change);
       case CatalogCommand.BeginWrite(long tableId) -> {
         value = nextId++;
         openWrites = openWrites.plus(value, previous.getTable(tableId).schema().id());
@@ -311,7 +305,6 @@ final class StateEditor {
         retained,
         rowRevisions,
         workloads,
-        access,
         recovery,
         results,
         featureLevel);

@@ -1,6 +1,5 @@
 package dev.skipline.core.schema;
 
-import dev.skipline.core.access.AccessChange;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
 import java.util.List;
@@ -138,6 +137,4 @@ public sealed interface SchemaChange {
    */
   record ReplaceColumn(long tableId, int columnId, DataType type, long rowCount)
       implements SchemaChange, OfTable {}
-
-  record ChangeAccess(AccessChange change) implements SchemaChange {}
 }

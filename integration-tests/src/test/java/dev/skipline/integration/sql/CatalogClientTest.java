@@ -86,7 +86,7 @@ class CatalogClientTest extends SqlTestBase {
     DatabaseMetaData metadata = admin.getMetaData();
     assertThat(readColumns(metadata.getCatalogs(), "TABLE_CAT")).containsExactly("skipline");
     assertThat(readColumns(metadata.getSchemas(), "TABLE_SCHEM"))
-        .containsExactly("information_schema", "pg_catalog", "pg_temp", "public", "system");
+        .containsExactly("information_schema", "pg_catalog", "public", "system");
     assertThat(
             readColumns(metadata.getTables(null, "public", "%", null), "TABLE_NAME", "TABLE_TYPE"))
         .containsExactly(

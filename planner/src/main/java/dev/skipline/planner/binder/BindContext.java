@@ -17,7 +17,6 @@ import dev.skipline.sql.Query;
 import dev.skipline.sql.SqlLimits;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one binding pass, which produces one plan.
@@ -35,9 +34,6 @@ public final class BindContext {
   final PlanContext plans;
   final boolean executing;
 
-  /** Null in the text of the statement itself. */
-  final @Nullable ViewScope view;
-
   private final Counters counters;
   private final SubqueryResults subqueryResults;
 
@@ -53,18 +49,11 @@ public final class BindContext {
 
   /** Starts an executing pass if {@code parameters} has values, and otherwise a checking pass. */
   public BindContext(BindingEnvironment environment, Parameters parameters) {
-    this(
-        environment,
-        null,
-        parameters,
-        parameters.hasValues(),
-        new Counters(),
-        new SubqueryResults());
+    this(environment, parameters, parameters.hasValues(), new Counters(), new SubqueryResults());
   }
 
   private BindContext(
       BindingEnvironment environment,
-      @Nullable ViewScope view,
       Parameters parameters,
       boolean executing,
       Counters counters,
@@ -72,37 +61,25 @@ public final class BindContext {
     this.subqueryResults = subqueryResults;
     this.environment = environment;
     this.parameters = parameters;
-    this.factory = selectFactory(environment, view);
+    this.factory = environment.getFactory();
     this.plans = new PlanContext(environment.getFactory(), environment.getStatistics());
     this.executing = executing;
-    this.view = view;
     this.counters = counters;
   }
 
-  private BindContext(BindContext source, @Nullable ViewScope view, ExpressionFactory factory) {
+  private BindContext(BindContext source, ExpressionFactory factory) {
     environment = source.environment;
     parameters = source.parameters;
     this.factory = factory;
     plans = source.plans;
     executing = source.executing;
-    this.view = view;
     counters = source.counters;
     subqueryResults = source.subqueryResults;
   }
 
   /** Continues this pass in a view of {@code zone}, which does not read the current time. */
   BindContext withZone(ZoneOffsets zone) {
-    return new BindContext(this, view, new ExpressionFactory(zone, 0));
-  }
-
-  /** Continues this pass in the text of a view, or with null in that of the statement. */
-  BindContext enterView(@Nullable ViewScope scope) {
-    return new BindContext(this, scope, selectFactory(environment, scope));
-  }
-
-  private static ExpressionFactory selectFactory(
-      BindingEnvironment environment, @Nullable ViewScope scope) {
-    return scope == null ? environment.getFactory() : scope.factory();
+    return new BindContext(this, new ExpressionFactory(zone, 0));
   }
 
   /** A statement that is only described reads definitions, which every user may see. */
@@ -130,7 +107,7 @@ public final class BindContext {
 
   /** Returns a pass that binds the same query again, with the subquery results known by then. */
   public BindContext restartPass() {
-    return new BindContext(environment, view, parameters, true, new Counters(), subqueryResults);
+    return new BindContext(environment, parameters, true, new Counters(), subqueryResults);
   }
 
   /**
@@ -141,7 +118,6 @@ public final class BindContext {
   public BindContext startQuery(boolean sharesLimits) {
     return new BindContext(
         environment,
-        view,
         parameters,
         true,
         sharesLimits ? counters : new Counters(),
@@ -155,7 +131,7 @@ public final class BindContext {
   }
 
   BindContext startCheckingPass() {
-    return new BindContext(environment, view, parameters, false, counters, subqueryResults);
+    return new BindContext(environment, parameters, false, counters, subqueryResults);
   }
 
   /** Charges {@code rows} until the statement ends. */

@@ -9,7 +9,6 @@ import dev.skipline.planner.database.TableStatistics;
 import dev.skipline.planner.plan.PlanContext;
 import dev.skipline.sql.RelationName;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the binder needs from the running statement. */
@@ -19,14 +18,8 @@ public interface BindingEnvironment {
   /** Resolves a name as the session's user wrote it. */
   @Nullable NamedRelation findRelation(RelationName name);
 
-  @Nullable NamedRelation findStoredRelation(String storedName);
-
-  /**
-   * Returns which columns of {@code relation} may be read, or throws if none may.
-   *
-   * @param viewName the view with whose owner's rights it is read; null for those of the user
-   */
-  Predicate<String> authorizeRead(NamedRelation relation, @Nullable RelationName viewName);
+  /** Throws unless the session's user may read stored rows. */
+  void checkReadPrivilege();
 
   @Nullable BrokerFunction findFunction(String name);
 

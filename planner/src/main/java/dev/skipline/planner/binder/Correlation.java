@@ -96,9 +96,7 @@ final class Correlation {
     isResultKnown = results.findResult(syntax) != null;
     if (!isResultKnown) {
       results.requestResult(
-          syntax,
-          () -> query.apply(values),
-          pass -> binder.apply(pass.enterView(context.view), outerColumns::get));
+          syntax, () -> query.apply(values), pass -> binder.apply(pass, outerColumns::get));
     }
     return _ -> results.computeResult(syntax, () -> query.apply(values));
   }

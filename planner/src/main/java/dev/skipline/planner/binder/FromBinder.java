@@ -182,9 +182,9 @@ final class FromBinder {
       }
       columns.replaceAll(column ->
           column.name().equals(name)
-              ? new Relation.NamedColumn(column.relation(), name, column.value(), true, null)
+              ? new Relation.NamedColumn(column.relation(), name, column.value(), true)
               : column);
-      columns.addFirst(new Relation.NamedColumn(null, name, merged, false, null));
+      columns.addFirst(new Relation.NamedColumn(null, name, merged, false));
     }
     Relation joined =
         new Relation(new Plan.Join(join.kind(), left.plan(), right.plan(), conditions), columns);

@@ -109,11 +109,7 @@ final class LateralJoin {
     for (Relation.NamedColumn column : checked.columns()) {
       columns.add(
           new Relation.NamedColumn(
-              column.relation(),
-              column.name(),
-              values.next(),
-              column.qualifiedOnly(),
-              column.deniedRelation()));
+              column.relation(), column.name(), values.next(), column.qualifiedOnly()));
     }
     List<ColumnReference> leftOutputs = left.plan().outputs();
     Relation joined =

@@ -1,6 +1,5 @@
 package dev.skipline.planner.binder;
 
-import dev.skipline.core.access.ViewDefinition;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.Batch;
@@ -22,6 +21,4 @@ public sealed interface NamedRelation {
 
   record MaterializedView(RelationName name, Table table, Projection.Rollup rollup)
       implements NamedRelation {}
-
-  record View(RelationName name, ViewDefinition definition) implements NamedRelation {}
 }

@@ -22,30 +22,9 @@ record Relation(Plan plan, List<NamedColumn> columns) {
    * A visible column.
    *
    * @param qualifiedOnly whether USING merged it into another column, which owns the plain name
-   * @param deniedRelation set if the reader lacks the privilege for this column of that relation
    */
   record NamedColumn(
-      @Nullable RelationName relation,
-      String name,
-      Expression value,
-      boolean qualifiedOnly,
-      @Nullable RelationName deniedRelation) {
-    /** The value becomes NULL, so that nothing can read it even without {@link #readValue}. */
-    NamedColumn denyAccess(RelationName source) {
-      return new NamedColumn(
-          relation, name, new Expression.Constant(null, value.type()), qualifiedOnly, source);
-    }
-
-    Expression readValue() {
-      if (deniedRelation != null) {
-        throw SqlException.of(
-            SqlState.INSUFFICIENT_PRIVILEGE,
-            "permission denied for column \"%s\" of relation \"%s\"",
-            name,
-            deniedRelation);
-      }
-      return value;
-    }
+      @Nullable RelationName relation, String name, Expression value, boolean qualifiedOnly) {
 
     boolean matchesQualifier(@Nullable String qualifier) {
       if (qualifier == null) {
@@ -59,7 +38,7 @@ record Relation(Plan plan, List<NamedColumn> columns) {
   static Relation of(Plan plan, @Nullable RelationName name, List<String> columnNames) {
     List<NamedColumn> columns = new ArrayList<>(columnNames.size());
     for (ColumnReference output : plan.outputs()) {
-      columns.add(new NamedColumn(name, columnNames.get(columns.size()), output, false, null));
+      columns.add(new NamedColumn(name, columnNames.get(columns.size()), output, false));
     }
     return new Relation(plan, columns);
   }
@@ -80,7 +59,7 @@ record Relation(Plan plan, List<NamedColumn> columns) {
     for (NamedColumn column : visible) {
       String name =
           renamed.size() < columnNames.size() ? columnNames.get(renamed.size()) : column.name;
-      renamed.add(new NamedColumn(relation, name, column.value, false, column.deniedRelation));
+      renamed.add(new NamedColumn(relation, name, column.value, false));
     }
     return new Relation(plan, renamed);
   }
@@ -105,7 +84,7 @@ record Relation(Plan plan, List<NamedColumn> columns) {
           throw SqlException.of(
               SqlState.AMBIGUOUS_COLUMN, "column reference \"%s\" is ambiguous", name.name());
         }
-        match = column.readValue();
+        match = column.value();
       }
     }
     if (match == null && name.qualifier() != null && !expandStar(name.qualifier()).isEmpty()) {

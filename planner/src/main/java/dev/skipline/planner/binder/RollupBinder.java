@@ -46,7 +46,7 @@ public final class RollupBinder {
 
   /** Returns the change that creates the rollup of {@code view}. */
   public static SchemaChange bindDefinition(
-      SqlStatement.CreateMaterializedView view, String storedName, BindingEnvironment environment) {
+      SqlStatement.CreateMaterializedView view, BindingEnvironment environment) {
     BindContext context = new BindContext(environment, Parameters.ofTypes(List.of(), 0));
     BoundQuery query = context.bindQuery(view.query());
     if (!(query.plan() instanceof Plan.Project project
@@ -87,7 +87,7 @@ public final class RollupBinder {
     }
     var rollup =
         Projection.Rollup.create(
-            storedName,
+            view.name().name(),
             groups.keys(),
             groups.aggregates(),
             view.queryText(),
@@ -169,7 +169,7 @@ public final class RollupBinder {
         .bindSelect(List.of());
   }
 
-  /** The name in the text only qualifies columns, as the table may have moved to another schema. */
+  /** The name in the text only qualifies columns, so the search path does not matter. */
   private static Relation bindSource(Table table, FromItem from, BindContext context) {
     if (from instanceof FromItem.Aliased(FromItem inner, String alias, var columnNames)) {
       return bindSource(table, inner, context).withAlias(alias, columnNames);
@@ -178,8 +178,7 @@ public final class RollupBinder {
     RelationName qualifier =
         new RelationName(
             requireNonNullElse(name.schema(), RelationName.PUBLIC_SCHEMA), name.name());
-    return RelationBinder.bindRelation(
-        new NamedRelation.Stored(qualifier, table), qualifier, context);
+    return RelationBinder.bindRelation(new NamedRelation.Stored(qualifier, table), context);
   }
 
   /** Returns the columns of a materialized view. */

@@ -135,7 +135,7 @@ final class SelectBinder {
               SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
     }
     context.countNodes(columns.size());
-    columns.forEach(column -> addOutput(column.readValue(), column.name()));
+    columns.forEach(column -> addOutput(column.value(), column.name()));
   }
 
   private void addOutput(Expression value, String name) {

@@ -58,21 +58,10 @@ public final class QueryStatistics {
   private final long queryId = ThreadLocalRandom.current().nextLong(1, 1L << 53);
 
   private final long startNanos = System.nanoTime();
-  private volatile boolean isRestricted;
   private final List<StageProfile> stages = new ArrayList<>();
   private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
   private final BitSet contactedNodes = new BitSet();
   private final Set<String> projections = new LinkedHashSet<>();
-
-  /** Notes that the statement scans rows or columns that a view hides from its user. */
-  public void markRestricted() {
-    isRestricted = true;
-  }
-
-  /** If so, its plan and figures would reveal hidden data, and only administrators may see them. */
-  public boolean isRestricted() {
-    return isRestricted;
-  }
 
   /** Returns the random number that identifies the statement on every node. */
   public long getQueryId() {

@@ -1,6 +1,5 @@
 package dev.skipline.planner.database;
 
-import dev.skipline.core.access.AccessCatalog;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -22,10 +21,6 @@ public interface Snapshot extends AutoCloseable {
 
   /** Returns the users by name. */
   Map<String, User> getUsers();
-
-  default AccessCatalog getAccess() {
-    return AccessCatalog.INITIAL;
-  }
 
   /** Chooses projections, prunes, scans and merges. Closing the cursor cancels remaining work. */
   BatchCursor executeQuery(TableQuery query, QueryContext context);

@@ -31,9 +31,6 @@ public final class StagedPlan {
     outputs = bound.outputs();
     hasJoins = containsJoin(bound);
     plan = PredicatePushdown.pushPredicates(bound, List.of());
-    if (context.hasSecurityBarrier()) {
-      plan = SecurityBarriers.resolveBarriers(plan);
-    }
     if (hasJoins) {
       ForeignKeys.limitDistinctCounts(plan, context);
     }

@@ -37,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -279,19 +278,12 @@ class StagedPlanTest implements BindingEnvironment {
 
   @Override
   public NamedRelation findRelation(RelationName name) {
-    return findStoredRelation(name.name());
-  }
-
-  @Override
-  public NamedRelation findStoredRelation(String storedName) {
     return new NamedRelation.Stored(
-        new RelationName(RelationName.PUBLIC_SCHEMA, storedName), tables.get(storedName));
+        new RelationName(RelationName.PUBLIC_SCHEMA, name.name()), tables.get(name.name()));
   }
 
   @Override
-  public Predicate<String> authorizeRead(NamedRelation relation, RelationName viewName) {
-    return _ -> true;
-  }
+  public void checkReadPrivilege() {}
 
   @Override
   public BrokerFunction findFunction(String name) {

@@ -176,9 +176,6 @@ final class Portal implements AutoCloseable {
 
   private @Nullable String sendRows(StatementResult.Rows rows, MessageWriter writer, long maxRows)
       throws IOException {
-    if (batch != null) {
-      rows.checkPrivileges();
-    }
     DataType[] types = new DataType[rows.columns().size()];
     Arrays.setAll(types, index -> rows.columns().get(index).type());
     boolean[] isBinary = resultFormats.expand(types.length);

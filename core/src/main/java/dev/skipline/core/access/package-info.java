@@ -1,2 +1,0 @@
-/** Schemas, views, owners and grants. */
-package dev.skipline.core.access;
