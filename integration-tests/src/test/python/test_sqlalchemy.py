@@ -38,22 +38,6 @@ class ReflectionTest(unittest.TestCase):
             result = connection.execute(sqlalchemy.text("SELECT generate_series(1, :n)"), {"n": 50})
             self.assertEqual(list(result.scalars()), list(range(1, 51)))
 
-    def test_writes_a_data_frame_as_one_load(self):
-        frame = pandas.DataFrame(
-            {"n": range(2500), "share": 0.5, "label": "x", "at": pandas.Timestamp("2027-01-08")}
-        )
-        frame.to_sql("written", self.engine, chunksize=1000)
-        try:
-            result = pandas.read_sql(
-                "SELECT n, share, label, at FROM written ORDER BY 1", self.engine
-            )
-            self.assertEqual(result.values.tolist(), frame.values.tolist())
-            loads = "SELECT row_count FROM system.loads WHERE table_name = 'written'"
-            self.assertEqual(list(pandas.read_sql(loads, self.engine)["row_count"]), [2500])
-        finally:
-            with self.engine.begin() as connection:
-                connection.exec_driver_sql("DROP TABLE written")
-
     def test_reads_data_frames(self):
         frame = pandas.read_sql_table("calls", self.engine)
         self.assertEqual(sorted(frame["charge"]), [1.5, 2.25])

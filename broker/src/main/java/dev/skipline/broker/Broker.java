@@ -3,20 +3,19 @@ package dev.skipline.broker;
 import dev.skipline.broker.routing.RemotePartStorage;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.session.BrokerPeers;
-import dev.skipline.broker.session.SessionManager;
 import dev.skipline.catalog.CatalogClient;
-import dev.skipline.catalog.CatalogLease;
-import dev.skipline.catalog.SessionCatalog;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.ingest.coordinator.LoadCoordinator;
 import dev.skipline.planner.access.JoinInputCache;
 import dev.skipline.planner.access.ResultCache;
 import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
-import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
+import dev.skipline.planner.database.TableLoad;
 import dev.skipline.planner.database.VirtualTable;
 import dev.skipline.rpc.NodeConfig;
 import dev.skipline.rpc.RpcClient;
@@ -24,6 +23,7 @@ import dev.skipline.rpc.RpcServer;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +37,6 @@ public final class Broker implements Database, AutoCloseable {
   private final RpcClient client;
   private final CatalogClient catalog;
   private final LoadCoordinator loads;
-  private final ErasureFollower erasures;
   private final RemotePartStorage storage;
   private final ResultCache resultCache;
   private final JoinInputCache joinInputs;
@@ -57,7 +56,6 @@ public final class Broker implements Database, AutoCloseable {
     storage = new RemotePartStorage(router, heapBytes / 6);
     resultCache = new ResultCache(heapBytes / 8);
     joinInputs = new JoinInputCache(heapBytes / 16);
-    erasures = new ErasureFollower(catalog, config);
     loads =
         new LoadCoordinator(
             catalog, client, server, config.address(), config.dataDirectory().resolve("temporary"));
@@ -66,11 +64,6 @@ public final class Broker implements Database, AutoCloseable {
   /** Returns at once; statements fail until the catalog is reachable. */
   public static Broker start(NodeConfig config) throws IOException {
     return new Broker(config);
-  }
-
-  /** Begins to clear the caches and the statements of {@code sessions} after each erasure. */
-  public void followErasures(SessionManager sessions) {
-    erasures.start(sessions);
   }
 
   public BrokerPeers getPeers() {
@@ -103,24 +96,41 @@ public final class Broker implements Database, AutoCloseable {
 
   @Override
   public Snapshot openSnapshot(QueryContext context) {
-    return createSnapshot(catalog.readState());
+    return new BrokerSnapshot(catalog.readState(), storage, resultCache, joinInputs);
   }
 
   @Override
-  public SessionDatabase openSession() {
-    SessionCatalog sessionCatalog = new SessionCatalog(catalog);
-    return new BrokerSession(
-        sessionCatalog, loads.forSession(sessionCatalog), this::createSnapshot);
+  public void changeSchema(SchemaChange change, QueryContext context) {
+    catalog.changeSchema(change);
+    if (change instanceof SchemaChange.CreateProjection creation) {
+      loads.awaitProjection(creation.tableId(), creation.projection().name(), context);
+    }
   }
 
-  private Snapshot createSnapshot(CatalogLease lease) {
-    return new BrokerSnapshot(lease, storage, resultCache, joinInputs);
+  @Override
+  public TableLoad beginLoad(
+      TableSchema table, @Nullable String loadId, List<String> replacedLoadIds) {
+    return loads.beginLoad(table, loadId, replacedLoadIds);
+  }
+
+  @Override
+  public void removeLoad(TableSchema table, String loadId, QueryContext context) {
+    loads.removeLoad(table, loadId, context);
+  }
+
+  @Override
+  public void discardLostFiles(TableSchema table, QueryContext context) {
+    loads.discardLostFiles(table, context);
+  }
+
+  @Override
+  public void restoreRemoval(long removalId, QueryContext context) {
+    loads.restoreRemoval(removalId, context);
   }
 
   @Override
   public void close() {
     server.close();
-    erasures.close();
     catalog.close();
     client.close();
   }

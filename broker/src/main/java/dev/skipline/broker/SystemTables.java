@@ -9,7 +9,6 @@ import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.files.MissingFile;
 import dev.skipline.catalog.maintenance.CompactionPolicy;
 import dev.skipline.catalog.state.CatalogState;
-import dev.skipline.catalog.state.Erasure;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.PartSets;
@@ -129,62 +128,10 @@ record SystemTables(CatalogClient catalog, FileClient files) {
         defineLoadFiles(),
         defineRemovals(),
         defineRetainedFiles(),
-        defineErasures(),
         defineGracePeriod(),
         defineParts(),
         defineSegments(),
         defineCompaction());
-  }
-
-  private record ErasureRow(
-      Erasure erasure, List<Part> pendingParts, List<Integer> pendingNodeIds) {}
-
-  private static VirtualTable defineErasures() {
-    return new TableBuilder<ErasureRow>()
-        .addColumn("erasure_id", DataType.BIGINT, row -> row.erasure.id())
-        .addColumn("table_name", DataType.TEXT, row -> row.erasure.tableName())
-        .addColumn(
-            "state",
-            DataType.TEXT,
-            row ->
-                row.erasure.clearingPosition() == 0
-                    ? (row.pendingParts.isEmpty() ? "deleting_files" : "purging")
-                    : row.erasure.isClearing() ? "clearing_brokers" : "complete")
-        .addColumn("commit_time", DataType.TIMESTAMPTZ, row -> 1000 * row.erasure.timeMillis())
-        .addColumn(
-            "completion_time",
-            DataType.TIMESTAMPTZ,
-            row ->
-                row.erasure.completionMillis() == null
-                    ? null
-                    : 1000 * row.erasure.completionMillis())
-        .addColumn(
-            "pending_days",
-            DataType.BIGINT,
-            row -> row.pendingParts.stream().map(Part::day).distinct().count())
-        .addColumn(
-            "pending_rows",
-            DataType.BIGINT,
-            row ->
-                row.pendingParts.stream()
-                    .filter(part -> part.projectionId() == Projection.BASE_ID)
-                    .mapToLong(Part::getDeletedRowCount)
-                    .sum())
-        .addColumn(
-            "pending_bytes", DataType.BIGINT, row -> CatalogState.countBytes(row.pendingParts))
-        .addColumn(
-            "pending_nodes",
-            DataType.ofArray(DataType.INTEGER),
-            row -> row.pendingNodeIds.stream().map(Integer::longValue).toList())
-        .buildTable(
-            "erasures",
-            state ->
-                state.retained().erasures().stream()
-                    .map(erasure ->
-                        new ErasureRow(
-                            erasure,
-                            erasure.listPendingParts(state),
-                            erasure.listPendingNodes(state))));
   }
 
   private static VirtualTable defineCompaction() {
@@ -381,7 +328,6 @@ record SystemTables(CatalogClient catalog, FileClient files) {
             "bucket_count",
             DataType.INTEGER,
             row -> row.part().buckets() == null ? null : Long.valueOf(row.part().getBucketCount()))
-        .addColumn("deleted_row_count", DataType.BIGINT, row -> row.part().getDeletedRowCount())
         .buildTable("parts", SystemTables::streamParts);
   }
 

@@ -45,7 +45,7 @@ import org.slf4j.LoggerFactory;
  * read renews its leases and open writes. Thread-safe; methods block and throw {@link
  * SqlException}.
  */
-public final class CatalogClient implements Catalog, AutoCloseable {
+public final class CatalogClient implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogClient.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
   private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
@@ -99,7 +99,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
             TimeUnit.MILLISECONDS);
   }
 
-  @Override
+  /** Leases a state that includes every commit acknowledged, or read, before this call began. */
   public CatalogLease readState() {
     awaitFreshRead();
     synchronized (this) {
@@ -109,7 +109,7 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     }
   }
 
-  @Override
+  /** Returns the latest state read, which may be stale and whose files are not leased. */
   public CatalogState getCachedState() {
     return state;
   }
@@ -125,49 +125,37 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     }
   }
 
-  @Override
   public void changeSchema(SchemaChange change) {
     submitCommand(new CatalogCommand.ChangeSchema(change));
   }
 
-  /** Submits a command that opens a write, keeps the write open and returns its ID. */
-  public long openWrite(CatalogCommand command) {
-    long writeId = submitCommand(command);
-    openWriteIds.add(writeId);
-    return writeId;
-  }
-
-  /** Stops renewing a write that has committed. */
-  void forgetWrite(long writeId) {
-    openWriteIds.remove(writeId);
-  }
-
-  @Override
+  /** Opens a write, which stays open until it commits or {@link #abortWrite} is called. */
   public OpenWrite beginWrite(long tableId) {
-    return describeWrite(this, openWrite(new CatalogCommand.BeginWrite(tableId)), tableId);
-  }
-
-  static OpenWrite describeWrite(Catalog catalog, long writeId, long tableId) {
-    try (CatalogLease lease = catalog.readState()) {
+    long writeId = submitCommand(new CatalogCommand.BeginWrite(tableId));
+    openWriteIds.add(writeId);
+    try (CatalogLease lease = readState()) {
       PlacementInput placement = PlacementInput.of(lease.getState());
 
       return new OpenWrite(writeId, lease.getState().getTable(tableId).schema(), placement);
     } catch (SqlException failure) {
-      catalog.abortWrite(writeId);
+      abortWrite(writeId);
       throw failure;
     }
   }
 
-  @Override
+  /**
+   * Returns the load version that first held the commit's rows. After STATEMENT_COMPLETION_UNKNOWN
+   * the commit may have taken effect; aborting the write is still safe.
+   */
   public long commitWrite(Commit commit) {
     List<CatalogCommand> commands = CommitSplitter.splitCommit(commit);
     commands.subList(0, commands.size() - 1).forEach(this::prepareWrite);
     long loadVersion = submitCommand(commands.getLast());
-    forgetWrite(commit.writeId());
+    openWriteIds.remove(commit.writeId());
     return loadVersion;
   }
 
-  @Override
+  /** Submits a command that changes no table, so that an unknown outcome is a plain failure. */
   public void prepareWrite(CatalogCommand command) {
     try {
       submitCommand(command);
@@ -178,7 +166,10 @@ public final class CatalogClient implements Catalog, AutoCloseable {
     }
   }
 
-  @Override
+  /**
+   * Aborts a write unless it has committed, without blocking or failing. The leader collects every
+   * file of a closed write that its commit, if any, does not list.
+   */
   public void abortWrite(long writeId) {
     if (openWriteIds.remove(writeId)) {
       Thread.startVirtualThread(() -> {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -132,41 +131,6 @@ class LostFileTest {
           "PURGE REMOVAL " + faults.queryUncached("SELECT removal_id FROM system.missing_files"));
       assertThat(cluster.queryRows(MISSING_SQL)).isEmpty();
       faults.waitUntilHealed();
-    }
-  }
-
-  @Test
-  void neitherDiscardNorResendRevivesDeletedRows() throws Exception {
-    try (TestCluster cluster = TestCluster.start(3, 1)) {
-      StorageFaults faults = new StorageFaults(cluster);
-      cluster.executeSql("CREATE TABLE t (v bigint, day date) WITH (time_column = 'day')");
-      String rows = generateCsv(30, row -> row + ",2026-01-0" + (1 + row % 3));
-      String otherRows = "100,2026-01-04\n";
-      faults.loadRows("t", "a", rows);
-      faults.loadRows("t", "b", otherRows);
-      String segmentId = "SELECT segment_id FROM system.segments WHERE day = '2026-01-0%d'";
-      String partId = "SELECT part_id FROM system.parts WHERE day = '2026-01-0%d'";
-      String manifest = faults.queryUncached(partId.formatted(1));
-      cluster.executeSql("DELETE FROM t WHERE v < 3");
-
-      // The part of day 1 loses its manifest, and that of day 2 its deletion vector.
-      faults.deleteAllCopies(manifest);
-      faults.deleteAllCopies(faults.queryUncached(partId.formatted(2)));
-      assertThatThrownBy(() -> faults.queryUncached(SUM_SQL)).isInstanceOf(SQLException.class);
-      assertThatThrownBy(() -> faults.loadRows("t", "a", rows))
-          .hasMessageContaining("would bring back rows");
-      cluster.executeSql("ALTER TABLE t DISCARD LOST FILES");
-      assertThat(faults.queryUncached(SUM_SQL)).isEqualTo("19|" + (135 + 153 + 100));
-      assertThatThrownBy(() -> faults.loadRows("t", "a", rows))
-          .hasMessageContaining("would bring back rows");
-
-      // An erasure cannot see the rows of a lost file.
-      faults.deleteAllCopies(faults.queryUncached(segmentId.formatted(4)));
-      cluster.executeSql("ALTER TABLE t DISCARD LOST FILES");
-      cluster.executeSql("DELETE FROM t WHERE v = 100 WITH PURGE");
-      assertThatThrownBy(() -> faults.loadRows("t", "b", otherRows))
-          .hasMessageContaining("would bring back rows");
-      assertThat(faults.queryUncached(SUM_SQL)).isEqualTo("18|" + (135 + 153));
     }
   }
 

@@ -88,8 +88,12 @@ class MemoryLimitTest {
   void groupsThatExceedTheBrokerFeedOperatorsThatSpill() throws Exception {
     try (TestCluster cluster = startCluster(List.of())) {
       cluster.executeSql("CREATE TABLE codes (id bigint, code char(40))");
-      cluster.executeSql(
-          "INSERT INTO codes SELECT i, md5(i::text) FROM generate_series(1, 900000) i");
+      cluster.copyCsv(
+          "codes",
+          String.join(
+              "\n",
+              cluster.queryRows(
+                  "SELECT i || ',' || md5(i::text) FROM generate_series(1, 900000) i")));
       assertThat(
               cluster.queryRows(
                   "SELECT count(*) FROM codes a WHERE NOT EXISTS (SELECT FROM codes b WHERE b.id = a.id / 3 * 3 AND b.code <> a.code)"))

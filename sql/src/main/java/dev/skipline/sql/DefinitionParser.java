@@ -1,17 +1,11 @@
 package dev.skipline.sql;
 
-import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
-/** Parses CREATE, ALTER, DROP, COMMENT, RESTORE and PURGE, each after its first keyword. */
+/** Parses CREATE, ALTER, DROP, RESTORE and PURGE, each after its first keyword. */
 final class DefinitionParser {
-  private static final int MAX_COMMENT_LENGTH = 4096;
 
   private final TokenStream tokens;
   private final QueryParser queries;
@@ -113,57 +107,19 @@ final class DefinitionParser {
     return id;
   }
 
-  SqlStatement parseComment() {
-    tokens.expect("on");
-    RelationName table;
-    String columnName = null;
-    if (tokens.accept("table")) {
-      table = tokens.readRelationName();
-    } else if (tokens.accept("column")) {
-      List<String> names = tokens.readList(tokens::readLabel, ".");
-      if (names.size() < 2 || names.size() > 3) {
-        throw new SqlException(
-            SqlState.SYNTAX_ERROR,
-            "COMMENT ON COLUMN needs the name table.column or schema.table.column");
-      }
-      columnName = names.removeLast();
-      table = new RelationName(names.size() == 2 ? names.getFirst() : null, names.getLast());
-    } else {
-      throw tokens.createUnsupportedError("COMMENT ON ");
-    }
-    return new SqlStatement.Comment(table, columnName, parseCommentText());
-  }
-
-  private @Nullable String parseCommentText() {
-    tokens.expect("is");
-    String text = tokens.accept("null") ? "" : tokens.readString();
-    SqlLimits.checkCount(text.length(), MAX_COMMENT_LENGTH, "characters in a comment");
-    return Strings.emptyToNull(text);
-  }
-
   private SqlStatement parseCreateTable() {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     RelationName name = tokens.readRelationName();
-    if (tokens.isAt("(") && !Set.of(",", ")").contains(tokens.peekSymbol(2))) {
-      List<SqlStatement.ColumnDefinition> columns = tokens.readParenthesizedList(this::parseColumn);
-      return new SqlStatement.CreateTable(name, ifNotExists, columns, parseTableOptions());
+    if (tokens.isAt("as")) {
+      throw tokens.createUnsupportedError("CREATE TABLE ");
     }
-    List<String> columnNames = tokens.readOptionalColumnList();
-    Map<String, String> options = parseTableOptions();
-    tokens.expect("as");
-    Query query = queries.parseQuery();
-    boolean hasData = tokens.accept("with", "data") || !tokens.accept("with", "no", "data");
-    return new SqlStatement.CreateTableAs(name, ifNotExists, columnNames, options, query, hasData);
-  }
-
-  private Map<String, String> parseTableOptions() {
+    List<SqlStatement.ColumnDefinition> columns = tokens.readParenthesizedList(this::parseColumn);
     tokens.rejectKeywords("partition", "inherits", "using");
-    Map<String, String> options =
-        tokens.accept("with") ? OptionParser.parseOptions(tokens) : Map.of();
-    if (tokens.accept("on", "commit") && !tokens.accept("preserve", "rows")) {
-      throw tokens.createUnsupportedError("ON COMMIT ");
-    }
-    return options;
+    return new SqlStatement.CreateTable(
+        name,
+        ifNotExists,
+        columns,
+        tokens.accept("with") ? OptionParser.parseOptions(tokens) : Map.of());
   }
 
   private SqlStatement.ColumnDefinition parseColumn() {
@@ -171,16 +127,17 @@ final class DefinitionParser {
     rejectConstraint();
     String name = tokens.readIdentifier();
     TypeName type = TypeParser.parseType(tokens);
-    boolean isNotNull = !tokens.accept("null") && tokens.accept("not", "null");
+    tokens.accept("null");
     tokens.rejectKeywords("default", "generated", "collate");
     rejectConstraint();
-    return new SqlStatement.ColumnDefinition(name, type, isNotNull);
+    return new SqlStatement.ColumnDefinition(name, type);
   }
 
   private void rejectConstraint() {
-    if (tokens.acceptAny("constraint", "primary", "unique", "check", "foreign", "references")) {
+    if (tokens.acceptAny(
+        "not", "constraint", "primary", "unique", "check", "foreign", "references")) {
       throw SqlErrors.createUnsupportedError(
-          "a constraint (PRIMARY KEY, UNIQUE, CHECK or FOREIGN KEY)");
+          "a constraint (NOT NULL, PRIMARY KEY, UNIQUE, CHECK or FOREIGN KEY)");
     }
   }
 
@@ -241,47 +198,12 @@ final class DefinitionParser {
     if (tokens.accept("discard", "lost", "files")) {
       return new SqlStatement.DiscardLostFiles();
     }
-
-    if (tokens.peekToken(2).kind() == Token.Kind.STRING && tokens.accept("drop", "load")) {
+    if (tokens.accept("drop", "load")) {
       return new SqlStatement.DropLoad(tokens.readString());
-    }
-    if (!tokens.peekSymbol(1).equals("constraint") && tokens.accept("drop")) {
-      tokens.accept("column");
-      var drop =
-          new SqlStatement.DropColumn(tokens.accept("if", "exists"), tokens.readIdentifier());
-      tokens.accept("restrict");
-      tokens.rejectKeywords("cascade");
-      return drop;
-    }
-    if (tokens.accept("rename", "to")) {
-      return new SqlStatement.RenameTable(tokens.readIdentifier());
-    }
-    if (tokens.accept("rename")) {
-      tokens.accept("column");
-      String columnName = tokens.readIdentifier();
-      tokens.expect("to");
-      return new SqlStatement.RenameColumn(columnName, tokens.readIdentifier());
-    }
-    if (tokens.accept("alter")) {
-      return parseAlterColumn();
     }
     if (tokens.peekSymbol(1).equals("(") && tokens.accept("set")) {
       return new SqlStatement.SetOptions(OptionParser.parseOptions(tokens));
     }
     throw tokens.createUnsupportedError("this form of ALTER TABLE ... ");
-  }
-
-  private SqlStatement.TableAction parseAlterColumn() {
-    tokens.accept("column");
-    String name = tokens.readIdentifier();
-    if (tokens.accept("drop", "not", "null")) {
-      return new SqlStatement.DropNotNull(name);
-    }
-    if (!tokens.accept("type") && !tokens.accept("set", "data", "type")) {
-      throw tokens.createUnsupportedError("this form of ALTER COLUMN ... ");
-    }
-    TypeName type = TypeParser.parseType(tokens);
-    tokens.rejectKeywords("using", "collate");
-    return new SqlStatement.SetColumnType(new SqlStatement.ColumnDefinition(name, type, false));
   }
 }

@@ -25,20 +25,9 @@ final class QueryParser {
   private final ExpressionParser expressions;
   private final Map<String, Integer> referenceCounts = new HashMap<>();
 
-  private int relationCount;
-
   QueryParser(TokenStream tokens) {
     this.tokens = tokens;
     this.expressions = new ExpressionParser(tokens, this);
-  }
-
-  Node parseExpression() {
-    return expressions.parseExpression();
-  }
-
-  /** Returns how many references to relations have been parsed. */
-  int getRelationCount() {
-    return relationCount;
   }
 
   boolean isAtQuery() {
@@ -184,7 +173,6 @@ final class QueryParser {
   }
 
   private RelationName parseTableReference() {
-    relationCount++;
     int offset = tokens.peekToken(0).start();
     RelationName name = tokens.readRelationName();
     if (name.schema() == null) {
@@ -285,7 +273,7 @@ final class QueryParser {
     return windows;
   }
 
-  FromItem parseFromList() {
+  private FromItem parseFromList() {
     FromItem from = parseJoins();
     while (tokens.accept(",")) {
       from = new FromItem.Join(JoinKind.INNER, from, parseJoins(), null, List.of());

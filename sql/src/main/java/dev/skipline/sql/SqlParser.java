@@ -1,5 +1,6 @@
 package dev.skipline.sql;
 
+import com.google.common.base.Ascii;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.util.ArrayList;
@@ -143,16 +144,16 @@ public final class SqlParser {
           case "unlisten" -> this::parseUnlisten;
           case "discard" -> this::parseDiscard;
           case "deallocate" -> this::parseDeallocate;
-          case "insert" -> new WriteParser(tokens, queries)::parseInsert;
-          case "truncate" -> new WriteParser(tokens, queries)::parseTruncate;
-          case "comment" -> definitions::parseComment;
-          case "update" -> new WriteParser(tokens, queries)::parseUpdate;
-          case "delete" -> new WriteParser(tokens, queries)::parseDelete;
-          case "merge" -> throw tokens.createUnsupportedError("");
+          case "insert", "update", "delete", "merge", "truncate" ->
+              throw SqlException.of(
+                  SqlState.FEATURE_NOT_SUPPORTED,
+                  "%s is not supported; add rows with COPY and remove them with ALTER TABLE ... DROP LOAD",
+                  Ascii.toUpperCase(tokens.peekSymbol(0)));
           case "analyze",
               "call",
               "checkpoint",
               "cluster",
+              "comment",
               "do",
               "execute",
               "import",
@@ -306,24 +307,5 @@ public final class SqlParser {
   private SqlStatement parseDeallocate() {
     tokens.accept("prepare");
     return new SqlStatement.Deallocate(tokens.accept("all") ? null : tokens.readIdentifier());
-  }
-
-  /** Returns {@code sql} without its comments and with {@code ?} for each string and number. */
-  public static String redactLiterals(String sql) {
-    StringBuilder text = new StringBuilder();
-    int end = 0;
-    try {
-      for (Token token : Lexer.readTokens(sql)) {
-        text.append(token.start() > end ? " " : "")
-            .append(
-                token.kind() == Token.Kind.STRING || token.kind() == Token.Kind.NUMBER
-                    ? "?"
-                    : sql.substring(token.start(), token.end()));
-        end = token.end();
-      }
-    } catch (SqlException _) {
-      return "?";
-    }
-    return text.toString().strip();
   }
 }

@@ -16,9 +16,6 @@ public sealed interface SqlStatement
         SqlStatement.DeclareCursor,
         SqlStatement.FetchRows,
         SqlStatement.Definition,
-        SqlStatement.Insert,
-        SqlStatement.CreateTableAs,
-        SqlStatement.ChangeRows,
         SqlStatement.SessionCommand {
   record Explain(Query query, Map<String, String> options) implements SqlStatement {}
 
@@ -35,48 +32,7 @@ public sealed interface SqlStatement
   /** A statement that changes tables, projections, users or committed loads. */
   sealed interface Definition extends SqlStatement {}
 
-  /**
-   * An INSERT of values or of a query's rows.
-   *
-   * @param columnNames empty for the table's leading columns
-   * @param readsRelations whether {@code query} names a table or view
-   */
-  record Insert(RelationName table, List<String> columnNames, Query query, boolean readsRelations)
-      implements SqlStatement {}
-
-  record ColumnDefinition(String name, TypeName typeName, boolean isNotNull) {}
-
-  record CreateTableAs(
-      RelationName name,
-      boolean ifNotExists,
-      List<String> columnNames,
-      Map<String, String> options,
-      Query query,
-      boolean hasData)
-      implements SqlStatement {}
-
-  /**
-   * UPDATE, or DELETE if {@code assignments} is empty.
-   *
-   * @param from the USING or FROM clause
-   * @param purges whether it is an erasure: DELETE ... WITH PURGE
-   */
-  record ChangeRows(
-      RelationName table,
-      @Nullable String alias,
-      List<Assignment> assignments,
-      @Nullable FromItem from,
-      @Nullable Node where,
-      boolean purges)
-      implements SqlStatement {}
-
-  record Assignment(String columnName, Node value) {}
-
-  record Truncate(List<RelationName> tables) implements Definition {}
-
-  /** COMMENT ON a table or view, or ON COLUMN if {@code columnName} is set. */
-  record Comment(RelationName table, @Nullable String columnName, @Nullable String text)
-      implements Definition {}
+  record ColumnDefinition(String name, TypeName typeName) {}
 
   record CreateTable(
       RelationName name,
@@ -111,16 +67,6 @@ public sealed interface SqlStatement
   record SetOptions(Map<String, String> options) implements TableAction {}
 
   record DropLoad(String loadId) implements TableAction {}
-
-  record RenameTable(String name) implements TableAction {}
-
-  record RenameColumn(String columnName, String name) implements TableAction {}
-
-  record DropColumn(boolean ifExists, String columnName) implements TableAction {}
-
-  record SetColumnType(ColumnDefinition column) implements TableAction {}
-
-  record DropNotNull(String columnName) implements TableAction {}
 
   record DiscardLostFiles() implements TableAction {}
 

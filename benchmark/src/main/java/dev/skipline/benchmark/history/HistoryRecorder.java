@@ -53,10 +53,8 @@ public final class HistoryRecorder {
   public void recordDuring(Workers.Task foreground, Workers.Task... extraClients)
       throws IOException, SQLException, InterruptedException {
     RestoringClient restorer = new RestoringClient(context, createRandom(-2));
-    ChangingClient changer = new ChangingClient(context, createRandom(-5));
     try (var connection = context.openConnection(0)) {
       restorer.createTable(connection);
-      changer.createTable(connection);
       for (String statement : context.table().renderDdl()) {
         ConnectionPool.executeSql(connection, statement);
       }
@@ -73,8 +71,7 @@ public final class HistoryRecorder {
             this::runLargeGroupings,
             _ -> replaceBulkLoads(bulkLoader),
             _ -> new ActivityMonitor(context).recordActivity(),
-            _ -> restorer.runWrites(),
-            _ -> changer.runChanges()));
+            _ -> restorer.runWrites()));
     tasks.addAll(List.of(extraClients));
     tasks.add(this::runExchanges);
     Workers.runTasks(

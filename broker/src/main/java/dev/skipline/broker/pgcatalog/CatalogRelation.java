@@ -45,10 +45,6 @@ public record CatalogRelation(
         .sum();
   }
 
-  boolean isNotNull(Column column) {
-    return kind == RelationKind.TABLE && getTableSchema().notNullColumnIds().contains(column.id());
-  }
-
   public TableSchema getTableSchema() {
     return requireNonNull(table).schema();
   }

@@ -57,7 +57,7 @@ public final class InformationSchemaTables {
             """
             table_catalog text, table_schema text, table_name text, column_name text,
             ordinal_position int, data_type text, character_maximum_length int,
-            numeric_precision int, numeric_scale int, udt_name text, is_nullable text,
+            numeric_precision int, numeric_scale int, udt_name text, is_nullable text = YES,
             udt_schema text = pg_catalog,
             column_default text, is_identity text = NO,
             is_generated text = NEVER
@@ -121,7 +121,7 @@ public final class InformationSchemaTables {
                 || type.kind() == TypeKind.WIDE_DECIMAL
             ? type.scale()
             : null,
-        (isArray ? "_" : "") + CatalogTypes.getTypeName(requireNonNull(CatalogTypes.findType(oid))),
-        table.isNotNull(column) ? "NO" : "YES");
+        (isArray ? "_" : "")
+            + CatalogTypes.getTypeName(requireNonNull(CatalogTypes.findType(oid))));
   }
 }

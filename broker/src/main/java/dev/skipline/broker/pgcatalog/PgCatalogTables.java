@@ -75,7 +75,7 @@ public final class PgCatalogTables {
             "pg_attribute",
             """
             attrelid oid, attname text, atttypid oid, attlen int2, attnum int2, atttypmod int,
-            attnotnull bool, attacl text[],
+            attnotnull bool = f, attacl text[],
             attstattarget int = -1, attndims int = 0, attstorage text = p, attcompression text =,
             atthasdef bool = f, attidentity text =, attgenerated text =,
             attisdropped bool = f, attislocal bool = t, attinhcount int = 0, attcollation oid = 0,
@@ -316,8 +316,7 @@ public final class PgCatalogTables {
                 PostgresType.getLength(column.type()),
                 index + 1,
                 requireNonNullElse(
-                    column.fractionDigits(), PostgresType.getModifier(column.type())),
-                relation.isNotNull(column)));
+                    column.fractionDigits(), PostgresType.getModifier(column.type()))));
   }
 
   private static List<@Nullable Object> describeIndex(

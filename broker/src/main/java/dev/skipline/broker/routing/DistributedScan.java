@@ -211,9 +211,6 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     List<List<SegmentScan>> groups = new ArrayList<>();
     int previousGroup = -1;
     for (ScanTask task : tasks) {
-      checkState(
-          task.deletedRows() != null || task.part().deletions() == null,
-          "a task lacks the deleted rows of its part");
       if (task.resultGroup() != previousGroup) {
         previousGroup = task.resultGroup();
         groups.add(new ArrayList<>());
@@ -225,8 +222,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
                   getFile(task, UnaryOperator.identity()).id(),
                   task.chunks(),
                   filters.internFilter(task.filter()),
-                  task.firstRow(),
-                  task.deletedRows()));
+                  task.firstRow()));
     }
     List<ReadProtocol.ArrayReference> references = arrays.listReferences(tasks);
     TaskRequest<ReadProtocol.Reply> request =

@@ -28,6 +28,7 @@ final class CopyFromResult implements StatementResult.CopyIn {
     this.statement = statement;
     this.transaction = transaction;
     transaction.checkWritable();
+    statement.getUser().checkPrivilege(LoadSettings.of(statement.settings).getRequiredPrivilege());
     table = processor.getTable(copy.table());
     statement.releaseSnapshot();
     columns = TableDefinitions.resolveColumns(table.columns(), copy.columnNames());

@@ -1,5 +1,7 @@
 package dev.skipline.broker.session;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
@@ -7,16 +9,13 @@ import dev.skipline.broker.pgcatalog.CatalogRelation;
 import dev.skipline.core.auth.ScramVerifier;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.core.expression.Expression;
-import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
-import dev.skipline.core.type.DataType;
 import dev.skipline.planner.binder.RollupBinder;
+import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
-import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.sql.RelationKind;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlErrors;
@@ -39,7 +38,7 @@ final class DefinitionExecutor {
 
   private final RunningStatement statement;
   private final QueryProcessor processor;
-  private final SessionDatabase database;
+  private final Database database;
 
   /** The statement's one commit. */
   private Consumer<QueryContext> commit = _ -> {};
@@ -47,7 +46,7 @@ final class DefinitionExecutor {
   DefinitionExecutor(RunningStatement statement, QueryProcessor processor) {
     this.statement = statement;
     this.processor = processor;
-    this.database = statement.session.database;
+    this.database = statement.session.manager.database;
   }
 
   void commitChanges(QueryContext context) {
@@ -97,27 +96,6 @@ final class DefinitionExecutor {
         }
         yield "ALTER TABLE";
       }
-      case SqlStatement.Truncate(var names) -> {
-        setChanges(
-            names.stream()
-                .<SchemaChange>map(
-                    name -> new SchemaChange.TruncateTable(processor.getTable(name).id()))
-                .distinct()
-                .toList());
-        yield "TRUNCATE TABLE";
-      }
-      case SqlStatement.Comment comment -> {
-        TableSchema table = processor.getTable(comment.table());
-        String columnName = comment.columnName();
-        setChange(
-            new SchemaChange.SetComment(
-                table.id(),
-                columnName == null
-                    ? TableSchema.TABLE_COMMENT_KEY
-                    : TableDefinitions.resolveColumn(table, columnName).id(),
-                comment.text()));
-        yield "COMMENT";
-      }
       case SqlStatement.RestoreRemoval(long removalId) -> {
         commit = context -> database.restoreRemoval(removalId, context);
         yield "RESTORE";
@@ -157,14 +135,7 @@ final class DefinitionExecutor {
         yield group.isNew() ? "CREATE WORKLOAD GROUP" : "ALTER WORKLOAD GROUP";
       }
       case SqlStatement.DropWorkloadGroup(boolean ifExists, String name) -> {
-        if (!ifExists
-            || statement
-                .session
-                .manager
-                .database
-                .getWorkloadSettings()
-                .groups()
-                .containsKey(name)) {
+        if (!ifExists || database.getWorkloadSettings().groups().containsKey(name)) {
           setChange(new SchemaChange.DropWorkloadGroup(name));
         }
         yield "DROP WORKLOAD GROUP";
@@ -289,56 +260,8 @@ final class DefinitionExecutor {
     switch (action) {
       case SqlStatement.AddColumn add ->
           setCreation(TableDefinitions.bindAddColumn(table, add.column()), add.ifNotExists());
-      case SqlStatement.SetOptions(var options) -> {
-        List<Integer> clusterIds = TableDefinitions.findClusterColumns(table, options);
-        if (clusterIds == null) {
+      case SqlStatement.SetOptions(var options) ->
           setChange(TableDefinitions.bindSetOptions(table, options));
-        } else {
-          commit = context -> database.setClusterColumns(table, clusterIds, context);
-        }
-      }
-      case SqlStatement.RenameTable(String name) ->
-          setChange(
-              new SchemaChange.RenameTable(
-                  table.id(),
-                  TableDefinitions.resolveNewName(
-                          new RelationName(RelationName.PUBLIC_SCHEMA, name), processor)
-                      .name()));
-      case SqlStatement.RenameColumn(String columnName, String name) ->
-          setChange(
-              new SchemaChange.RenameColumn(
-                  table.id(), TableDefinitions.resolveColumn(table, columnName).id(), name));
-      case SqlStatement.DropColumn(boolean ifExists, String name) -> {
-        if (!ifExists || table.columns().stream().anyMatch(column -> column.name().equals(name))) {
-          setChange(
-              new SchemaChange.DropColumn(
-                  table.id(), TableDefinitions.resolveColumn(table, name).id()));
-        }
-      }
-      case SqlStatement.SetColumnType(var definition) -> {
-        Column column = TableDefinitions.resolveColumn(table, definition.name());
-        DataType type = TableDefinitions.getStoredType(definition);
-        Integer digitCount = TableDefinitions.findFractionDigits(definition);
-        if (digitCount != null
-            && (!type.equals(column.type())
-                || column.fractionDigits() == null
-                || column.fractionDigits() > digitCount)) {
-          throw SqlErrors.createUnsupportedError(
-              "a change of type that rounds stored times or timestamps");
-        }
-        if (SchemaChange.WidenColumn.isWidening(column.type(), type)) {
-          setChange(new SchemaChange.WidenColumn(table.id(), column.id(), type, digitCount));
-        } else {
-          Expression value =
-              processor.getFactory().createAssignmentCast(column.toReference(), type);
-          commit = context -> database.convertColumn(table, column.id(), value, context);
-        }
-      }
-      case SqlStatement.DropNotNull(String name) ->
-          setChange(
-              new SchemaChange.DropNotNull(
-                  table.id(), TableDefinitions.resolveColumn(table, name).id()));
-
       case SqlStatement.DiscardLostFiles _ ->
           commit = context -> database.discardLostFiles(table, context);
       case SqlStatement.DropLoad(String loadId) ->

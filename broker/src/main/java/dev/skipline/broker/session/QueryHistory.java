@@ -38,12 +38,6 @@ final class QueryHistory {
     running.remove(statement);
   }
 
-  void redactRecords() {
-    for (int index = 0; index < CAPACITY; index++) {
-      finished.updateAndGet(index, record -> record == null ? null : record.redactValues());
-    }
-  }
-
   void addFinished(QueryRecord record) {
     finished.set(
         Math.floorMod(finishedCount.getAndIncrement(), CAPACITY),

@@ -1,7 +1,6 @@
 package dev.skipline.broker.session;
 
 import dev.skipline.planner.database.QueryStatistics;
-import dev.skipline.sql.SqlParser;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -20,9 +19,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The record on disk of who ran what: a JSON object per line in {@code queries.jsonl}, which is
@@ -148,35 +145,9 @@ final class QueryLog implements AutoCloseable {
           rotateFile(now);
         }
       }
-      synchronized (archive) {
-        archive.compactFiles(now);
-      }
+      archive.compactFiles(now);
     } catch (IOException failure) {
       LOGGER.warn("cannot archive the query log {}: {}", path, failure.toString());
-    }
-  }
-
-  /** Removes the literals and parameters from every line so far. */
-  void redactLines(Instant now) throws IOException {
-    synchronized (archive) {
-      synchronized (this) {
-        rotateFile(now);
-      }
-      archive.rewriteFiles(now, QueryLog::redactLine);
-    }
-  }
-
-  /** Returns null for a line that a crash left incomplete. */
-  private static @Nullable String redactLine(String line) {
-    try {
-      if (!(JsonMapper.shared().readTree(line) instanceof ObjectNode fields)) {
-        return null;
-      }
-      fields.put("query", SqlParser.redactLiterals(fields.path("query").asString("")));
-      fields.putArray("parameters");
-      return fields.toString();
-    } catch (JacksonException _) {
-      return null;
     }
   }
 

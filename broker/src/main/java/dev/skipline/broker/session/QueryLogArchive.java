@@ -1,27 +1,18 @@
 package dev.skipline.broker.session;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.io.MoreFiles;
-import dev.skipline.storage.io.DurableFiles;
-import java.io.BufferedReader;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,36 +54,6 @@ public record QueryLogArchive(Path directory, Duration retention, long maxBytes)
             file,
             maxBytes);
         Files.delete(file);
-      }
-    }
-  }
-
-  /** Replaces each line of the files that no earlier call has rewritten, or drops it for null. */
-  void rewriteFiles(Instant now, Function<String, @Nullable String> rewriteLine)
-      throws IOException {
-    compactFiles(now);
-    Path markerFile = directory.resolve("redacted-through");
-    String lastName = Files.exists(markerFile) ? Files.readString(markerFile) : "";
-    Path replacement = directory.resolve("redacting");
-    for (Path file : listFiles()) {
-      String name = file.getFileName().toString();
-      if (name.compareTo(lastName) > 0) {
-        try (BufferedReader lines =
-                new BufferedReader(
-                    new InputStreamReader(new GZIPInputStream(Files.newInputStream(file)), UTF_8));
-            FileOutputStream output = new FileOutputStream(replacement.toFile());
-            GZIPOutputStream compressor = new GZIPOutputStream(output, 64 << 10)) {
-          for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-            String rewritten = rewriteLine.apply(line);
-            if (rewritten != null) {
-              compressor.write((rewritten + "\n").getBytes(UTF_8));
-            }
-          }
-          compressor.finish();
-          output.getFD().sync();
-        }
-        Files.move(replacement, file, StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.writeFile(markerFile, name.getBytes(UTF_8));
       }
     }
   }

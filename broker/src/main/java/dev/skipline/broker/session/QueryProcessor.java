@@ -100,21 +100,18 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
   }
 
   PlannedQuery planQuery(Query query, List<Constant> parameters) {
-    return planQuery(pass -> pass.bindQuery(query), parameters);
-  }
 
-  PlannedQuery planQuery(Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
     QueryStatistics statistics = statement.context.getStatistics();
     long startNanos =
         System.nanoTime() - statistics.getCount(QueryStatistics.Counter.PLANNING_NANOS);
-    PlannedQuery query = buildPlan(binder, parameters);
+    PlannedQuery planned = buildPlan(pass -> pass.bindQuery(query), parameters);
     // The elapsed time already includes the pruning for subqueries and small join inputs.
     statistics.addCount(
         QueryStatistics.Counter.PLANNING_NANOS,
         System.nanoTime()
             - startNanos
             - statistics.getCount(QueryStatistics.Counter.PLANNING_NANOS));
-    return query;
+    return planned;
   }
 
   private PlannedQuery buildPlan(
@@ -138,15 +135,12 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
   }
 
   BoundQuery describeQuery(Query query, Parameters parameters) {
-    return describeQuery(pass -> pass.bindQuery(query), parameters);
-  }
 
-  BoundQuery describeQuery(Function<BindContext, BoundQuery> binder, Parameters parameters) {
     boolean infersTypes = parameters.hasUnknownTypes();
-    BoundQuery bound = binder.apply(new BindContext(this, parameters));
+    BoundQuery bound = new BindContext(this, parameters).bindQuery(query);
     // A parameter's first use may precede the one that decides its type.
     return infersTypes
-        ? describeQuery(binder, Parameters.ofTypes(parameters.listTypes(), 0))
+        ? describeQuery(query, Parameters.ofTypes(parameters.listTypes(), 0))
         : bound;
   }
 

@@ -3,7 +3,6 @@ package dev.skipline.broker.session;
 import com.google.common.base.Ascii;
 import dev.skipline.core.schema.User;
 import dev.skipline.planner.database.QueryStatistics;
-import dev.skipline.sql.SqlParser;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -52,23 +51,6 @@ record QueryRecord(
         workloadGroup,
         applicationName,
         Ascii.truncate(text, maxTextLength, "..."),
-        List.of(),
-        sqlState,
-        loadVersion,
-        rowCount,
-        statistics);
-  }
-
-  QueryRecord redactValues() {
-    return new QueryRecord(
-        startTime,
-        elapsedNanos,
-        processId,
-        user,
-        clientHost,
-        workloadGroup,
-        applicationName,
-        SqlParser.redactLiterals(text),
         List.of(),
         sqlState,
         loadVersion,

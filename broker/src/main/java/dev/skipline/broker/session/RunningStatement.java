@@ -121,7 +121,7 @@ final class RunningStatement implements AutoCloseable, MemoryHolder {
       long readNanos = System.nanoTime();
       SharedSnapshot latest;
       try {
-        latest = new SharedSnapshot(session.database.openSnapshot(context));
+        latest = new SharedSnapshot(session.manager.database.openSnapshot(context));
       } finally {
         context
             .getStatistics()
@@ -136,13 +136,6 @@ final class RunningStatement implements AutoCloseable, MemoryHolder {
       loadVersion = snapshot.snapshot.getLoadVersion();
     }
     return snapshot.snapshot;
-  }
-
-  /** Uses the closed snapshot of an earlier statement, for one that needs only its definitions. */
-  void reuseSnapshot(Snapshot closed) {
-    user = readUser(closed);
-    snapshot = new SharedSnapshot(closed);
-    loadVersion = closed.getLoadVersion();
   }
 
   /** Lets the snapshot's files be deleted while a long statement that reads none of them runs. */

@@ -6,7 +6,6 @@ import com.google.common.base.Ascii;
 import dev.skipline.broker.pgcatalog.CatalogObjects;
 import dev.skipline.broker.pgcatalog.ComputedTable;
 import dev.skipline.sql.RelationName;
-import dev.skipline.sql.SqlParser;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -46,19 +45,7 @@ final class SessionActivity {
     clientAddress = address;
   }
 
-  synchronized void redactStatement() {
-    Status previous = status;
-    status =
-        new Status(
-            previous.state,
-            previous.changeTime,
-            previous.transactionTime,
-            previous.queryTime,
-            SqlParser.redactLiterals(previous.text),
-            previous.applicationName);
-  }
-
-  synchronized void beginStatement(String text) {
+  void beginStatement(String text) {
     Instant now = Instant.now();
     Status previous = status;
     status =
@@ -71,7 +58,7 @@ final class SessionActivity {
             previous.applicationName);
   }
 
-  synchronized void beginIdlePeriod(Session.TransactionStatus transaction, Settings settings) {
+  void beginIdlePeriod(Session.TransactionStatus transaction, Settings settings) {
     Status previous = status;
     status =
         new Status(

@@ -14,7 +14,6 @@ import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.VirtualTable;
 import dev.skipline.sql.RelationName;
-import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -104,15 +103,6 @@ public final class SessionManager implements AutoCloseable {
       throw refusal;
     }
     return session;
-  }
-
-  /**
-   * Removes the literals and parameters of all finished statements from the history and the log.
-   */
-  public void redactStatements() throws IOException {
-    history.redactRecords();
-    streamSessions().forEach(session -> session.activity.redactStatement());
-    log.redactLines(Instant.now());
   }
 
   /** Handles a client's cancel request, which may name a session of any broker. */

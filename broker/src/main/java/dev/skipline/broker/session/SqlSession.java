@@ -10,7 +10,6 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.schema.Column;
-import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.ZoneOffsets;
@@ -19,10 +18,7 @@ import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.operator.RowCollector;
 import dev.skipline.planner.binder.BoundQuery;
 import dev.skipline.planner.binder.Parameters;
-import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
-import dev.skipline.planner.database.SessionDatabase;
-import dev.skipline.planner.database.Snapshot;
 import dev.skipline.sql.Query;
 import dev.skipline.sql.SqlStatement;
 import java.net.InetSocketAddress;
@@ -30,7 +26,6 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +39,6 @@ final class SqlSession implements Session {
   /** The user as of the login. {@link RunningStatement#getUser} has the current privileges. */
   final User loginUser;
 
-  final SessionDatabase database;
   final SessionControl control;
   final SessionActivity activity;
 
@@ -61,8 +55,7 @@ final class SqlSession implements Session {
     control = new SessionControl(manager);
     activity = new SessionActivity(settings);
     cursors = new SessionCursors(control);
-    database = manager.database.openSession();
-    this.transaction = new Transaction(settings, cursors, database);
+    this.transaction = new Transaction(settings, cursors, manager.database);
   }
 
   @Override
@@ -94,18 +87,6 @@ final class SqlSession implements Session {
       case SqlStatement.FetchRows fetch when !fetch.discardsRows() ->
           columns = cursors.getRows(fetch.name()).columns();
       case SqlStatement.CopyTo copy -> describeQuery(parsed, copy.query(), parameters);
-      case SqlStatement.ChangeRows change ->
-          describeBinding(
-              parsed,
-              processor -> new ChangeExecutor(change, processor).describeChange(parameters));
-      case SqlStatement.CreateTableAs create -> describeQuery(parsed, create.query(), parameters);
-      case SqlStatement.Insert insert ->
-          describeBinding(
-              parsed,
-              processor ->
-                  processor.describeQuery(
-                      InsertExecutor.createBinder(insert, processor.getTable(insert.table())),
-                      parameters));
       case SqlStatement.Explain explain -> {
         describeQuery(parsed, explain.query(), parameters);
         columns = ExplainCommand.COLUMNS;
@@ -142,18 +123,10 @@ final class SqlSession implements Session {
   }
 
   private BoundQuery describeQuery(ParsedStatement parsed, Query query, Parameters parameters) {
-    return describeBinding(parsed, processor -> processor.describeQuery(query, parameters));
-  }
 
-  private BoundQuery describeBinding(
-      ParsedStatement parsed, Function<QueryProcessor, BoundQuery> describer) {
     try (RunningStatement statement = startStatement(parsed.text(), List.of(), 0)) {
       statement.logOnlyFailure();
-      return statement.runStep(() -> {
-        transaction.stageDefinition(statement.context);
-        reuseDefinitions(parsed.statement(), statement);
-        return describer.apply(createProcessor(statement));
-      });
+      return statement.runStep(() -> createProcessor(statement).describeQuery(query, parameters));
     }
   }
 
@@ -189,47 +162,9 @@ final class SqlSession implements Session {
     }
   }
 
-  /** Spares each INSERT of a batch but the first its round trip to the catalog. */
-  private void reuseDefinitions(SqlStatement tree, RunningStatement statement) {
-    if (tree instanceof SqlStatement.Insert insert && !insert.readsRelations()) {
-      Snapshot definitions = transaction.findDefinitions(insert.table());
-      if (definitions != null) {
-        statement.reuseSnapshot(definitions);
-      }
-    }
-  }
-
-  /** Stages the pending changes that {@code tree} must see or follow. */
-  private void stagePrecedingChanges(SqlStatement tree, QueryContext context) {
-    transaction.stageDefinition(context);
-    switch (tree) {
-      case SqlStatement.CopyFrom _ -> {}
-      case SqlStatement.Insert insert when !insert.readsRelations() -> {}
-      case SqlStatement.Definition _, SqlStatement.ChangeRows _, SqlStatement.CreateTableAs _ ->
-          transaction.stageLoads(context);
-      default -> transaction.stageAnonymousLoads(context);
-    }
-  }
-
-  private static StatementResult finishCommand(String tag, RunningStatement statement) {
-    statement.close();
-    return new StatementResult.Command(tag);
-  }
-
   private StatementResult startExecution(
       SqlStatement tree, List<Constant> parameters, RunningStatement statement) {
-    stagePrecedingChanges(tree, statement.context);
-    reuseDefinitions(tree, statement);
     QueryProcessor processor = createProcessor(statement);
-    switch (tree) {
-      case SqlStatement.CopyFrom _, SqlStatement.Insert _ ->
-          statement
-              .getUser()
-              .checkPrivilege(LoadSettings.of(statement.settings).getRequiredPrivilege());
-      case SqlStatement.ChangeRows _, SqlStatement.CreateTableAs _ ->
-          statement.getUser().checkPrivilege(User.Privilege.ADMIN);
-      default -> {}
-    }
     return switch (tree) {
       case Query query -> openRows(processor.planQuery(query, parameters), statement);
       case SqlStatement.Explain(Query query, var options) -> {
@@ -247,43 +182,14 @@ final class SqlSession implements Session {
       case SqlStatement.CopyFrom copy ->
           transaction.runLoadStep(
               () -> new CopyFromResult(copy, statement, processor, transaction));
-      case SqlStatement.Insert insert ->
-          finishCommand(
-              transaction.runLoadStep(() ->
-                  new InsertExecutor(statement, processor, transaction)
-                      .insertRows(insert, parameters)),
-              statement);
-      case SqlStatement.ChangeRows change -> {
-        transaction.checkWritable();
-        TableSchema table = processor.getTable(change.table());
-        statement.releaseSnapshot();
-        database.lockTable(table, statement.context);
-        QueryProcessor locked = createProcessor(statement);
-        if (locked.getTable(change.table()).id() != table.id()) {
-          throw SqlException.of(
-              SqlState.SERIALIZATION_FAILURE,
-              "table \"%s\" was replaced concurrently",
-              change.table());
-        }
-        yield finishCommand(
-            new ChangeExecutor(change, locked).changeRows(parameters, statement), statement);
-      }
-      case SqlStatement.CreateTableAs create ->
-          finishCommand(
-              new InsertExecutor(statement, processor, transaction).createTable(create, parameters),
-              statement);
       case SqlStatement.Definition definition -> {
         transaction.checkWritable();
         DefinitionExecutor executor = new DefinitionExecutor(statement, processor);
         String tag = executor.resolveDefinition(definition);
         statement.releaseSnapshot();
-        if (definition instanceof SqlStatement.Truncate) {
-          // Like DELETE, it commits together with the other statements of its request.
-          database.stageChanges(() -> executor.commitChanges(statement.context));
-        } else {
-          transaction.addDefinition(executor::commitChanges, statement.context);
-        }
-        yield finishCommand(tag, statement);
+        transaction.addDefinition(executor::commitChanges, statement.context);
+        statement.close();
+        yield new StatementResult.Command(tag);
       }
       case SqlStatement.DeclareCursor declare -> {
         if (!declare.isHoldable() && transaction.getStatus() == TransactionStatus.IDLE) {
@@ -329,7 +235,6 @@ final class SqlSession implements Session {
       case SqlStatement.ResetAll _ -> transaction.resetSettings();
       case SqlStatement.DiscardAll _ -> {
         transaction.checkOutsideBlock();
-        database.close();
         cursors.closeCursor(null);
         transaction.resetSettings();
       }
@@ -345,18 +250,7 @@ final class SqlSession implements Session {
         commitTransaction();
       }
       case SqlStatement.Rollback _ -> transaction.end(false);
-      case SqlStatement.CreateSavepoint(String name) -> {
-        if (transaction.getStatus() != TransactionStatus.IDLE && transaction.hasPendingChange()) {
-          try (RunningStatement statement = startStatement("SAVEPOINT", List.of(), 0)) {
-            statement.runStep(() -> {
-              transaction.stageDefinition(statement.context);
-              transaction.stageAnonymousLoads(statement.context);
-              return name;
-            });
-          }
-        }
-        transaction.createSavepoint(name);
-      }
+      case SqlStatement.CreateSavepoint(String name) -> transaction.createSavepoint(name);
       case SqlStatement.ReleaseSavepoint(String name) -> transaction.releaseSavepoint(name);
       case SqlStatement.RollbackToSavepoint(String name) -> transaction.rollBackToSavepoint(name);
       case SqlStatement.CloseCursor(String name) -> cursors.closeCursor(name);
@@ -528,6 +422,5 @@ final class SqlSession implements Session {
     cursors.closeCursor(null);
     control.close();
     transaction.end(false);
-    database.close();
   }
 }

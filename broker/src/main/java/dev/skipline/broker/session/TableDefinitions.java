@@ -52,22 +52,6 @@ final class TableDefinitions {
     return new RelationName(RelationName.PUBLIC_SCHEMA, name.name());
   }
 
-  static Column resolveColumn(TableSchema table, String name) {
-    return resolveColumns(table.columns(), List.of(name)).getFirst();
-  }
-
-  /** Returns null unless {@code options} sets {@code cluster_by}. */
-  static @Nullable List<Integer> findClusterColumns(
-      TableSchema table, Map<String, String> options) {
-    String names = options.get(CLUSTER_BY);
-    if (names != null && options.size() > 1) {
-      throw SqlErrors.createUnsupportedError("setting cluster_by together with another option");
-    }
-    return names == null
-        ? null
-        : listKeyIds(resolveOptionColumns(table.columns(), names.isBlank() ? null : names));
-  }
-
   static List<Column> resolveColumns(List<Column> columns, List<String> names) {
     Identifiers.checkDistinctColumns(names);
     Map<String, Column> columnsByName = Maps.uniqueIndex(columns, Column::name);
@@ -84,12 +68,8 @@ final class TableDefinitions {
 
   static SchemaChange bindCreateTable(RelationName name, SqlStatement.CreateTable create) {
     SqlLimits.checkCount(create.columns().size(), SqlLimits.MAX_COLUMNS, "columns in a table");
-    List<Integer> notNullIds = new ArrayList<>();
     List<Column> columns = new ArrayList<>();
     for (SqlStatement.ColumnDefinition column : create.columns()) {
-      if (column.isNotNull()) {
-        notNullIds.add(columns.size() + 1);
-      }
       columns.add(
           new Column(
               columns.size() + 1,
@@ -119,24 +99,17 @@ final class TableDefinitions {
             timeColumnId,
             clusterColumnIds,
             List.of(),
-            parseRetention(options, timeColumnId),
-            0,
-            notNullIds,
-            Map.of()));
+            parseRetention(options, timeColumnId)));
   }
 
   static SchemaChange bindAddColumn(TableSchema table, SqlStatement.ColumnDefinition column) {
     SqlLimits.checkCount(table.columns().size() + 1L, SqlLimits.MAX_COLUMNS, "columns in a table");
     return new SchemaChange.AddColumn(
-        table.id(),
-        column.name(),
-        getStoredType(column),
-        column.isNotNull(),
-        findFractionDigits(column));
+        table.id(), column.name(), getStoredType(column), findFractionDigits(column));
   }
 
   static SchemaChange bindSetOptions(TableSchema table, Map<String, String> options) {
-    checkOptions(options, List.of(RETENTION_DAYS, CLUSTER_BY));
+    checkOptions(options, List.of(RETENTION_DAYS));
     return new SchemaChange.SetRetention(table.id(), parseRetention(options, table.timeColumnId()));
   }
 
@@ -176,12 +149,12 @@ final class TableDefinitions {
   }
 
   /** See {@link Column#fractionDigits}. */
-  static @Nullable Integer findFractionDigits(SqlStatement.ColumnDefinition column) {
+  private static @Nullable Integer findFractionDigits(SqlStatement.ColumnDefinition column) {
     int digitCount = column.typeName().fractionDigits();
     return digitCount == TypeName.ALL_FRACTION_DIGITS ? null : digitCount;
   }
 
-  static DataType getStoredType(SqlStatement.ColumnDefinition column) {
+  private static DataType getStoredType(SqlStatement.ColumnDefinition column) {
     DataType type = column.typeName().type();
     if (type.equals(DataType.TEXT) && column.typeName().name().equals("varchar")) {
       return DataType.UNLIMITED_VARCHAR;

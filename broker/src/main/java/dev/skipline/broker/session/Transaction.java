@@ -1,23 +1,19 @@
 package dev.skipline.broker.session;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skipline.broker.session.Session.TransactionStatus;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
-import dev.skipline.planner.database.SessionDatabase;
-import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableLoad;
-import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlErrors;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -25,12 +21,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The transactional state of a session: its settings, savepoints and uncommitted changes.
- *
- * <p>The latest definition, and one load per table, are <i>pending</i>: nothing has needed their
- * effect yet. If one of them is the only change, COMMIT submits it directly, and it then adapts to
- * concurrent commits. Otherwise changes are <i>staged</i> in the {@link SessionDatabase}, where
- * later statements see them.
+ * The transactional state of a session: its settings, savepoints and one uncommitted load or
+ * definition.
  */
 final class Transaction {
   private static final Set<SqlState> RETRYABLE_STATES =
@@ -48,8 +40,7 @@ final class Transaction {
     }
   }
 
-  private record Savepoint(
-      SettingState settings, int inputCount, int stagedCount, @Nullable String repeatedLoadId) {}
+  private record Savepoint(SettingState settings, int inputCount) {}
 
   private record PendingLoad(TableLoad load, TableSchema table, Settings settings) {}
 
@@ -59,23 +50,11 @@ final class Transaction {
   private TransactionStatus status = TransactionStatus.IDLE;
   private Settings committed;
   private SettingState settings;
-  private final SessionDatabase database;
-  private final Map<Long, PendingLoad> pendingLoads = new LinkedHashMap<>();
-
-  /** The settings under which the loads that are staged or committed began. */
-  private final List<Settings> usedLoadSettings = new ArrayList<>();
-
-  /** The closed snapshot of an INSERT into one of the pending loads. */
-  private @Nullable Snapshot definitions;
-
-  /** The targets of those INSERT statements. Any other name must be resolved in a new snapshot. */
-  private final Set<RelationName> insertTargets = new HashSet<>();
+  private final Database database;
+  private @Nullable PendingLoad pending;
 
   private @Nullable Consumer<QueryContext> pendingDefinition;
   private int inputCount;
-
-  /** The ID of a staged load that an earlier attempt of this transaction has committed. */
-  private @Nullable String repeatedLoadId;
 
   /** Whether a COPY has begun since the last load ended. */
   private boolean hasAttemptedLoad;
@@ -88,7 +67,7 @@ final class Transaction {
   /** What every statement of a REPEATABLE READ transaction reads, from the first on. */
   private @Nullable SharedSnapshot snapshot;
 
-  Transaction(Settings defaults, SessionCursors cursors, SessionDatabase database) {
+  Transaction(Settings defaults, SessionCursors cursors, Database database) {
     this.database = database;
     this.cursors = cursors;
     this.defaults = defaults;
@@ -132,13 +111,13 @@ final class Transaction {
   }
 
   boolean hasPendingChange() {
-    return !pendingLoads.isEmpty()
-        || repeatedLoadId != null
-        || pendingDefinition != null
-        || database.getStagedCount() > 0;
+    return pending != null || pendingDefinition != null;
   }
 
   void checkAcceptsStatements() {
+    if (pendingDefinition != null) {
+      throw createDefinitionError();
+    }
 
     if (status == TransactionStatus.FAILED) {
       throw new SqlException(
@@ -165,78 +144,22 @@ final class Transaction {
     }
   }
 
-  /** Runs a definition at once, unless it is the first change of a block. */
+  /** Commits a definition at once, or in a block at COMMIT, because it cannot be undone. */
   void addDefinition(Consumer<QueryContext> commit, QueryContext context) {
-    checkNotRepeated();
-    if (status == TransactionStatus.IDLE || database.getStagedCount() > 0) {
+    if (pending != null) {
+      throw createDefinitionError();
+    }
+    if (status == TransactionStatus.IDLE) {
       commit.accept(context);
     } else {
       pendingDefinition = commit;
     }
   }
 
-  /** The earlier attempt has also committed the changes that follow its load. */
-  private void checkNotRepeated() {
-    if (repeatedLoadId != null) {
-      throw SqlException.of(
-          SqlState.UNIQUE_VIOLATION,
-          "load \"%s\" is already committed, so the other changes of this transaction are not repeated",
-          repeatedLoadId);
-    }
-  }
-
-  void stageDefinition(QueryContext context) {
-    Consumer<QueryContext> definition = pendingDefinition;
-    pendingDefinition = null;
-    if (definition != null) {
-      database.stageChanges(() -> definition.accept(context));
-    }
-  }
-
-  void stageLoads(QueryContext context) {
-    if (!pendingLoads.isEmpty()) {
-      database.stageChanges(() -> commitLoads(true, context));
-    }
-  }
-
-  /** Stages the pending loads unless one has a load ID, which later inputs could not use again. */
-  void stageAnonymousLoads(QueryContext context) {
-    if (pendingLoads.values().stream()
-        .allMatch(pending -> LoadSettings.of(pending.settings).isEmpty())) {
-      stageLoads(context);
-    }
-  }
-
-  /** Returns the load version of the last load. */
-  private long commitLoads(boolean isStaging, QueryContext context) {
-    long loadVersion = 0;
-    for (PendingLoad pending : pendingLoads.values()) {
-      loadVersion = runLoadStep(() -> pending.load.commit(context));
-      usedLoadSettings.add(pending.settings);
-      // A repeated load adds no step, and fails if any precedes it.
-      if (isStaging && database.getStagedCount() == 0 && repeatedLoadId == null) {
-        repeatedLoadId = LoadSettings.of(pending.settings).loadId();
-      }
-    }
-    closeLoads();
-    return loadVersion;
-  }
-
-  private void closeLoads() {
-    pendingLoads.values().forEach(pending -> pending.load.close());
-    pendingLoads.clear();
-    definitions = null;
-    insertTargets.clear();
-    inputCount = 0;
-  }
-
-  void keepDefinitions(RelationName target, Snapshot insertSnapshot) {
-    insertTargets.add(target);
-    definitions = insertSnapshot;
-  }
-
-  @Nullable Snapshot findDefinitions(RelationName target) {
-    return insertTargets.contains(target) ? definitions : null;
+  private static SqlException createDefinitionError() {
+    return new SqlException(
+        SqlState.ACTIVE_SQL_TRANSACTION,
+        "a DDL statement must be the only change in its transaction and be followed by COMMIT; commit after each one or use autocommit");
   }
 
   /** Changes a setting; a null {@code value} restores its value at the start of the session. */
@@ -301,7 +224,6 @@ final class Transaction {
    * @param columns the columns that the COPY fills
    */
   TableLoad joinLoad(TableSchema table, List<Column> columns) {
-    PendingLoad pending = pendingLoads.get(table.id());
     LoadSettings loadSettings = LoadSettings.of(getSettings());
     if (pending == null) {
       if (awaitedLoadSettings != null) {
@@ -315,54 +237,38 @@ final class Transaction {
               database.beginLoad(table, loadSettings.loadId(), loadSettings.replacedLoadIds()),
               table,
               getSettings());
-      pendingLoads.put(table.id(), pending);
-    } else if (!LoadSettings.of(pending.settings).equals(loadSettings)) {
+    } else if (pending.table.id() != table.id()
+        || !LoadSettings.of(pending.settings).equals(loadSettings)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "the rows that a transaction adds to a table form one load and must have the same load ID");
+          "the COPY statements of a transaction form one load and must have the same table and load ID");
     } else if (!pending.table.columns().containsAll(columns)) {
       throw SqlException.of(
           SqlState.SERIALIZATION_FAILURE,
-          "a column of table \"%s\" was added or changed after this transaction began to add rows; repeat the transaction",
+          "a column of table \"%s\" was added after this transaction began to add rows; repeat the transaction",
           table.name());
     }
     inputCount++;
     return pending.load;
   }
 
-  /** Commits all changes. Loads use up their load IDs. Returns the load version, if it is known. */
+  /** Commits the pending change. A load uses up its load IDs and returns its load version. */
   OptionalLong commitChange(QueryContext context) {
     if (pendingDefinition != null) {
       pendingDefinition.accept(context);
+      return OptionalLong.empty();
     }
-    if (pendingLoads.size() > 1 || repeatedLoadId != null) {
-      stageLoads(context);
-    }
-    OptionalLong loadVersion =
-        pendingLoads.isEmpty()
-            ? OptionalLong.empty()
-            : OptionalLong.of(commitLoads(false, context));
-    if (database.getStagedCount() > 0) {
-      checkNotRepeated();
-      loadVersion =
-          OptionalLong.of(
-              usedLoadSettings.isEmpty()
-                  ? database.commitStaged(context)
-                  : runLoadStep(() -> database.commitStaged(context)));
-    }
-    if (usedLoadSettings.isEmpty()) {
-      return loadVersion;
-    }
+    PendingLoad current = requireNonNull(pending);
+    long loadVersion = runLoadStep(() -> current.load.commit(context));
     hasAttemptedLoad = false;
     defaults = LoadSettings.clearValues(defaults);
     for (Setting setting : LoadSettings.SETTINGS) {
       // Another value was set after the last COPY, for the next load.
-      if (usedLoadSettings.stream()
-          .anyMatch(used -> settings.lasting.getValue(setting).equals(used.getValue(setting)))) {
+      if (settings.lasting.getValue(setting).equals(current.settings.getValue(setting))) {
         setValue(setting, "", false);
       }
     }
-    return loadVersion;
+    return OptionalLong.of(loadVersion);
   }
 
   /** Ends the transaction, aborting its load unless {@link #commitChange} succeeded. */
@@ -379,7 +285,7 @@ final class Transaction {
       snapshot.releaseReference();
       snapshot = null;
     }
-    discardChanges(0);
+    discardChanges();
   }
 
   void fail() {
@@ -388,8 +294,8 @@ final class Transaction {
       return;
     }
     status = TransactionStatus.FAILED;
-    if (savepoints.getCount() == 0) {
-      discardChanges(0);
+    if (savepoints.getCount() == 0 || pendingDefinition != null) {
+      discardChanges();
     }
   }
 
@@ -406,8 +312,7 @@ final class Transaction {
 
   void createSavepoint(String name) {
     checkAllowsSavepoints();
-    savepoints.addSavepoint(
-        name, new Savepoint(settings, inputCount, database.getStagedCount(), repeatedLoadId));
+    savepoints.addSavepoint(name, new Savepoint(settings, inputCount));
   }
 
   void releaseSavepoint(String name) {
@@ -419,21 +324,17 @@ final class Transaction {
     checkAllowsSavepoints();
     Savepoint savepoint = savepoints.getState(name);
     if (savepoint.inputCount == 0) {
-      discardChanges(savepoint.stagedCount);
-    } else if (savepoint.inputCount != inputCount
-        || savepoint.stagedCount != database.getStagedCount()
-        || pendingDefinition != null) {
-      throw SqlErrors.createUnsupportedError(
-          "rolling back to a savepoint inside a load that has a load ID");
+      discardChanges();
+    } else if (savepoint.inputCount != inputCount) {
+      throw SqlErrors.createUnsupportedError("rolling back only some of a load's COPY statements");
     }
     savepoints.removeLaterSavepoints(name);
     // Discarding a load clears its settings in the savepoints too.
     settings = savepoints.getState(name).settings;
-    repeatedLoadId = savepoint.repeatedLoadId;
     status = TransactionStatus.IN_BLOCK;
   }
 
-  private void discardChanges(int keptStagedCount) {
+  private void discardChanges() {
     if (hasAttemptedLoad) {
       hasAttemptedLoad = false;
       // A client expects the settings that precede a transaction or savepoint to outlive it.
@@ -442,17 +343,15 @@ final class Transaction {
       defaults = LoadSettings.clearValues(defaults);
       committed = LoadSettings.clearValues(committed);
       settings = settings.clearLoadSettings();
-      savepoints.updateStates(saved ->
-          new Savepoint(
-              saved.settings.clearLoadSettings(),
-              saved.inputCount,
-              saved.stagedCount,
-              saved.repeatedLoadId));
+      savepoints.updateStates(
+          saved -> new Savepoint(saved.settings.clearLoadSettings(), saved.inputCount));
     }
-    closeLoads();
+    PendingLoad closing = pending;
+    pending = null;
     pendingDefinition = null;
-    usedLoadSettings.clear();
-    repeatedLoadId = null;
-    database.rollBackStaged(keptStagedCount);
+    inputCount = 0;
+    if (closing != null) {
+      closing.load.close();
+    }
   }
 }

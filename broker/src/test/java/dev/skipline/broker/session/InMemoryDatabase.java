@@ -25,8 +25,6 @@ import dev.skipline.engine.sort.Sorter;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
-import dev.skipline.planner.database.RowSelector;
-import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.planner.database.TableQuery;
@@ -48,7 +46,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** A database in this process that scans every row and records the table queries it receives. */
-final class InMemoryDatabase implements Database, SessionDatabase {
+final class InMemoryDatabase implements Database {
   static final User ADMIN = new User("admin", 0, "", Set.of(User.Privilege.ADMIN));
 
   final List<TableQuery> queries = new CopyOnWriteArrayList<>();
@@ -188,11 +186,6 @@ final class InMemoryDatabase implements Database, SessionDatabase {
       }
 
       @Override
-      public long appendRows(BatchCursor cursor, List<Column> columns, QueryContext context) {
-        throw new UnsupportedOperationException("appendRows");
-      }
-
-      @Override
       public long commit(QueryContext context) {
         addRows(table, RowCollector.buildBatch(types, rows));
         committedLoadIds.add(loadId);
@@ -241,51 +234,5 @@ final class InMemoryDatabase implements Database, SessionDatabase {
   @Override
   public void restoreRemoval(long removalId, QueryContext context) {
     throw new UnsupportedOperationException("restoreRemoval");
-  }
-
-  @Override
-  public SessionDatabase openSession() {
-    return this;
-  }
-
-  @Override
-  public void stageChanges(Runnable action) {
-    action.run();
-  }
-
-  @Override
-  public int getStagedCount() {
-    return 0;
-  }
-
-  @Override
-  public long commitStaged(QueryContext context) {
-    throw new UnsupportedOperationException("commitStaged");
-  }
-
-  @Override
-  public void rollBackStaged(int stagedCount) {}
-
-  @Override
-  public void setClusterColumns(TableSchema table, List<Integer> columnIds, QueryContext context) {
-    throw new UnsupportedOperationException("setClusterColumns");
-  }
-
-  @Override
-  public void close() {}
-
-  @Override
-  public void lockTable(TableSchema table, QueryContext context) {}
-
-  @Override
-  public long deleteRows(
-      Snapshot snapshot, TableSchema table, RowSelector selector, QueryContext context) {
-    throw new UnsupportedOperationException("deleteRows");
-  }
-
-  @Override
-  public void convertColumn(
-      TableSchema table, int columnId, Expression value, QueryContext context) {
-    throw new UnsupportedOperationException("convertColumn");
   }
 }

@@ -80,16 +80,14 @@ class SessionTest extends SessionFixture {
   @Test
   void discardsLoadOfFailedBlock() {
     runSql("BEGIN; COPY towers FROM STDIN", "4,east");
-    assertFails(
-        "SET skipline.load_id = 'other'; COPY towers FROM STDIN", SqlState.FEATURE_NOT_SUPPORTED);
+    assertFails("COPY calls FROM STDIN", SqlState.FEATURE_NOT_SUPPORTED);
     assertFails("SELECT 1", SqlState.IN_FAILED_SQL_TRANSACTION);
     assertThat(runSql("COMMIT")).containsExactly("ROLLBACK");
     assertThat(runSql("SELECT count(*) FROM towers")).containsExactly("3");
   }
 
   @Test
-  void rollsBackWholeLoadWithIdOrNothingToSavepoint() {
-    runSql("SET skipline.load_id = 'whole'");
+  void rollsBackWholeLoadOrNothingToSavepoint() {
     runSql(
         "BEGIN; SAVEPOINT a; COPY towers FROM STDIN; SAVEPOINT b; COPY towers FROM STDIN",
         "4,east");
@@ -101,6 +99,9 @@ class SessionTest extends SessionFixture {
   @Test
   void defersDefinitionInBlockUntilCommit() {
     runSql("BEGIN; CREATE TABLE t (n int); ROLLBACK");
+    assertFails("BEGIN; CREATE TABLE t (n int); TABLE t", SqlState.ACTIVE_SQL_TRANSACTION);
+    assertThat(runSql("COMMIT")).containsExactly("ROLLBACK");
+    assertFails("COPY towers FROM STDIN; CREATE TABLE t (n int)", SqlState.ACTIVE_SQL_TRANSACTION);
 
     assertFails("TABLE t", SqlState.UNDEFINED_TABLE);
     assertThat(runSql("BEGIN; CREATE TABLE t (n int); COMMIT; TABLE t")).isEmpty();

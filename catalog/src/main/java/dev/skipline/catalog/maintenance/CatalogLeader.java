@@ -121,8 +121,7 @@ public final class CatalogLeader implements AutoCloseable {
   /** Returns once the request is committed and, unless a known node registers, marked. */
   public CommandResult submitRequest(SubmitRequest request) throws InterruptedException {
     history.checkVerified();
-    if ((request.command() instanceof CatalogCommand.BeginWrite
-            || request.command() instanceof CatalogCommand.BeginStagedWrite)
+    if (request.command() instanceof CatalogCommand.BeginWrite
         && markerWriter.isBlockedByDownHolders()) {
       // Its outcome is known, and it would otherwise be unknown after a long wait.
       return new CommandResult(

@@ -33,13 +33,7 @@ public sealed interface CatalogCommand
         CatalogCommand.RemoveNode,
         CatalogCommand.ChangeReplicas,
         CatalogCommand.TombstoneOrphans,
-        CatalogCommand.ClearTombstones,
-        CatalogCommand.ReserveId,
-        CatalogCommand.BeginStagedWrite,
-        CatalogCommand.CommitTransaction,
-        CatalogCommand.LockDays,
-        CatalogCommand.AdvanceErasure,
-        CatalogCommand.CheckNoNewLoad {
+        CatalogCommand.ClearTombstones {
   /** Names a new cluster and creates its first user. It has no effect on an initialized one. */
   record Initialize(String clusterId, User administrator, int replicaCount, int featureLevel)
       implements CatalogCommand {
@@ -146,35 +140,4 @@ public sealed interface CatalogCommand
 
   /** Forgets each node's tombstones up to the position that it has confirmed. */
   record ClearTombstones(Map<Integer, Long> positionsByNode) implements CatalogCommand {}
-
-  /** The result's value is an unused ID of a projection or of a table. */
-  record ReserveId(boolean isProjection) implements CatalogCommand {}
-
-  /** Like {@link BeginWrite}, for a table that may exist only in an open transaction. */
-  record BeginStagedWrite(long tableId) implements CatalogCommand {}
-
-  /**
-   * Applies all of {@code steps} in order as one load version, which is the result's value, or
-   * none.
-   */
-  record CommitTransaction(List<CatalogCommand> steps) implements CatalogCommand {}
-
-  /**
-   * Gives an open write the lock of its table, which keeps compaction away from the locked days. It
-   * is rejected with LOCK_NOT_AVAILABLE while another write has that lock.
-   */
-  record LockDays(long writeId, PendingWrite.DayLock lock) implements CatalogCommand {}
-
-  /**
-   * Records the progress of an {@link Erasure}.
-   *
-   * @param broker the address of the broker that has cleared its caches; otherwise empty
-   */
-  record AdvanceErasure(long erasureId, Erasure.Progress progress, String broker)
-      implements CatalogCommand {}
-
-  /**
-   * Rejects its transaction if the table has a live load that is newer than {@code loadVersion}.
-   */
-  record CheckNoNewLoad(long tableId, long loadVersion) implements CatalogCommand {}
 }

@@ -49,24 +49,19 @@ public record CatalogSnapshot(
 
   /** A {@link RetainedPartSet}. */
   public record RetainedContents(
-      long gracePeriodMillis,
-      List<Removal> removals,
-      Map<Long, List<Part>> partsByTable,
-      @Nullable List<Erasure> erasures) {
+      long gracePeriodMillis, List<Removal> removals, Map<Long, List<Part>> partsByTable) {
     static RetainedContents of(RetainedPartSet retained) {
       return new RetainedContents(
           retained.gracePeriodMillis(),
           List.copyOf(retained.removals().values()),
-          Maps.toMap(retained.partsByTable().keySet(), retained::listParts),
-          retained.erasures());
+          Maps.toMap(retained.partsByTable().keySet(), retained::listParts));
     }
 
     RetainedPartSet toPartSet() {
       return new RetainedPartSet(
           gracePeriodMillis,
           indexValues(removals, Removal::id),
-          TreePMap.from(Maps.transformValues(partsByTable, CatalogSnapshot::groupParts)),
-          requireNonNullElse(erasures, List.of()));
+          TreePMap.from(Maps.transformValues(partsByTable, CatalogSnapshot::groupParts)));
     }
   }
 

@@ -11,8 +11,6 @@ import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
@@ -97,9 +95,6 @@ public record CatalogState(
       return this;
     }
     try {
-      if (entry.command() instanceof CatalogCommand.CommitTransaction transaction) {
-        return StateEditor.applyTransaction(this, entry, transaction.steps());
-      }
       StateEditor editor = new StateEditor(this, entry);
       return editor.buildAccepted(editor.applyCommand());
     } catch (RuntimeException rejection) {
@@ -117,27 +112,6 @@ public record CatalogState(
     Set<Long> loadNumbers = new HashSet<>();
     pendingWrites.values().forEach(write -> loadNumbers.addAll(write.reservedLoadNumbers()));
     return loadNumbers;
-  }
-
-  /** Returns the lock that an open write holds on a table, or null. */
-  public PendingWrite.@Nullable DayLock findLock(long tableId) {
-    for (Map.Entry<Long, PendingWrite> write : pendingWrites.entrySet()) {
-      if (write.getValue().lock() != null
-          && Objects.equals(openWrites.get(write.getKey()), tableId)) {
-        return write.getValue().lock();
-      }
-    }
-    return null;
-  }
-
-  /**
-   * Returns this state with an uncommitted step of a transaction, at the same position and load
-   * version, or throws the step's rejection.
-   */
-  public CatalogState applyStep(CatalogCommand step) {
-    StateEditor editor = new StateEditor(this, new CatalogEntry("", 0, step), true);
-    editor.applyCommand();
-    return editor.buildIntermediate();
   }
 
   /** Returns the ID of the request that produced a position; empty if it is not remembered. */
@@ -283,21 +257,15 @@ public record CatalogState(
   /** Returns the size of one replica of {@code parts}. */
   public static long countBytes(List<Part> parts) {
     return parts.stream()
-        .mapToLong(part ->
-            part.getSegmentBytes()
-                + part.manifest().byteCount()
-                + (part.deletions() == null ? 0 : part.deletions().file().byteCount()))
+        .mapToLong(part -> part.getSegmentBytes() + part.manifest().byteCount())
         .sum();
   }
 
-  /** Returns the segments, the manifest and any deletion vector of {@code part}. */
+  /** Returns the segments and the manifest of {@code part}. */
   public static List<StoredFile> listFiles(Part part) {
-    List<StoredFile> files = new ArrayList<>(part.segments().size() + 2);
+    List<StoredFile> files = new ArrayList<>(part.segments().size() + 1);
     files.addAll(part.segments());
     files.add(part.manifest());
-    if (part.deletions() != null) {
-      files.add(part.deletions().file());
-    }
     return files;
   }
 }

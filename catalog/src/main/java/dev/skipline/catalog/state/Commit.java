@@ -47,8 +47,6 @@ import org.jspecify.annotations.Nullable;
  * @param discardsLostRows whether the added parts lack rows of the removed ones that were lost
  * @param confirmedPosition every replica of a new file had its copy at some time after this
  *     position; null in the entries of earlier releases
- * @param deletion null unless the added parts lack rows of the removed ones that a statement
- *     deletes
  */
 public record Commit(
     long writeId,
@@ -65,16 +63,8 @@ public record Commit(
     @Nullable Long restoredRemovalId,
     Map<Integer, Long> rowRevisions,
     boolean discardsLostRows,
-    @Nullable Long confirmedPosition,
-    @Nullable Deletion deletion)
+    @Nullable Long confirmedPosition)
     implements CatalogCommand {
-  /**
-   * The rows that a DELETE or UPDATE removes.
-   *
-   * @param loadNumbersByDay the loads that lose rows; every part of an index or rollup that has one
-   *     of these pairs must be removed
-   */
-  public record Deletion(long rowCount, Map<Integer, List<Long>> loadNumbersByDay) {}
 
   /** The identity of a load; see {@link LoadRecord}. */
   public record NewLoad(
@@ -111,7 +101,6 @@ public record Commit(
         null,
         Map.of(),
         false,
-        null,
         null);
   }
 
@@ -158,10 +147,6 @@ public record Commit(
     return copyWith(copy -> copy.rowRevisions = revisions);
   }
 
-  public Commit withDeletion(Deletion deletedRows) {
-    return copyWith(copy -> copy.deletion = deletedRows);
-  }
-
   public Commit withDiscardedRows() {
     return copyWith(copy -> copy.discardsLostRows = true);
   }
@@ -175,25 +160,9 @@ public record Commit(
     });
   }
 
-  /** Returns this commit without the precondition on the nodes of its replicas. */
-  public Commit withoutConfirmation() {
-    return copyWith(copy -> copy.confirmedPosition = null);
-  }
-
-  /** Whether an added part may keep files of a removed one: the commit retains no part. */
-  boolean mayKeepFiles() {
-    return load == null
-        && removedLoadIds.isEmpty()
-        && !retention
-        && restoredRemovalId == null
-        && !discardsLostRows
-        && retainedParts.isEmpty();
-  }
-
   public List<StoredFile> listNewFiles() {
     return Stream.concat(addedParts.stream(), retainedParts.stream())
         .flatMap(part -> CatalogState.listFiles(part).stream())
-        .filter(file -> !mayKeepFiles() || file.id().writeId() == writeId)
         .toList();
   }
 
@@ -222,8 +191,7 @@ public record Commit(
         copy.restoredRemovalId,
         copy.rowRevisions,
         copy.discardsLostRows,
-        copy.confirmedPosition,
-        copy.deletion);
+        copy.confirmedPosition);
   }
 
   /** The components that a copy may change. */
@@ -239,6 +207,5 @@ public record Commit(
     Map<Integer, Long> rowRevisions = rowRevisions();
     boolean discardsLostRows = discardsLostRows();
     @Nullable Long confirmedPosition = confirmedPosition();
-    @Nullable Deletion deletion = deletion();
   }
 }

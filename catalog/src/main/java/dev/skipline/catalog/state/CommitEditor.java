@@ -27,7 +27,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -54,9 +53,6 @@ final class CommitEditor {
     LoadEditor loads = new LoadEditor(editor, commit, table.schema().name());
     Long originalVersion = loads.findOriginalVersion();
     if (originalVersion != null) {
-      checkPrecondition(
-          !editor.isTransactionStep,
-          "another transaction has committed the same load ID or removal");
       return originalVersion;
     }
     checkPrecondition(
@@ -73,18 +69,7 @@ final class CommitEditor {
     checkAddedFiles();
     Long removalId = commit.restoredRemovalId();
     Restoration restoration = removalId == null ? null : Restoration.of(editor.previous, removalId);
-    Commit.Deletion deletion = commit.deletion();
-    if (deletion != null) {
-      checkDeletion(deletion, removed);
-    }
-    Map<FileId, StoredFile> keptFiles =
-        commit.mayKeepFiles() ? resolveKeptFiles(removed) : Map.of();
-    checkNotLocked(removed);
     List<Part> added = new ArrayList<>(commit.addedParts());
-    if (!keptFiles.isEmpty()) {
-      // Repair may have moved a file since the writer read its part.
-      added.replaceAll(part -> part.mapFiles(file -> keptFiles.getOrDefault(file.id(), file)));
-    }
     Map<Integer, Set<Long>> restoredLoadsByDay = new TreeMap<>();
     if (restoration != null) {
       checkRestoration(restoration);
@@ -101,7 +86,7 @@ final class CommitEditor {
 
     Set<Integer> revisedDays = new TreeSet<>(restoredLoadsByDay.keySet());
     removedLoads.forEach(load -> revisedDays.addAll(load.listDays(table)));
-    if (commit.retention() || commit.discardsLostRows() || deletion != null) {
+    if (commit.retention() || commit.discardsLostRows()) {
       removed.forEach(part -> revisedDays.add(part.day()));
     }
     Set<Integer> days = new TreeSet<>(revisedDays);
@@ -117,25 +102,6 @@ final class CommitEditor {
 
     editor.putTable(changed);
     editor.incrementRowRevisions(commit.tableId(), revisedDays);
-    if (deletion != null || !keptFiles.isEmpty()) {
-      commit
-          .listNewFiles()
-          .forEach(file -> file.replicas().forEach(nodeId -> editor.assignReplica(file, nodeId)));
-      removed.stream()
-          .flatMap(part -> CatalogState.listFiles(part).stream())
-          .filter(file -> !keptFiles.containsKey(file.id()))
-          .forEach(file -> file.replicas().forEach(nodeId -> editor.releaseReplica(file, nodeId)));
-      if (deletion != null) {
-        Set<Long> changedLoads =
-            deletion.loadNumbersByDay().values().stream()
-                .flatMap(List::stream)
-                .collect(Collectors.toSet());
-        LoadEditor.markChanged(
-            editor, commit.tableId(), load -> changedLoads.contains(load.loadNumber()));
-        editor.loadVersion++;
-      }
-      return editor.loadVersion;
-    }
     commit.addedParts().forEach(editor::assignPart);
     if (commit.load() != null
         || restoration != null
@@ -167,67 +133,6 @@ final class CommitEditor {
     return editor.loadVersion;
   }
 
-  private void checkDeletion(Commit.Deletion deletion, List<Part> removed) {
-    checkPrecondition(
-        PartSets.countBaseRows(removed) - PartSets.countBaseRows(commit.addedParts())
-            == deletion.rowCount(),
-        "write %d would delete other than %d rows",
-        commit.writeId(),
-        deletion.rowCount());
-    Set<FileId> removedIds = removed.stream().map(Part::getId).collect(Collectors.toSet());
-    for (Projection projection : table.schema().projections()) {
-      deletion
-          .loadNumbersByDay()
-          .forEach((day, loadNumbers) -> {
-            for (Part part : getDayParts(table, projection.id(), day)) {
-              checkPrecondition(
-                  removedIds.contains(part.getId())
-                      || Collections.disjoint(part.loadNumbers(), loadNumbers),
-                  "\"%s\" gained rows that write %d deletes",
-                  projection.name(),
-                  commit.writeId());
-            }
-          });
-    }
-  }
-
-  /** Returns the files of {@code removed} that stay in the table, with their current replicas. */
-  private Map<FileId, StoredFile> resolveKeptFiles(List<Part> removed) {
-    Map<FileId, StoredFile> removedFiles = new HashMap<>();
-    removed.forEach(
-        part -> CatalogState.listFiles(part).forEach(file -> removedFiles.put(file.id(), file)));
-    Map<FileId, StoredFile> keptFiles = new HashMap<>();
-    for (Part part : commit.addedParts()) {
-      for (StoredFile file : CatalogState.listFiles(part)) {
-        if (file.id().writeId() != commit.writeId()) {
-          StoredFile current = removedFiles.remove(file.id());
-          checkPrecondition(
-              current != null,
-              "file %s is repeated or does not belong to write %d or to a removed part",
-              file.id(),
-              commit.writeId());
-          keptFiles.put(file.id(), requireNonNull(current));
-        }
-      }
-    }
-    return keptFiles;
-  }
-
-  /** A compaction that began before a DELETE took its lock must not make that DELETE fail. */
-  private void checkNotLocked(List<Part> removed) {
-    PendingWrite.DayLock lock = editor.previous.findLock(commit.tableId());
-    if (lock != null
-        && !editor.isTransactionStep
-        && commit.removedLoadIds().isEmpty()
-        && !commit.retention()
-        && !commit.discardsLostRows()) {
-      for (Part part : removed) {
-        checkPrecondition(
-            !lock.containsDay(part.day()), "a DELETE or UPDATE has locked day %d", part.day());
-      }
-    }
-  }
-
   private void checkRowRevisions() {
     for (int day : commit.collectReadDays()) {
       checkPrecondition(
@@ -241,11 +146,6 @@ final class CommitEditor {
 
   private void checkRestoration(Restoration restoration) {
     Removal removal = restoration.removal();
-    // A DELETE ... WITH PURGE has not seen these rows, and relies on purging them.
-    checkPrecondition(
-        editor.previous.findLock(commit.tableId()) == null,
-        "a DELETE or UPDATE has locked the table; restore removal %d after its transaction",
-        removal.id());
     checkPrecondition(
         removal.schema().id() == commit.tableId()
             && Lists.transform(removal.listSuccessors(editor.previous), LoadRecord::loadId)
@@ -397,7 +297,7 @@ final class CommitEditor {
     }
     Set<Long> expected = collectLoadNumbers(table, Projection.BASE_ID, day);
     Set<Long> actual = collectLoadNumbers(changed, Projection.BASE_ID, day);
-    if (commit.discardsLostRows() || commit.deletion() != null) {
+    if (commit.discardsLostRows()) {
       checkPrecondition(
           expected.containsAll(actual),
           "day %d would hold loads %s beyond %s",

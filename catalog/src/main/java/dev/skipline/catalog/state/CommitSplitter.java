@@ -44,7 +44,7 @@ public final class CommitSplitter {
 
   private static long estimateBytes(Part part) {
     return PART_BYTES
-        + FILE_BYTES * (part.segments().size() + (part.deletions() == null ? 1L : 3L))
+        + FILE_BYTES * (part.segments().size() + 1L)
         + (long) LOAD_NUMBER_BYTES * part.loadNumbers().size();
   }
 

@@ -8,8 +8,6 @@ import dev.skipline.storage.part.Part;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 
@@ -63,42 +61,14 @@ final class LoadEditor {
   }
 
   static void markIncomplete(StateEditor editor, CatalogCommand.MarkIncomplete command) {
-    updateLoads(
-        editor,
-        editor.previous.getTable(command.tableId()).schema().id(),
-        load -> command.loadNumbers().contains(load.loadNumber()),
-        LoadRecord::markIncomplete);
-  }
-
-  static void markChanged(StateEditor editor, long tableId, Predicate<LoadRecord> isSelected) {
-    updateLoads(
-        editor, tableId, load -> !load.changed() && isSelected.test(load), LoadRecord::markChanged);
-  }
-
-  private static void updateLoads(
-      StateEditor editor,
-      long tableId,
-      Predicate<LoadRecord> isSelected,
-      UnaryOperator<LoadRecord> update) {
-    PSortedMap<String, LoadRecord> loads = editor.loads.get(tableId);
-    if (loads != null) {
-      for (LoadRecord load : loads.values().stream().filter(isSelected).toList()) {
-        loads = loads.plus(load.loadId(), update.apply(load));
-      }
-      editor.loads = editor.loads.minus(tableId).plus(tableId, loads);
-    }
-  }
-
-  static void checkNoNewLoad(StateEditor editor, CatalogCommand.CheckNoNewLoad command) {
-    for (LoadRecord load : editor.previous.getLoads(command.tableId()).values()) {
-      if (!load.removed() && load.loadVersion() > command.loadVersion()) {
-        throw SqlException.of(
-            SqlState.SERIALIZATION_FAILURE,
-            "this transaction would discard data of load \"%s\", which table \"%s\" gained after the TRUNCATE or DROP; repeat the transaction",
-            load.loadId(),
-            editor.previous.getTable(command.tableId()).schema().name());
+    long tableId = editor.previous.getTable(command.tableId()).schema().id();
+    PSortedMap<String, LoadRecord> loads = editor.previous.getLoads(tableId);
+    for (LoadRecord load : editor.previous.getLoads(tableId).values()) {
+      if (command.loadNumbers().contains(load.loadNumber())) {
+        loads = loads.plus(load.loadId(), load.markIncomplete());
       }
     }
+    editor.loads = editor.loads.minus(tableId).plus(tableId, loads);
   }
 
   List<LoadRecord> resolveRemovedLoads() {
@@ -157,7 +127,6 @@ final class LoadEditor {
         List.of(),
         false,
         load.uniqueFile() == null ? null : load.uniqueFile().digest(),
-        false,
         load.origin());
   }
 }

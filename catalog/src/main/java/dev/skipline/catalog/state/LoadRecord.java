@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * @param supersededDigests the digests of the other loads that have had this ID
  * @param incomplete whether a file with its rows was lost; the same content then replaces it
  * @param fileDigest the digest of a load that is a {@link UniqueFile}
- * @param changed whether the same content would bring back rows that were deleted or updated
  * @param origin null if an earlier release committed it
  */
 public record LoadRecord(
@@ -44,7 +43,6 @@ public record LoadRecord(
     List<String> supersededDigests,
     boolean incomplete,
     @Nullable String fileDigest,
-    boolean changed,
     @Nullable LoadOrigin origin) {
   public LoadRecord {
     supersededDigests = requireNonNullElse(supersededDigests, List.of());
@@ -94,12 +92,6 @@ public record LoadRecord(
             replacedId);
       }
     }
-    if (incomplete && changed) {
-      throw SqlException.of(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "load \"%s\" has lost a file, and repeating it would bring back rows that were deleted, erased or updated since; restore a backup, or replace it with corrected rows under another load ID",
-          loadId);
-    }
     return !incomplete;
   }
 
@@ -121,15 +113,11 @@ public record LoadRecord(
   }
 
   LoadRecord markIncomplete() {
-    return copyWith(removed, lastColumnId, supersededDigests, true, changed);
-  }
-
-  LoadRecord markChanged() {
-    return copyWith(removed, lastColumnId, supersededDigests, incomplete, true);
+    return copyWith(removed, lastColumnId, supersededDigests, true);
   }
 
   LoadRecord markRemoved() {
-    return copyWith(true, lastColumnId, supersededDigests, incomplete, changed);
+    return copyWith(true, lastColumnId, supersededDigests, incomplete);
   }
 
   /** Returns this load as the successor of {@code previous}, whose late retries it must refuse. */
@@ -138,19 +126,11 @@ public record LoadRecord(
     digests.add(previous.digest);
     digests.remove(digest);
     return copyWith(
-        false,
-        Math.max(lastColumnId, previous.lastColumnId),
-        List.copyOf(digests),
-        incomplete,
-        changed);
+        false, Math.max(lastColumnId, previous.lastColumnId), List.copyOf(digests), incomplete);
   }
 
   private LoadRecord copyWith(
-      boolean removed,
-      int lastColumnId,
-      List<String> supersededDigests,
-      boolean incomplete,
-      boolean changed) {
+      boolean removed, int lastColumnId, List<String> supersededDigests, boolean incomplete) {
     return new LoadRecord(
         loadId,
         loadNumber,
@@ -165,7 +145,6 @@ public record LoadRecord(
         supersededDigests,
         incomplete,
         fileDigest,
-        changed,
         origin);
   }
 }

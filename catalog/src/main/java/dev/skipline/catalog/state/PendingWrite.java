@@ -1,12 +1,9 @@
 package dev.skipline.catalog.state;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.ImmutableList;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What an open write has announced before its commit. It is dropped when the write closes.
@@ -15,23 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param turnPosition when it became ready to remove them, or 0. Writes whose loads share a day
  *     commit in this order.
  * @param pieces the parts of a commit that is too large for one entry
- * @param lock null unless it holds the lock of its table
  */
 public record PendingWrite(
-    List<Long> reservedLoadNumbers,
-    long turnPosition,
-    List<CatalogCommand.StageParts> pieces,
-    @Nullable DayLock lock) {
-  /** The days of a table whose rows a transaction deletes or updates. */
-  public record DayLock(boolean hasAllDays, List<Integer> days) {
-    public static final DayLock ALL_DAYS = new DayLock(true, List.of());
+    List<Long> reservedLoadNumbers, long turnPosition, List<CatalogCommand.StageParts> pieces) {
 
-    public boolean containsDay(int day) {
-      return hasAllDays || days.contains(day);
-    }
-  }
-
-  private static final PendingWrite EMPTY = new PendingWrite(List.of(), 0, List.of(), null);
+  private static final PendingWrite EMPTY = new PendingWrite(List.of(), 0, List.of());
 
   static void reserveLoads(StateEditor editor, CatalogCommand.ReserveLoads command) {
     PendingWrite write = getOpenWrite(editor, command.writeId());
@@ -39,26 +24,7 @@ public record PendingWrite(
         editor.pendingWrites.plus(
             command.writeId(),
             new PendingWrite(
-                command.loadNumbers(),
-                command.isReady() ? editor.position : 0,
-                write.pieces,
-                write.lock));
-  }
-
-  static void lockDays(StateEditor editor, CatalogCommand.LockDays command) {
-    PendingWrite write = getOpenWrite(editor, command.writeId());
-    long tableId = requireNonNull(editor.openWrites.get(command.writeId()));
-    if (write.lock == null && editor.previous.findLock(tableId) != null) {
-      throw SqlException.of(
-          SqlState.LOCK_NOT_AVAILABLE,
-          "another transaction has locked the table with ID %d",
-          tableId);
-    }
-    editor.pendingWrites =
-        editor.pendingWrites.plus(
-            command.writeId(),
-            new PendingWrite(
-                write.reservedLoadNumbers, write.turnPosition, write.pieces, command.lock()));
+                command.loadNumbers(), command.isReady() ? editor.position : 0, write.pieces));
   }
 
   static void stageParts(StateEditor editor, CatalogCommand.StageParts piece) {
@@ -74,8 +40,7 @@ public record PendingWrite(
                 ImmutableList.<CatalogCommand.StageParts>builder()
                     .addAll(earlier)
                     .add(piece)
-                    .build(),
-                write.lock));
+                    .build()));
   }
 
   /** Returns the commit with its staged parts. That of a closed write fails or is a repetition. */

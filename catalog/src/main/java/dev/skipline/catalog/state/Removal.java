@@ -31,8 +31,7 @@ public record Removal(
     DROP_TABLE,
     DROP_LOAD,
     REPLACEMENT,
-    RETENTION,
-    TRUNCATE
+    RETENTION
   }
 
   /** Returns the numbers of the table's loads that are live once this removal is restored. */

@@ -129,10 +129,7 @@ final class RemovalEditor {
   /** Deletes what remains of a table that can no longer be restored. */
   private void purgeTable(long tableId) {
     editor.rowRevisions = editor.rowRevisions.minus(tableId);
-    purgeRemovals(tableId);
-  }
 
-  void purgeRemovals(long tableId) {
     for (Removal removal : editor.retained.removals().values()) {
       if (removal.schema().id() == tableId) {
         purgeRemoval(removal.id());

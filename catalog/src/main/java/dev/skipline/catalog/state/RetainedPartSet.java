@@ -20,16 +20,13 @@ import org.pcollections.TreePMap;
  * @param gracePeriodMillis how long a new removal stays restorable; 0 retains nothing
  * @param removals by ID
  * @param partsByTable by table ID, then projection ID
- * @param erasures those in progress and the latest complete ones, oldest first
  */
 public record RetainedPartSet(
     long gracePeriodMillis,
     PSortedMap<Long, Removal> removals,
-    PSortedMap<Long, Map<Integer, PartSet>> partsByTable,
-    List<Erasure> erasures) {
+    PSortedMap<Long, Map<Integer, PartSet>> partsByTable) {
   static final RetainedPartSet EMPTY =
-      new RetainedPartSet(
-          Duration.ofHours(24).toMillis(), TreePMap.empty(), TreePMap.empty(), List.of());
+      new RetainedPartSet(Duration.ofHours(24).toMillis(), TreePMap.empty(), TreePMap.empty());
 
   /** Returns the removal, or throws UNDEFINED_OBJECT. */
   public Removal getRemoval(long removalId) {
@@ -64,31 +61,22 @@ public record RetainedPartSet(
     return new RetainedPartSet(
         gracePeriodMillis,
         removals,
-        isEmpty ? partsByTable.minus(tableId) : partsByTable.minus(tableId).plus(tableId, parts),
-        erasures);
+        isEmpty ? partsByTable.minus(tableId) : partsByTable.minus(tableId).plus(tableId, parts));
   }
 
   RetainedPartSet putRemoval(Removal removal) {
     return new RetainedPartSet(
-        gracePeriodMillis,
-        removals.minus(removal.id()).plus(removal.id(), removal),
-        partsByTable,
-        erasures);
+        gracePeriodMillis, removals.minus(removal.id()).plus(removal.id(), removal), partsByTable);
   }
 
   /** Returns this set without {@code removal} and its parts. */
   RetainedPartSet deleteRemoval(Removal removal) {
-    return new RetainedPartSet(
-            gracePeriodMillis, removals.minus(removal.id()), partsByTable, erasures)
+    return new RetainedPartSet(gracePeriodMillis, removals.minus(removal.id()), partsByTable)
         .replaceParts(removal.schema().id(), listParts(removal), List.of());
   }
 
   RetainedPartSet withGracePeriod(long millis) {
-    return new RetainedPartSet(millis, removals, partsByTable, erasures);
-  }
-
-  RetainedPartSet withErasures(List<Erasure> changed) {
-    return new RetainedPartSet(gracePeriodMillis, removals, partsByTable, List.copyOf(changed));
+    return new RetainedPartSet(millis, removals, partsByTable);
   }
 
   private Map<Integer, PartSet> getPartSets(long tableId) {

@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
 /** Validates and applies DDL. */
@@ -31,38 +30,6 @@ final class SchemaEditor {
     switch (change) {
       case SchemaChange.ChangeAll all -> all.changes().forEach(this::applyChange);
       case SchemaChange.CreateTable create -> createTable(create.table(), editor.nextId++);
-      case SchemaChange.CreateWithId(SchemaChange creation, long id) -> {
-        if (creation instanceof SchemaChange.CreateProjection create) {
-          createProjection(editor.getTable(create.tableId()), create.projection(), (int) id);
-        } else if (creation instanceof SchemaChange.OfTable columnChange) {
-          new TableEditor(editor, columnChange).checkNextColumnId(id);
-          applyChange(creation);
-        } else {
-          createTable(((SchemaChange.CreateTable) creation).table(), id);
-        }
-      }
-      case SchemaChange.BeginErasure erasure -> Erasure.beginErasure(editor, erasure.tableId());
-      case SchemaChange.ReplaceColumn replace ->
-          new TableEditor(editor, replace).replaceStoredColumn(replace);
-      case SchemaChange.TruncateTable truncate ->
-          truncateTable(editor.getTable(truncate.tableId()));
-      case SchemaChange.RenameTable rename -> {
-        checkNameIsFree(rename.name());
-        new TableEditor(editor, rename).renameTable(rename.name());
-      }
-      case SchemaChange.RenameColumn rename ->
-          new TableEditor(editor, rename).renameColumn(rename.columnId(), rename.name());
-      case SchemaChange.DropColumn drop ->
-          new TableEditor(editor, drop).dropColumn(drop.columnId());
-      case SchemaChange.WidenColumn widen ->
-          new TableEditor(editor, widen)
-              .widenColumn(widen.columnId(), widen.type(), widen.fractionDigits());
-      case SchemaChange.DropNotNull drop ->
-          new TableEditor(editor, drop).dropNotNull(drop.columnId());
-      case SchemaChange.SetClusterColumns set ->
-          new TableEditor(editor, set).setClusterColumns(set.columnIds());
-      case SchemaChange.SetComment set ->
-          new TableEditor(editor, set).setComment(set.key(), set.comment());
       case SchemaChange.DropTable drop -> dropTable(editor.getTable(drop.tableId()));
       case SchemaChange.RestoreTable restore ->
           restoreTable(editor.retained.getRemoval(restore.removalId()));
@@ -71,7 +38,7 @@ final class SchemaEditor {
               .purgeRemoval(editor.previous.retained().getRemoval(purge.removalId()).id());
       case SchemaChange.SetGracePeriod set ->
           editor.retained = editor.retained.withGracePeriod(set.gracePeriodMillis());
-      case SchemaChange.AddColumn add -> new TableEditor(editor, add).addColumn(add);
+      case SchemaChange.AddColumn add -> addColumn(editor.getTable(add.tableId()), add);
       case SchemaChange.SetRetention set ->
           setRetention(editor.getTable(set.tableId()), set.retentionDays());
       case SchemaChange.CreateProjection create ->
@@ -144,28 +111,22 @@ final class SchemaEditor {
     }
   }
 
-  private void truncateTable(Table table) {
-    long tableId = table.schema().id();
-    PSortedMap<String, LoadRecord> loads = editor.previous.getLoads(tableId);
-    List<LoadRecord> removedLoads =
-        loads.values().stream().filter(load -> !load.removed()).toList();
-    if (removedLoads.isEmpty()) {
-      return;
-    }
-    for (LoadRecord load : removedLoads) {
-      loads = loads.plus(load.loadId(), load.markRemoved());
-    }
-    editor.loads = editor.loads.minus(tableId).plus(tableId, loads);
-    Table declared = table;
-    editor.putTable(table.withParts(Map.of()));
-    reviseRows(table);
-    new RemovalEditor(editor)
-        .addRemoval(
-            Removal.Kind.TRUNCATE,
-            table.schema(),
-            removedLoads,
-            List.of(),
-            PartSets.listParts(declared.partsByProjection()));
+  private void addColumn(Table table, SchemaChange.AddColumn change) {
+    Column column =
+        new Column(
+            table.schema().lastColumnId() + 1,
+            change.name(),
+            change.type(),
+            change.fractionDigits());
+    TableSchema changed =
+        table
+            .schema()
+            .copyWith(copy -> {
+              copy.epoch++;
+              copy.columns.add(column);
+            });
+    checkColumnNames(changed.columns());
+    editor.putTable(table.withSchema(changed));
   }
 
   private void setRetention(Table table, int retentionDays) {
@@ -175,7 +136,6 @@ final class SchemaEditor {
   }
 
   private void createProjection(Table table, Projection projection, int id) {
-    TableEditor.checkColumnsExist(table.schema(), projection);
     checkNameIsFree(projection.name());
     TableSchema schema = table.schema();
     boolean ready = table.getParts(Projection.BASE_ID).getPartsByDay().isEmpty();
@@ -215,7 +175,7 @@ final class SchemaEditor {
     }
   }
 
-  static void checkColumnNames(List<Column> columns) {
+  private static void checkColumnNames(List<Column> columns) {
     Set<String> names = new HashSet<>();
     for (Column column : columns) {
       if (!names.add(column.name())) {

@@ -49,15 +49,8 @@ final class StateEditor {
   private final Map<Integer, List<FileId>> tombstonedFiles = new HashMap<>();
   private final Map<Integer, Long> byteChanges = new HashMap<>();
 
-  /** Whether the entry is one of the steps of a transaction. */
-  final boolean isTransactionStep;
-
   StateEditor(CatalogState previous, CatalogEntry entry) {
-    this(previous, entry, false);
-  }
 
-  StateEditor(CatalogState previous, CatalogEntry entry, boolean isTransactionStep) {
-    this.isTransactionStep = isTransactionStep;
     this.previous = previous;
     this.entry = entry;
     position = previous.position() + 1;
@@ -82,26 +75,6 @@ final class StateEditor {
     workloads = previous.workloads();
   }
 
-  /** Returns the state after all of {@code steps}, or throws the first rejection. */
-  static CatalogState applyTransaction(
-      CatalogState previous, CatalogEntry entry, List<CatalogCommand> steps) {
-    CatalogState state = previous;
-    long loadVersion = previous.loadVersion();
-    for (CatalogCommand step : steps) {
-      StateEditor editor =
-          new StateEditor(
-              state,
-              new CatalogEntry(entry.requestId(), entry.timeMillis(), step, entry.rulesVersion()),
-              true);
-      editor.applyCommand();
-      loadVersion = Math.max(loadVersion, editor.loadVersion);
-      state = editor.buildIntermediate();
-    }
-    StateEditor editor = new StateEditor(state, entry);
-    editor.loadVersion = loadVersion;
-    return editor.buildAccepted(loadVersion);
-  }
-
   /** Returns the value of the command's result, or throws its rejection. */
   long applyCommand() {
     long value = 0;
@@ -112,18 +85,6 @@ final class StateEditor {
         value = nextId++;
         openWrites = openWrites.plus(value, previous.getTable(tableId).schema().id());
       }
-      case CatalogCommand.BeginStagedWrite(long tableId) -> {
-        value = nextId++;
-        openWrites = openWrites.plus(value, tableId);
-      }
-      case CatalogCommand.ReserveId(boolean isProjection) ->
-          value = isProjection ? nextProjectionId++ : nextId++;
-      case CatalogCommand.AdvanceErasure command -> Erasure.advanceErasure(this, command);
-      case CatalogCommand.CheckNoNewLoad command -> LoadEditor.checkNoNewLoad(this, command);
-
-      case CatalogCommand.LockDays command -> PendingWrite.lockDays(this, command);
-      case CatalogCommand.CommitTransaction _ ->
-          throw new IllegalArgumentException("transactions cannot be nested");
       case CatalogCommand.AbortWrite(long writeId) -> openWrites = openWrites.minus(writeId);
       case CatalogCommand.ReserveLoads command -> PendingWrite.reserveLoads(this, command);
       case CatalogCommand.StageParts command -> PendingWrite.stageParts(this, command);
@@ -258,22 +219,12 @@ final class StateEditor {
   }
 
   CatalogState buildAccepted(long value) {
-    applyFileChanges();
-    return buildState(new CommandResult(entry.requestId(), position, value, null, ""));
-  }
 
-  /** Returns the state on which the next step of the same entry builds. */
-  CatalogState buildIntermediate() {
-    applyFileChanges();
-    loadVersion = previous.loadVersion();
-    return buildState(previous.position(), previous.recentResults());
-  }
-
-  private void applyFileChanges() {
     byteChanges.forEach((nodeId, bytes) -> updateNodeFiles(nodeId, files -> files.addBytes(bytes)));
     tombstonedFiles.forEach((nodeId, fileIds) ->
         updateNodeFiles(
             nodeId, files -> files.addTombstone(new Tombstone(position, List.copyOf(fileIds)))));
+    return buildState(new CommandResult(entry.requestId(), position, value, null, ""));
   }
 
   CatalogState buildRejected(SqlException rejection) {
@@ -283,12 +234,9 @@ final class StateEditor {
   }
 
   private CatalogState buildState(CommandResult result) {
-    return buildState(position, previous.recentResults().addResult(result));
-  }
 
-  private CatalogState buildState(long statePosition, RecentResults results) {
     return new CatalogState(
-        statePosition,
+        position,
         clusterId,
         replicaCount,
         loadVersion,
@@ -306,7 +254,7 @@ final class StateEditor {
         rowRevisions,
         workloads,
         recovery,
-        results,
+        previous.recentResults().addResult(result),
         featureLevel);
   }
 }

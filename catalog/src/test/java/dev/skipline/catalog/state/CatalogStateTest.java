@@ -6,12 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skipline.catalog.TestCatalog;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
-import dev.skipline.core.schema.TableSchema;
-import dev.skipline.core.type.DataType;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
-import dev.skipline.storage.part.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -198,33 +195,6 @@ class CatalogStateTest {
     assertThat(state.retained().removals()).isEmpty();
     assertThat(state.rowRevisions()).isEmpty();
     assertThat(state.nextId()).isEqualTo(catalog.getState().nextId());
-  }
-
-  @Test
-  void addedColumnNeverTakesAnEarlierId() {
-    TableSchema calls = catalog.getTable().schema();
-    var addition =
-        new CatalogCommand.ChangeSchema(
-            new SchemaChange.AddColumn(calls.id(), "added", DataType.TEXT));
-    // No statement drops a column, so the state is edited as if columns up to ID 7 had existed.
-    StateEditor editor = new StateEditor(catalog.getState(), new CatalogEntry("edit", 0, addition));
-    editor.putTable(
-        new Table(
-            new TableSchema(
-                calls.id(),
-                "calls",
-                1,
-                calls.columns(),
-                null,
-                List.of(),
-                List.of(),
-                0,
-                7,
-                List.of(),
-                Map.of()),
-            Map.of()));
-    CatalogState state = editor.buildAccepted(0).applyEntry(new CatalogEntry("add", 0, addition));
-    assertThat(state.getTable(calls.id()).schema().columns().getLast().id()).isEqualTo(8);
   }
 
   @Test

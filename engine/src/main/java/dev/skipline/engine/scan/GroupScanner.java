@@ -9,7 +9,6 @@ import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.disk.DiskAccount;
 import dev.skipline.storage.encoding.ColumnChunk;
-import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.segment.ReadPlan;
 import dev.skipline.storage.segment.Segment;
 import java.util.List;
@@ -47,20 +46,15 @@ public final class GroupScanner implements AutoCloseable {
     reader = new ChunkReader(context);
   }
 
-  /**
-   * Adds the rows that pass {@code filter}, without {@code deletedRows}. It calls {@code
-   * beforeChunk}, which may throw.
-   */
-  public void addSegment(
-      Segment segment, Filter filter, DeletedRows deletedRows, Runnable beforeChunk) {
+  /** Adds the rows that pass {@code filter}. It calls {@code beforeChunk}, which may throw. */
+  public void addSegment(Segment segment, Filter filter, Runnable beforeChunk) {
     ChunkFilter chunkFilter = context.callBound(() -> new ChunkFilter(filter, reader));
     for (int nextChunk = 0; nextChunk < segment.getChunkCount(); ) {
       int firstChunk = nextChunk;
       nextChunk =
           context.callBound(() ->
               ReadPlan.readAllRows(
-                  segment,
-                  () -> addChunks(segment, firstChunk, chunkFilter, deletedRows, beforeChunk)));
+                  segment, () -> addChunks(segment, firstChunk, chunkFilter, beforeChunk)));
       if (requireNonNull(chunkAggregator).estimateBytes() >= maxGroupBytes) {
         flushGroups();
       }
@@ -68,12 +62,8 @@ public final class GroupScanner implements AutoCloseable {
   }
 
   /** Adds consecutive chunks as far as memory allows, and returns the index after the last. */
-  private int addChunks(
-      Segment segment,
-      int firstChunk,
-      ChunkFilter filter,
-      DeletedRows deletedRows,
-      Runnable beforeChunk) {
+  private int addChunks(Segment segment, int firstChunk, ChunkFilter filter, Runnable beforeChunk) {
+
     if (chunkAggregator == null) {
       aggregator =
           output instanceof ScanOutput.Groups groups
@@ -88,7 +78,6 @@ public final class GroupScanner implements AutoCloseable {
       int rowCount = reader.getRowCount();
       RowSelection selection = new RowSelection();
       selection.selectPages(filter.prunePages(ColumnChunk.getAllPages(rowCount)), rowCount);
-      selection.removeDeletedRows(deletedRows, chunk);
       filter.retainMatches(selection);
       if (!selection.isEmpty()) {
         chunkAggregator.addChunk(selection);

@@ -234,8 +234,7 @@ class ColdScanTest {
               .submitScan(
                   List.of(
                       List.of(
-                          new SegmentScan(
-                              new FileId(1, 0), new int[] {1}, Filter.ALL, 20_000, null))),
+                          new SegmentScan(new FileId(1, 0), new int[] {1}, Filter.ALL, 20_000))),
                   new ScanOutput.Rows(
                       columns.stream().<Expression>map(Column::toReference).toList(), List.of(), 1),
                   new ScanOptions(true, 1 << 20, new MemoryBudget("test", 1 << 30, null)),

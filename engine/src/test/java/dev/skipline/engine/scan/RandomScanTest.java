@@ -22,7 +22,6 @@ import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.segment.Segment;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -151,8 +150,7 @@ class RandomScanTest extends ScanFixture {
             memory,
             partials -> partials.forEach(actual::mergePartial))) {
       for (Segment segment : segments.values()) {
-        scanner.addSegment(
-            segment, FilterTranslator.translate(predicate), DeletedRows.NONE, () -> {});
+        scanner.addSegment(segment, FilterTranslator.translate(predicate), () -> {});
       }
       scanner.flushGroups();
     }

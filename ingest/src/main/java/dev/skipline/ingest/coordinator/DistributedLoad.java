@@ -2,8 +2,6 @@ package dev.skipline.ingest.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
-import dev.skipline.catalog.SessionCatalog;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
@@ -16,10 +14,6 @@ import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.TypeKind;
-import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.BatchCursor;
-import dev.skipline.core.vector.Vector;
-import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.formats.InputOptions;
 import dev.skipline.formats.InputReport;
 import dev.skipline.formats.InputSplitter;
@@ -33,11 +27,9 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.storage.part.Part;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,19 +52,6 @@ final class DistributedLoad implements TableLoad {
   private static final Set<String> TRANSPORT_OPTIONS =
       Set.of("file_name", "deferred", "footer_length", "partition_path");
 
-  /**
-   * The encoded rows that a statement collects before it uploads them, and that it may leave
-   * behind.
-   */
-  private static final int MAX_ENCODED_BYTES = 7 << 20;
-
-  private static final int MAX_IDLE_ENCODED_BYTES = 1 << 20;
-
-  /**
-   * Bounds the runs of a load into a temporary table, whose stored size is known only at its end.
-   */
-  private static final long MAX_TEMPORARY_INPUT_BYTES = 16 * SessionCatalog.MAX_TEMPORARY_BYTES;
-
   private final LoadCoordinator coordinator;
   private final WriteJob job;
   private final @Nullable String requestedLoadId;
@@ -87,12 +66,8 @@ final class DistributedLoad implements TableLoad {
   private final List<String> fileNames = new ArrayList<>();
 
   private @Nullable String uniqueIdPrefix;
-  private TimeBounds timeBounds = TimeBounds.NONE;
   private long reportedRowCount;
   private boolean isUsable = true;
-  private final RowEncoder encoder;
-  private long encodedRowCount;
-  private long inputBytes;
 
   DistributedLoad(
       LoadCoordinator coordinator,
@@ -103,7 +78,6 @@ final class DistributedLoad implements TableLoad {
     this.job = job;
     this.requestedLoadId = requestedLoadId;
     this.replacedLoadIds = replacedLoadIds;
-    encoder = new RowEncoder(job.getSchema().columns());
     shuffle = new Shuffle(job, job.getSchema());
     uploader = shuffle.openInput(coordinator.scratchDirectory);
     job.detectStalls();
@@ -113,60 +87,6 @@ final class DistributedLoad implements TableLoad {
         coordinator.relocateRuns(
             requireNonNull(brokersByWriteId.get(writeId)),
             new WriteProtocol.RelocateRequest(writeId, node)));
-  }
-
-  @Override
-  public long appendRows(BatchCursor rows, List<Column> columns, QueryContext context) {
-    beginOperation();
-    TableSchema schema = job.getSchema();
-    List<Integer> columnIds = Lists.transform(columns, Column::id);
-    int[] indexes =
-        schema.columns().stream().mapToInt(column -> columnIds.indexOf(column.id())).toArray();
-    @Nullable Vector[] vectors = new Vector[indexes.length];
-    long rowCount = 0;
-    try (MemoryReservation memory = new MemoryReservation(context.getMemory())) {
-      for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
-        context.checkCancellation();
-        for (int index = 0; index < indexes.length; index++) {
-          Column column = schema.columns().get(index);
-          Vector vector = indexes[index] < 0 ? null : batch.getColumn(indexes[index]);
-          vectors[index] = vector;
-          schema.checkNotNull(
-              column,
-              vector != null
-                  ? vector
-                  : VectorBuilder.buildVector(
-                      column.type(), Collections.nCopies(Math.min(1, batch.rowCount()), null)));
-        }
-        for (int row = 0; row < batch.rowCount(); row++) {
-          encoder.appendRow(vectors, row);
-          encodedRowCount++;
-          if (encoder.getByteCount() >= MAX_ENCODED_BYTES) {
-            uploadEncodedRows(context);
-          }
-        }
-        memory.setBytes(2L * encoder.getByteCount());
-        rowCount += batch.rowCount();
-      }
-      if (encoder.getByteCount() >= MAX_IDLE_ENCODED_BYTES) {
-        uploadEncodedRows(context);
-      }
-    }
-    isUsable = true;
-    return rowCount;
-  }
-
-  private void uploadEncodedRows(QueryContext context) {
-    if (encoder.getByteCount() > 0) {
-      uploadInput(
-          encoder.takeInput(),
-          encoder.listEncodedColumns(),
-          Map.of("format", "binary", "deferred", "true"),
-          context);
-      // The statements have reported these rows.
-      reportedRowCount += encodedRowCount;
-      encodedRowCount = 0;
-    }
   }
 
   @Override
@@ -181,22 +101,6 @@ final class DistributedLoad implements TableLoad {
     reportedRowCount += rowCount;
     isUsable = true;
     return rowCount;
-  }
-
-  private InputStream limitInput(InputStream input) {
-    return !job.getSchema().isTemporary()
-        ? input
-        : new FilterInputStream(input) {
-          @Override
-          public int read(byte[] bytes, int offset, int length) throws IOException {
-            int count = in.read(bytes, offset, length);
-            inputBytes += Math.max(0, count);
-            if (inputBytes > MAX_TEMPORARY_INPUT_BYTES) {
-              throw SessionCatalog.createQuotaError();
-            }
-            return count;
-          }
-        };
   }
 
   private void uploadInput(
@@ -215,13 +119,6 @@ final class DistributedLoad implements TableLoad {
           SqlState.INVALID_PARAMETER_VALUE,
           "the COPY option UNIQUE_ID_PREFIX needs UNIQUE_FILE and a load of one input");
     }
-    TimeBounds bounds = TimeBounds.removeOptions(options, job.getSchema());
-    if (!inputs.getDigests().isEmpty() && !bounds.equals(timeBounds)) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "the COPY statements of a transaction must have the same START_TIME and END_TIME");
-    }
-    timeBounds = bounds;
     InputOptions inputOptions = InputOptions.parse(options);
     if (options.containsKey("file_name")) {
       fileNames.add(inputOptions.fileName());
@@ -229,14 +126,10 @@ final class DistributedLoad implements TableLoad {
     InputReport report = new InputReport(inputOptions.fileName());
     Map<String, String> contentOptions = new TreeMap<>(options);
     contentOptions.keySet().removeAll(TRANSPORT_OPTIONS);
-    if (!bounds.equals(TimeBounds.NONE)) {
-      // A replacement of another range is no retry.
-      contentOptions.put("time_bounds", bounds.startTime() + " " + bounds.endTime());
-    }
     PermittedInput input = new PermittedInput(clientInput, coordinator.inputPermits, context);
     DigestingStream content =
         new DigestingStream(
-            limitInput(input), contentOptions + " " + columns.stream().map(Column::id).toList());
+            input, contentOptions + " " + columns.stream().map(Column::id).toList());
     try (MemoryReservation buffers = new MemoryReservation(context.getMemory())) {
       buffers.setBytes(IDLE_INPUT_BYTES);
       ThreadPriority.runAtLowPriority(
@@ -291,15 +184,6 @@ final class DistributedLoad implements TableLoad {
   @Override
   public long commit(QueryContext context) {
     beginOperation();
-    uploadEncodedRows(context);
-    // Only the transaction that commits the load can publish other changes with it.
-    boolean isCommitter = topology.shard().index() == 0 && topology.stream().index() == 0;
-    if (topology.estimateStreamCount() > 1
-        && ((coordinator.catalog.isStaging() && !isCommitter) || job.getSchema().isTemporary())) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a load with SHARD or STREAM must be the only change in its transaction, except in the first stream of the first shard, and its table must not be temporary");
-    }
     shuffle.awaitSorts(context);
     inputs.finishReports(context);
     String loadId = requestedLoadId != null ? requestedLoadId : UUID.randomUUID().toString();
@@ -344,13 +228,6 @@ final class DistributedLoad implements TableLoad {
       QueryContext context) {
     LoadRecord original = exchange.findCommittedLoad(exchange.readState(), shardDigest);
     if (original != null) {
-      if (coordinator.catalog.getStepCount() > 0) {
-        // Success would commit the earlier changes, such as a DELETE, without these rows.
-        throw SqlException.of(
-            SqlState.UNIQUE_VIOLATION,
-            "load \"%s\" is already committed, so the other changes of this transaction are not repeated",
-            original.loadId());
-      }
       return original.loadVersion();
     }
     LoadInputs.checkDistinct(uniqueFiles);
@@ -387,7 +264,6 @@ final class DistributedLoad implements TableLoad {
       uniqueFile.checkNotLoaded(load, exchange.readState().getLoads(job.getSchema().id()));
     }
     List<Part> parts = shuffle.buildParts((_, _) -> List.of(job.getWriteId()), true, context);
-    timeBounds.checkParts(parts, job.getSchema());
     new LoadIsolator(coordinator.catalog, coordinator.client, job)
         .isolateLoads(replacedLoadIds, context);
     return new LoadCommitter(coordinator.catalog, job, context)

@@ -1,6 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.Catalog;
+import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
@@ -9,7 +9,6 @@ import dev.skipline.catalog.state.Removal;
 import dev.skipline.catalog.state.Restoration;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.ingest.rewrite.RewritePlan;
@@ -34,12 +33,12 @@ final class LoadCommitter {
   /** Backfills, schema changes and restarts of storage nodes can each cost an attempt. */
   private static final int MAX_ATTEMPTS = 100;
 
-  private final Catalog catalog;
+  private final CatalogClient catalog;
   private final WriteJob job;
   private final QueryContext context;
   private final RewritePlan.BuiltParts builtParts = new RewritePlan.BuiltParts();
 
-  LoadCommitter(Catalog catalog, WriteJob job, QueryContext context) {
+  LoadCommitter(CatalogClient catalog, WriteJob job, QueryContext context) {
     this.catalog = catalog;
     this.job = job;
     this.context = context;
@@ -52,16 +51,6 @@ final class LoadCommitter {
    */
   long commitLoad(Commit.NewLoad load, List<Part> loadParts, List<String> replacedLoadIds) {
     return commitWithRetries(state -> {
-      checkColumnsNotReplaced(getTable(state).schema());
-      if (!job.getSchema()
-          .notNullColumnIds()
-          .containsAll(getTable(state).schema().notNullColumnIds())) {
-        throw SqlException.of(
-            SqlState.NOT_NULL_VIOLATION,
-            "table \"%s\" gained a NOT NULL column during the load",
-            job.getSchema().name());
-      }
-
       List<Part> parts = adaptToSchema(state, loadParts);
       LoadRecord original = state.getLoads(job.getSchema().id()).get(load.loadId());
       List<String> removedIds = new ArrayList<>(replacedLoadIds);
@@ -75,18 +64,6 @@ final class LoadCommitter {
               : prepareRemoval(state, removedIds, parts);
       return commit.withLoad(load);
     });
-  }
-
-  /** The load's values of a replaced column would be lost. */
-  private void checkColumnsNotReplaced(TableSchema current) {
-    Set<Integer> columnIds = current.columns().stream().map(Column::id).collect(Collectors.toSet());
-    if (current.lastColumnId() > job.getSchema().lastColumnId()
-        && !job.getSchema().columns().stream().map(Column::id).allMatch(columnIds::contains)) {
-      throw SqlException.of(
-          SqlState.SERIALIZATION_FAILURE,
-          "a column of table \"%s\" was replaced during the load",
-          current.name());
-    }
   }
 
   /** Commits the plan that {@code planDiscard} makes for a state. */

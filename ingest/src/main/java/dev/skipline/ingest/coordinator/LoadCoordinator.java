@@ -1,56 +1,40 @@
 package dev.skipline.ingest.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
-import dev.skipline.catalog.SessionCatalog;
 import dev.skipline.catalog.state.CatalogState;
-import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.Removal;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.core.expression.Expression;
 import dev.skipline.core.memory.MemoryBudget;
-import dev.skipline.core.schema.Column;
-import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.ingest.rewrite.Backfill;
-import dev.skipline.ingest.rewrite.ColumnConverter;
-import dev.skipline.ingest.rewrite.Resorter;
 import dev.skipline.ingest.rewrite.Retention;
-import dev.skipline.ingest.rewrite.RowDeleter;
 import dev.skipline.ingest.worker.SplitUploader;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.ingest.worker.WriteProtocol;
+import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
-import dev.skipline.planner.database.RowSelector;
 import dev.skipline.planner.database.TableLoad;
-import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcServer;
-import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,10 +49,8 @@ public final class LoadCoordinator {
 
   private static final Duration RELOCATION_TIMEOUT = Duration.ofMinutes(30);
   private static final int MAX_LOAD_ID_LENGTH = 1024;
-  private static final int MAX_COMMIT_ATTEMPTS = 3;
-  private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(30);
 
-  final SessionCatalog catalog;
+  final CatalogClient catalog;
   final RpcClient client;
   final NodeAddress address;
   final Map<Long, SplitUploader> uploaders;
@@ -87,7 +69,7 @@ public final class LoadCoordinator {
       NodeAddress address,
       Path scratchDirectory)
       throws IOException {
-    this.catalog = new SessionCatalog(catalog);
+    this.catalog = catalog;
     uploaders = new ConcurrentHashMap<>();
     inputPermits = new Semaphore(MAX_CONCURRENT_INPUTS, true);
     this.client = client;
@@ -97,98 +79,7 @@ public final class LoadCoordinator {
     MoreFiles.deleteDirectoryContents(scratchDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
-  private LoadCoordinator(LoadCoordinator shared, SessionCatalog catalog) {
-    this.catalog = catalog;
-    client = shared.client;
-    uploaders = shared.uploaders;
-    address = shared.address;
-    scratchDirectory = shared.scratchDirectory;
-    inputPermits = shared.inputPermits;
-  }
-
-  /**
-   * Returns a coordinator that writes through {@code sessionCatalog}, within the limits of this
-   * one.
-   */
-  public LoadCoordinator forSession(SessionCatalog sessionCatalog) {
-    return new LoadCoordinator(this, sessionCatalog);
-  }
-
-  /** See {@link SessionDatabase#commitStaged}. */
-  public long commitStaged(QueryContext context) {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        return catalog.commitSteps(commit ->
-            WriteJob.confirmReplicas(
-                catalog, client, commit, requireNonNull(commit.confirmedPosition()), context));
-      } catch (SqlException failure) {
-        // A storage node may have restarted between its confirmation and the commit.
-        if (failure.getState() != SqlState.SERIALIZATION_FAILURE
-            || attempt == MAX_COMMIT_ATTEMPTS) {
-          throw failure;
-        }
-      }
-    }
-  }
-
-  /** See {@link SessionDatabase#convertColumn}. */
-  public void convertColumn(
-      TableSchema table, int columnId, Expression value, QueryContext context) {
-    lockTable(table, context);
-    catalog.stageChanges(() ->
-        new ColumnConverter(catalog, client, context).convertColumn(table.id(), columnId, value));
-  }
-
-  /** See {@link SessionDatabase#lockTable}. */
-  public void lockTable(TableSchema table, QueryContext context) {
-    long deadlineNanos = System.nanoTime() + LOCK_TIMEOUT.toNanos();
-    for (int attempt = 1; !table.isTemporary() && !catalog.tryLockTable(table.id()); attempt++) {
-      // Only a transaction that holds another lock can be in a deadlock.
-      if (catalog.holdsOtherLock(table.id()) && System.nanoTime() - deadlineNanos > 0) {
-        throw SqlException.of(
-            SqlState.SERIALIZATION_FAILURE,
-            "another transaction has locked table \"%s\" for over %d s, possibly in a deadlock; repeat this transaction",
-            table.name(),
-            LOCK_TIMEOUT.toSeconds());
-      }
-      context.awaitResult(
-          new CompletableFuture<Empty>()
-              .completeOnTimeout(
-                  Empty.INSTANCE, Math.min(200, 10L * attempt), TimeUnit.MILLISECONDS));
-    }
-  }
-
-  /** See {@link SessionDatabase#deleteRows}. The caller must hold a lease on {@code state}. */
-  public long deleteRows(
-      CatalogState state, long tableId, RowSelector selector, QueryContext context) {
-    try (WriteJob job = new WriteJob(catalog, client, tableId, false)) {
-      RowDeleter deleter = new RowDeleter(job, client, state, context);
-      Map<Integer, List<Part>> candidates = deleter.findCandidates(selector.filter());
-      catalog.narrowLock(tableId, candidates.keySet());
-      Commit commit = deleter.prepareCommit(candidates, selector);
-      if (commit == null) {
-        return 0;
-      }
-      catalog.stageChanges(() -> job.commitWrite(commit, context));
-      return requireNonNull(commit.deletion()).rowCount();
-    }
-  }
-
-  /** See {@link SessionDatabase#setClusterColumns}. */
-  public void setClusterColumns(TableSchema table, List<Integer> columnIds, QueryContext context) {
-    List<SchemaChange> changes =
-        new ArrayList<>(List.of(new SchemaChange.SetClusterColumns(table.id(), columnIds)));
-    for (Projection projection : table.projections()) {
-      if (projection instanceof Projection.Index) {
-        changes.addFirst(new SchemaChange.DropProjection(table.id(), projection.id()));
-        changes.add(new SchemaChange.CreateProjection(table.id(), projection));
-      }
-    }
-    catalog.changeSchema(new SchemaChange.ChangeAll(changes));
-    Resorter.resortTable(catalog, client, table.id(), context);
-  }
-
-  /** See {@link SessionDatabase#beginLoad}. */
+  /** See {@link Database#beginLoad}. */
   public TableLoad beginLoad(
       TableSchema table, @Nullable String loadId, List<String> replacedLoadIds) {
     if (loadId != null && loadId.length() > MAX_LOAD_ID_LENGTH) {
@@ -197,29 +88,17 @@ public final class LoadCoordinator {
           "a load ID may have at most %d characters",
           MAX_LOAD_ID_LENGTH);
     }
-    if (loadId != null && catalog.getClient().getCachedState().findTable(table.id()) != null) {
-      new LossRecovery(catalog.getClient(), client, table.id()).prepareResend(loadId);
+    if (loadId != null) {
+      new LossRecovery(catalog, client, table.id()).prepareResend(loadId);
     }
     WriteJob job = new WriteJob(catalog, client, table.id(), false);
     try {
-      checkColumnsRemain(table, job.getSchema());
       new LoadIsolator(catalog, client, job).reserveLoads(replacedLoadIds, false);
     } catch (SqlException failure) {
       job.close();
       throw failure;
     }
     return new DistributedLoad(this, job, loadId, replacedLoadIds);
-  }
-
-  /** A write ignores the values of a column that its schema lacks. */
-  private static void checkColumnsRemain(TableSchema bound, TableSchema current) {
-    if (!Set.copyOf(Lists.transform(current.columns(), Column::id))
-        .containsAll(Lists.transform(bound.columns(), Column::id))) {
-      throw SqlException.of(
-          SqlState.SERIALIZATION_FAILURE,
-          "a column of table \"%s\" was dropped or converted concurrently; repeat the transaction",
-          current.name());
-    }
   }
 
   List<WriteProtocol.RunLocation> relocateRuns(
@@ -249,7 +128,7 @@ public final class LoadCoordinator {
     return new WriteProtocol.Relocation(uploader.relocateRuns(node, context));
   }
 
-  /** See {@link SessionDatabase#removeLoad}. */
+  /** See {@link Database#removeLoad}. */
   public void removeLoad(TableSchema table, String loadId, QueryContext context) {
     try (WriteJob job = new WriteJob(catalog, client, table.id(), false)) {
       new LoadIsolator(catalog, client, job).isolateLoads(List.of(loadId), context);
@@ -257,12 +136,12 @@ public final class LoadCoordinator {
     }
   }
 
-  /** See {@link SessionDatabase#discardLostFiles}. */
+  /** See {@link Database#discardLostFiles}. */
   public void discardLostFiles(TableSchema table, QueryContext context) {
-    new LossRecovery(catalog.getClient(), client, table.id()).discardLostFiles(context);
+    new LossRecovery(catalog, client, table.id()).discardLostFiles(context);
   }
 
-  /** See {@link SessionDatabase#restoreRemoval}. */
+  /** See {@link Database#restoreRemoval}. */
   public void restoreRemoval(long removalId, QueryContext context) {
     Removal removal;
     List<String> successorIds;
@@ -294,12 +173,6 @@ public final class LoadCoordinator {
       return;
     }
     int retentionDays = table.schema().retentionDays();
-    if (!removal.schema().notNullColumnIds().containsAll(table.schema().notNullColumnIds())) {
-      throw SqlException.of(
-          SqlState.NOT_NULL_VIOLATION,
-          "the rows of removal %d lack a NOT NULL column that was added later",
-          removal.id());
-    }
     if (removal.kind() == Removal.Kind.RETENTION
         && state.retained().listParts(removal).stream()
             .allMatch(part -> Retention.hasExpired(table.schema(), part))) {

@@ -1,7 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
 import com.google.common.base.Splitter;
-import dev.skipline.catalog.Catalog;
+import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.LoadRecord;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * on a storage node (see {@link GatherCalls}), and learn the outcome from the catalog alone.
  */
 record LoadExchange(
-    Catalog catalog,
+    CatalogClient catalog,
     RpcClient client,
     List<NodeAddress> relays,
     TableSchema schema,

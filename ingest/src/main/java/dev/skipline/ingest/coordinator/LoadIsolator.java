@@ -1,6 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.Catalog;
+import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
@@ -46,12 +46,12 @@ final class LoadIsolator {
   /** A merge that began before the reservation can still cost an attempt. */
   private static final int MAX_CONSECUTIVE_CONFLICTS = 10;
 
-  private final Catalog catalog;
+  private final CatalogClient catalog;
   private final RpcClient client;
   private final WriteJob job;
   private final long tableId;
 
-  LoadIsolator(Catalog catalog, RpcClient client, WriteJob job) {
+  LoadIsolator(CatalogClient catalog, RpcClient client, WriteJob job) {
     this.client = client;
     this.catalog = catalog;
     this.job = job;

@@ -7,7 +7,6 @@ import dev.skipline.catalog.placement.BucketCountPolicy;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.PartReference;
-import dev.skipline.catalog.state.PendingWrite;
 import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Projection;
@@ -221,13 +220,6 @@ final class Compactor {
     }
   }
 
-  /** Whether a DELETE or the removal of a load is about to replace any of {@code parts}. */
-  static boolean isBusy(CatalogState state, long tableId, List<Part> parts) {
-    PendingWrite.DayLock lock = state.findLock(tableId);
-    return holdsAny(parts, state.collectReservedLoads())
-        || (lock != null && parts.stream().anyMatch(part -> lock.containsDay(part.day())));
-  }
-
   private void mergeParts(long tableId, RewritePlan plan) {
     long startNanos = System.nanoTime();
     try (CatalogLease lease = catalog.readState()) {
@@ -235,7 +227,7 @@ final class Compactor {
       Table table = lease.getState().getTable(tableId);
       List<Part> sources = plan.getRemovedParts();
       if (sources.stream().anyMatch(part -> PartReference.of(part).findPart(table) == null)
-          || isBusy(lease.getState(), tableId, sources)) {
+          || holdsAny(sources, lease.getState().collectReservedLoads())) {
         return;
       }
       try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {

@@ -171,11 +171,7 @@ public final class RewritePlan {
         continue;
       }
       plan.removeParts(List.of(part));
-      // Without its deletion vector, no row of a part is known to exist.
-      List<StoredFile> segments =
-          part.deletions() != null && isLost.test(part.deletions().file())
-              ? List.of()
-              : part.segments().stream().filter(isLost.negate()).toList();
+      List<StoredFile> segments = part.segments().stream().filter(isLost.negate()).toList();
       if (segments.size() < part.segments().size()) {
         incompleteLoads.addAll(part.loadNumbers());
       }

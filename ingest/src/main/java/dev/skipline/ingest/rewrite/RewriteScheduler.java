@@ -19,16 +19,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs compaction, retention, purges and abandoned backfills on the catalog leader. It keeps no
- * durable state: the catalog's parts say what is left to do, and a commit whose inputs have changed
- * fails.
+ * Runs compaction, retention and abandoned backfills on the catalog leader. It keeps no durable
+ * state: the catalog's parts say what is left to do, and a commit whose inputs have changed fails.
  */
 public final class RewriteScheduler implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RewriteScheduler.class);
@@ -63,17 +61,6 @@ public final class RewriteScheduler implements AutoCloseable {
         () ->
             pollTables(
                 POLL_INTERVAL, table -> OutdatedRollups.replaceRollups(catalog, table.schema())));
-    Purger purger = new Purger(catalog, client, context);
-    startLoop(
-        "purge",
-        () -> repeatForTables(POLL_INTERVAL, table -> purger.purgeNextDay(table.schema().id())));
-    ErasureTracker erasures = new ErasureTracker(catalog, client);
-    startLoop(
-        "erasure",
-        () -> {
-          erasures.advanceErasures();
-          Thread.sleep(POLL_INTERVAL);
-        });
     startLoop("backfill", () -> pollTables(BACKFILL_CHECK_INTERVAL, this::resumeBackfills));
   }
 
@@ -92,21 +79,10 @@ public final class RewriteScheduler implements AutoCloseable {
   }
 
   private void pollTables(Duration interval, Consumer<Table> action) throws InterruptedException {
-    repeatForTables(
-        interval,
-        table -> {
-          action.accept(table);
-          return false;
-        });
-  }
 
-  /** Runs {@code step} for each table, and then sleeps unless it has returned true for any. */
-  private void repeatForTables(Duration interval, Predicate<Table> step)
-      throws InterruptedException {
-    boolean hasWork = false;
     for (Table table : catalog.getCachedState().tables().values()) {
       try {
-        hasWork |= step.test(table);
+        action.accept(table);
       } catch (RuntimeException | OutOfMemoryError failure) {
         FatalErrors.exitIfFatal(failure);
         LOGGER.warn(
@@ -115,9 +91,7 @@ public final class RewriteScheduler implements AutoCloseable {
             failure.toString());
       }
     }
-    if (!hasWork) {
-      Thread.sleep(interval);
-    }
+    Thread.sleep(interval);
   }
 
   /**

@@ -70,11 +70,7 @@ final class RollupScan {
                   groups -> writeGroups(derivation, groups))) {
         for (SegmentRows source : rows.segments()) {
           try (Segment segment = store.openSegment(source.file().id())) {
-            scanner.addSegment(
-                segment,
-                createFilter(source.loadNumbers()),
-                source.deletedRows(),
-                session::checkOpen);
+            scanner.addSegment(segment, createFilter(source.loadNumbers()), session::checkOpen);
           }
         }
         scanner.flushGroups();

@@ -17,7 +17,6 @@ import dev.skipline.ingest.worker.WriteProtocol.SortRequest;
 import dev.skipline.ingest.worker.WriteProtocol.SortResult;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.NodeAddress;
-import dev.skipline.storage.part.DeletionVector;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import java.nio.file.Path;
@@ -32,7 +31,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,14 +60,8 @@ public final class Shuffle {
   private final AtomicLong rowCount = new AtomicLong();
   private RunRecovery.@Nullable Owners owners;
 
-  private final WriteProtocol.@Nullable Conversion conversion;
-
   public Shuffle(WriteJob job, TableSchema schema) {
-    this(job, schema, null);
-  }
 
-  public Shuffle(WriteJob job, TableSchema schema, WriteProtocol.@Nullable Conversion conversion) {
-    this.conversion = conversion;
     this.job = job;
     this.schema = schema;
     sorts = new TaskGroup(job.getMaxTaskCount());
@@ -110,7 +102,7 @@ public final class Shuffle {
             .toList();
     return callSort(
         node,
-        new SortRequest(job.getWriteId(), splitId, schema, projectionIds, rows, null),
+        new SortRequest(job.getWriteId(), splitId, schema, projectionIds, rows),
         canFailOver ? List.of(node.address()) : List.of());
   }
 
@@ -162,27 +154,19 @@ public final class Shuffle {
       List<Integer> projectionIds,
       CatalogState state,
       QueryContext context) {
-    for (SegmentRows rows : listSegments(part, loadNumbers, state)) {
+    for (SegmentRows rows : listSegments(part, loadNumbers)) {
       List<StorageNodeInfo> replicas = rankReplicas(rows.file(), state);
       sorts.startTask(() -> sortSegment(rows.file(), rows, projectionIds, replicas), context);
     }
   }
 
-  private List<SegmentRows> listSegments(Part part, List<Long> loadNumbers, CatalogState state) {
+  private List<SegmentRows> listSegments(Part part, List<Long> loadNumbers) {
     List<Long> filter =
         Set.copyOf(loadNumbers).containsAll(part.loadNumbers()) ? null : loadNumbers;
     DayRange days = new DayRange(part.day(), part.minTime(), part.maxTime());
     long rowCount = part.rowCount() / part.segments().size();
-    DeletionVector vector = PartFiles.fetchDeletionVector(job.getClient(), state, part);
-    return IntStream.range(0, part.segments().size())
-        .mapToObj(index ->
-            new SegmentRows(
-                part.projectionId(),
-                part.segments().get(index),
-                rowCount,
-                days,
-                filter,
-                vector.getRows(part, index)))
+    return part.segments().stream()
+        .map(segment -> new SegmentRows(part.projectionId(), segment, rowCount, days, filter))
         .toList();
   }
 
@@ -197,7 +181,7 @@ public final class Shuffle {
       CatalogState state,
       QueryContext context) {
     List<SegmentRows> segments =
-        parts.stream().flatMap(part -> listSegments(part, loadNumbers, state).stream()).toList();
+        parts.stream().flatMap(part -> listSegments(part, loadNumbers).stream()).toList();
     for (SegmentAssigner.Scan scan : assigner.assignSegments(segments, derivations.size(), state)) {
       sorts.startTask(() -> aggregateSegments(scan, derivations, state), context);
     }
@@ -287,7 +271,7 @@ public final class Shuffle {
     addSortResult(
         callSort(
             node,
-            new SortRequest(job.getWriteId(), splitId, schema, projectionIds, source, conversion),
+            new SortRequest(job.getWriteId(), splitId, schema, projectionIds, source),
             List.of(node.address())));
   }
 

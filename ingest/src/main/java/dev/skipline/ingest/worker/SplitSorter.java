@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
-import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
@@ -161,10 +160,6 @@ final class SplitSorter {
 
   /** The load numbers stay NULL, since another connection's write may commit the rows. */
   private void sortNewRows(ColumnSource rows) {
-    for (int columnId : schema.notNullColumnIds()) {
-      Column column = schema.getColumn(columnId);
-      schema.checkNotNull(column, rows.copyColumn(column));
-    }
     CachingSource source = new CachingSource(rows);
     for (Column column : schema.columns()) {
       if (column.fractionDigits() != null) {
@@ -204,18 +199,6 @@ final class SplitSorter {
   }
 
   private void sortSegment(SegmentRows rows, CachingSource source) {
-    WriteProtocol.Conversion conversion = request.conversion();
-    if (conversion != null) {
-      Map<Integer, Vector> inputs = new HashMap<>();
-      Expressions.collectColumns(conversion.value())
-          .forEach(input ->
-              inputs.put(
-                  input.column(), source.copyColumn(new Column(input.column(), "", input.type()))));
-      source.putColumn(
-          conversion.column(),
-          ExpressionEvaluator.evaluate(
-              conversion.value(), id -> requireNonNull(inputs.get(id)), source.getRowCount()));
-    }
     ProjectionLayout layout = ProjectionLayout.of(schema, rows.projectionId());
     if (layout.rollup() == null) {
       sortTableRows(source);

@@ -88,9 +88,7 @@ final class StoredSource implements ColumnSource {
     Set<Long> keptLoads = loadNumbers == null ? null : Set.copyOf(loadNumbers);
     int[][] rowsByChunk = new int[segment.getChunkCount()][];
     for (int chunk = 0; chunk < rowsByChunk.length; chunk++) {
-      IntStream rows =
-          IntStream.of(
-              selection.deletedRows().listRemainingRows(chunk, segment.getRowCount(chunk)));
+      IntStream rows = IntStream.range(0, segment.getRowCount(chunk));
       if (keptLoads != null) {
         long[] loads = readLoadNumbers(segment, chunk);
         rows = rows.filter(row -> keptLoads.contains(loads[row]));

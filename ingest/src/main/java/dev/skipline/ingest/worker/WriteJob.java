@@ -3,7 +3,7 @@ package dev.skipline.ingest.worker;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.skipline.catalog.Catalog;
+import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.OpenWrite;
 import dev.skipline.catalog.files.FileClient;
@@ -79,7 +79,7 @@ public final class WriteJob implements AutoCloseable {
     }
   }
 
-  private final Catalog catalog;
+  private final CatalogClient catalog;
   private final RpcClient client;
   private final boolean isBackground;
   private final OpenWrite write;
@@ -108,7 +108,7 @@ public final class WriteJob implements AutoCloseable {
    *
    * @param isBackground whether it leaves half of each node's threads to other writes
    */
-  public WriteJob(Catalog catalog, RpcClient client, long tableId, boolean isBackground) {
+  public WriteJob(CatalogClient catalog, RpcClient client, long tableId, boolean isBackground) {
     this.catalog = catalog;
     this.client = client;
     this.isBackground = isBackground;
@@ -119,7 +119,7 @@ public final class WriteJob implements AutoCloseable {
   }
 
   /** No rollup may mix rows that were computed under different semantics. */
-  private static OpenWrite beginWrite(Catalog catalog, long tableId) {
+  private static OpenWrite beginWrite(CatalogClient catalog, long tableId) {
     Table table = catalog.getCachedState().findTable(tableId);
     if (table != null) {
       OutdatedRollups.replaceRollups(catalog, table.schema());
@@ -343,7 +343,7 @@ public final class WriteJob implements AutoCloseable {
     notifyAll();
   }
 
-  /** Returns the table in the latest known state; null if it is dropped or not committed. */
+  /** Returns the table in the latest known state; null if it is dropped. */
   @Nullable Table findCurrentTable() {
     return catalog.getCachedState().findTable(getSchema().id());
   }
@@ -441,18 +441,17 @@ public final class WriteJob implements AutoCloseable {
   }
 
   /**
-   * Confirms the replicas of the new files, and then commits; see {@link Catalog#commitWrite}.
-   * Nodes that are restarting get a few seconds to return.
+   * Confirms the replicas of the new files, and then commits; see {@link
+   * CatalogClient#commitWrite}. Nodes that are restarting get a few seconds to return.
    */
   public long commitWrite(Commit commit, QueryContext context) {
-    return catalog.commitWrite(confirmReplicas(catalog, client, commit, uploadPosition, context));
+    return catalog.commitWrite(confirmReplicas(commit, context));
   }
 
   /**
    * Returns {@code commit} with replicas that have the files uploaded since {@code uploadPosition}.
    */
-  public static Commit confirmReplicas(
-      Catalog catalog, RpcClient client, Commit commit, long uploadPosition, QueryContext context) {
+  private Commit confirmReplicas(Commit commit, QueryContext context) {
     for (int attempt = 1; ; attempt++) {
       CatalogLease lease = catalog.readState();
       try (lease) {

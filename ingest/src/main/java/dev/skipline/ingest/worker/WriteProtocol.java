@@ -2,8 +2,6 @@ package dev.skipline.ingest.worker;
 
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.core.expression.Expression;
-import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.formats.DecodeFindings;
@@ -13,7 +11,6 @@ import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RelayRouter;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcMethod;
-import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.segment.SegmentSummary;
 import java.nio.ByteBuffer;
@@ -107,15 +104,13 @@ public final class WriteProtocol {
    * @param days the day and times of the segment's part; of a stray part, only the rows within
    *     these times are kept
    * @param loadNumbers the loads whose rows to keep; null for all
-   * @param deletedRows the rows to omit
    */
   public record SegmentRows(
       int projectionId,
       StoredFile file,
       long estimatedRowCount,
       DayRange days,
-      @Nullable List<Long> loadNumbers,
-      DeletedRows deletedRows)
+      @Nullable List<Long> loadNumbers)
       implements RowSource {}
 
   /** The groups of some rollups over segments on the node, which have one projection and day. */
@@ -154,11 +149,7 @@ public final class WriteProtocol {
       int splitId,
       TableSchema schema,
       List<Integer> projectionIds,
-      RowSource source,
-      @Nullable Conversion conversion) {}
-
-  /** A column that base segments lack, and the expression over their columns that computes it. */
-  public record Conversion(Column column, Expression value) {}
+      RowSource source) {}
 
   /** The runs made of {@code rowCount} source rows. */
   public record SortResult(long rowCount, List<RunSummary> runs, DecodeFindings findings) {}

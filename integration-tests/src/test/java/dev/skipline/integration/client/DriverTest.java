@@ -8,7 +8,6 @@ import dev.skipline.integration.TestCluster;
 import dev.skipline.integration.differential.PostgresServer;
 import java.net.URI;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.Statement;
 import org.junit.jupiter.api.Test;
@@ -36,18 +35,14 @@ class DriverTest {
     TestCluster cluster = SharedCluster.getCluster();
     cluster.executeSql(
         """
-        CREATE TABLE dumped (at timestamptz, "Key" varchar NOT NULL, amount numeric(8, 2))
+        CREATE TABLE dumped (at timestamptz, "Key" varchar, amount numeric(8, 2))
           WITH (time_column = 'at', cluster_by = '"Key"')\
         """);
-    cluster.executeSql("COMMENT ON COLUMN dumped.amount IS 'In euros'");
     cluster.executeSql("CREATE INDEX dumped_by_amount ON dumped (amount) INCLUDE (at)");
     cluster.executeSql(
         "CREATE MATERIALIZED VIEW dumped_daily AS SELECT date_trunc('day', at), count(*) FROM dumped GROUP BY 1");
     assertThat(CommandResult.run("pg_dump", "--schema-only", cluster.getUrl()).assertSuccess())
-        .contains(
-            "CREATE TABLE public.numbers",
-            "\"Key\" character varying NOT NULL,",
-            "dumped_by_amount")
+        .contains("CREATE TABLE public.numbers", "\"Key\" character varying,", "dumped_by_amount")
         .doesNotContain("system.");
     String[] command = {
       "pg_dump", "--schema-only", "--no-owner", "--table=dumped*", cluster.getUrl()
@@ -60,7 +55,7 @@ class DriverTest {
 
     assertThat(removeRestrictKeys(CommandResult.run(command).assertSuccess()))
         .isEqualTo(dump)
-        .contains("time_column=at", "In euros", "CREATE MATERIALIZED VIEW");
+        .contains("time_column=at", "CREATE MATERIALIZED VIEW");
   }
 
   /** pg_dump writes a random key into each dump. */
@@ -116,33 +111,6 @@ class DriverTest {
       assertThat(TestCluster.queryRows(connection, "SELECT max(id) FROM repeated"))
           .containsExactly("4");
     }
-  }
-
-  /** Spark writes each partition this way. */
-  @Test
-  void commitsBatchedInsertsAsOneLoad() throws Exception {
-    TestCluster cluster = SharedCluster.getCluster();
-    cluster.executeSql("CREATE TABLE batched (\"id\" BIGINT NOT NULL, \"name\" TEXT)");
-    try (Connection connection = cluster.connect();
-        PreparedStatement insert =
-            connection.prepareStatement("INSERT INTO batched (\"id\",\"name\") VALUES (?,?)")) {
-      connection.setAutoCommit(false);
-      connection.setTransactionIsolation(Connection.TRANSACTION_READ_UNCOMMITTED);
-      for (int id = 1; id <= 3000; id++) {
-        insert.setLong(1, id);
-        insert.setString(2, id % 2 == 0 ? null : "odd");
-        insert.addBatch();
-        if (id % 1000 == 0) {
-          insert.executeBatch();
-        }
-      }
-      connection.commit();
-    }
-
-    assertThat(
-            cluster.queryRows(
-                "SELECT sum(id), count(name), (SELECT count(*) FROM system.loads WHERE table_name = 'batched') FROM batched"))
-        .containsExactly("4501500|1500|1");
   }
 
   @Test

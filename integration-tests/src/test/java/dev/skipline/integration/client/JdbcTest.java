@@ -56,15 +56,10 @@ class JdbcTest {
           connection,
           "CREATE TABLE %s (call uuid, octets numeric(22, 2), address inet, subnet cidr, at timestamptz, day date)"
               .formatted(table));
-      try (PreparedStatement insert =
-          connection.prepareStatement(
-              "INSERT INTO %s VALUES (?, ?, ?::inet, '::/0', '2027-01-08Z', '2027-01-08')"
-                  .formatted(table))) {
-        insert.setObject(1, call);
-        insert.setObject(2, octets);
-        insert.setString(3, "10.1.2.3/8");
-        insert.executeUpdate();
-      }
+      TestCluster.copyCsv(
+          connection,
+          table,
+          "%s,%s,10.1.2.3/8,::/0,2027-01-08Z,2027-01-08\n".formatted(call, octets));
       CopyManager copier = connection.unwrap(PGConnection.class).getCopyAPI();
       for (String format : List.of("binary", "parquet", "csv")) {
         ByteArrayOutputStream file = new ByteArrayOutputStream();

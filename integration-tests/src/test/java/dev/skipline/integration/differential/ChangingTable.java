@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
  * A {@link RandomTable} that undergoes random changes, and whose keys match those of other tables.
@@ -20,14 +19,7 @@ final class ChangingTable {
     CREATE_INDEX,
     CREATE_ROLLUP,
     DROP_PROJECTION,
-    RECREATE_TABLE,
-    DELETE,
-    DELETE_BY_SUBQUERY,
-    ERASE,
-    UPDATE,
-    INSERT,
-    TRUNCATE,
-    SET_CLUSTER_COLUMNS
+    RECREATE_TABLE
   }
 
   private final String name;
@@ -38,7 +30,6 @@ final class ChangingTable {
   private RandomTable table;
   private QueryGenerator queries;
   private int nextLoadIndex;
-  private int insertCount;
 
   ChangingTable(String name, DifferentialSession session, RandomSource random)
       throws IOException, SQLException {
@@ -81,17 +72,8 @@ final class ChangingTable {
           case REPLACE_LOAD -> !loadIndexes.isEmpty();
           case DROP_LOAD -> loadIndexes.size() > (random.drawBoolean(0.2) ? 0 : 1);
           case DROP_PROJECTION -> !dropStatements.isEmpty();
-          case RECREATE_TABLE, TRUNCATE -> random.drawBoolean(0.3);
-          case ADD_COLUMN,
-              CREATE_INDEX,
-              CREATE_ROLLUP,
-              DELETE,
-              DELETE_BY_SUBQUERY,
-              ERASE,
-              UPDATE,
-              INSERT,
-              SET_CLUSTER_COLUMNS ->
-              true;
+          case RECREATE_TABLE -> random.drawBoolean(0.3);
+          case ADD_COLUMN, CREATE_INDEX, CREATE_ROLLUP -> true;
         };
     if (!isApplicable) {
       return false;
@@ -104,53 +86,6 @@ final class ChangingTable {
       }
       case DROP_LOAD -> table.removeLoad(removeRandomElement(loadIndexes));
       case ADD_COLUMN -> table.addColumn();
-      case DELETE ->
-          session.changeOnBoth(
-              "DELETE FROM %s WHERE (%s) AND id %% 3 > 0"
-                  .formatted(name, queries.generatePredicate()));
-      case DELETE_BY_SUBQUERY ->
-          session.changeOnBoth(
-              expandColumns(
-                      "DELETE FROM %1$s a WHERE {whole} IN (SELECT id %% 7 FROM %1$s WHERE "
-                          .formatted(name),
-                      "a")
-                  + queries.generatePredicate()
-                  + ")");
-      // The purge runs beside the following steps.
-      case ERASE -> {
-        session.changeOnBoth(
-            "DELETE FROM %s WHERE id %% 11 = %d".formatted(name, random.drawInt(0, 10)));
-        session.executeOnSkipline("DELETE FROM %s WHERE false WITH PURGE".formatted(name));
-      }
-      // Changed and inserted rows belong to no load that a later step removes.
-      case UPDATE -> {
-        RandomColumn column = random.chooseOne(table.columns);
-        session.changeOnBoth(
-            "UPDATE %s SET load_index = -1, %s = %s WHERE %s"
-                .formatted(
-                    name,
-                    column.name,
-                    column.type.formatLiteral(column.generateValue(random.drawDouble())),
-                    queries.generatePredicate()));
-      }
-      case INSERT ->
-          session.changeOnBoth(
-              "INSERT INTO %1$s SELECT id + %2$d, -1, %3$s FROM %1$s WHERE id < 100000 AND (%4$s)"
-                  .formatted(
-                      name,
-                      ++insertCount * 100_000,
-                      table.columns.stream()
-                          .map(column -> column.name)
-                          .collect(Collectors.joining(", ")),
-                      queries.generatePredicate()));
-      case TRUNCATE -> {
-        session.executeOnBoth("TRUNCATE " + name);
-        loadIndexes.clear();
-        addLoad();
-      }
-      case SET_CLUSTER_COLUMNS ->
-          session.executeOnSkipline(
-              "ALTER TABLE %s SET (cluster_by = '%s')".formatted(name, table.chooseColumnNames(2)));
       case CREATE_INDEX -> createProjection(queries.generateIndexDefinition());
       case CREATE_ROLLUP -> createProjection(queries.generateRollupDefinition());
       case DROP_PROJECTION -> session.executeOnSkipline(removeRandomElement(dropStatements));

@@ -8,7 +8,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -79,14 +78,6 @@ final class DifferentialSession implements AutoCloseable {
   void executeOnBoth(String sql) throws SQLException {
     executeOnPostgres(sql);
     executeOnSkipline(sql);
-  }
-
-  /** Runs an INSERT, UPDATE or DELETE in both systems, which must report the same row count. */
-  void changeOnBoth(String sql) throws SQLException {
-    try (Statement expected = postgres.createStatement();
-        Statement actual = skipline.get(Mode.CACHED).createStatement()) {
-      assertThat(actual.executeUpdate(sql)).as(sql).isEqualTo(expected.executeUpdate(sql));
-    }
   }
 
   /** Creates the table in both systems; {@code options} are Skipline's and may be empty. */

@@ -69,23 +69,11 @@ class SqlFeatureDifferentialTest extends DifferentialTestBase {
   }
 
   @Test
-  void changeToCharDropsTrailingSpaces() throws Exception {
+  void loadedCharValuesDropTrailingSpaces() throws Exception {
     try (DifferentialSession session = openSession()) {
-      session.createTable("codes", "code varchar(4)", "");
+      session.createTable("codes", "code char(6)", "");
       session.loadCsv("codes", "a\n\"a \"\nb\n");
-      session.executeOnBoth("ALTER TABLE codes ALTER COLUMN code TYPE char(6)");
       session.compareRows("SELECT code, code = 'a', count(*) FROM codes GROUP BY 1");
-    }
-  }
-
-  @Test
-  void assignedCharValuesAreNotPadded() throws Exception {
-    try (DifferentialSession session = openSession()) {
-      session.createTable("labels", "code char(6), label text, day date", "");
-      session.changeOnBoth("INSERT INTO labels SELECT code, code, '2027-01-08' FROM shifts");
-      session.changeOnBoth("UPDATE labels SET label = code, day = '2027-01-09' WHERE code = 'a'");
-      session.executeOnBoth("CREATE TABLE label_copies AS SELECT * FROM labels");
-      session.compareRows("SELECT *, code = 'a', length(label) FROM label_copies");
     }
   }
 

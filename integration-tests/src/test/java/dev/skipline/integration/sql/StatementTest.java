@@ -64,7 +64,8 @@ class StatementTest extends SqlTestBase {
         "22023",
         "CREATE TABLE u (n int) WITH (time_column = 'n')",
         "CREATE TABLE u (n int) WITH (retention_days = 1)",
-        "ALTER TABLE t SET (time_column = 'at')");
+        "ALTER TABLE t SET (time_column = 'at')",
+        "ALTER TABLE t SET (cluster_by = 'at')");
     assertFails(admin, "42809", "DROP INDEX t", "DROP TABLE pg_class");
     assertFails(admin, "42P01", "DROP TABLE t, missing");
     executeSql("DROP INDEX t_n_idx; DROP TABLE IF EXISTS t, missing");
@@ -77,11 +78,12 @@ class StatementTest extends SqlTestBase {
     assertFails(
         admin,
         "0A000",
-        "INSERT INTO r VALUES (1) ON CONFLICT DO NOTHING",
-        "DELETE FROM r RETURNING n",
-        "CREATE TEMPORARY VIEW v AS TABLE r",
-        "CREATE TEMP TABLE u (n int) ON COMMIT DROP",
-        "CREATE TABLE u AS SELECT ARRAY[n] FROM r",
+        "INSERT INTO r VALUES (1)",
+        "DELETE FROM r",
+        "CREATE VIEW v AS TABLE r",
+        "CREATE TEMP TABLE u (n int)",
+        "CREATE TABLE u AS TABLE r",
+        "CREATE TABLE u (n int NOT NULL)",
         "CREATE TABLE u (n int PRIMARY KEY)",
         "CREATE TABLE u (n int DEFAULT 1)",
         "CREATE TABLE u (n int, PRIMARY KEY (n))",
@@ -89,7 +91,7 @@ class StatementTest extends SqlTestBase {
         "CREATE UNIQUE INDEX ON r (n)",
         "CREATE INDEX ON r (n) WHERE n > 0",
         "CREATE INDEX ON r (abs(n))",
-        "ALTER TABLE r DROP COLUMN n CASCADE",
+        "ALTER TABLE r DROP COLUMN n",
         "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM r WHERE n > 0",
         "CREATE MATERIALIZED VIEW v AS SELECT n > extract(year FROM now()), count(*) FROM r GROUP BY 1",
         "CREATE MATERIALIZED VIEW v AS SELECT max(date 'today' - n) FROM r",

@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.join.JoinPolicy;
-import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.spill.SpillPolicy;
@@ -47,13 +46,11 @@ public final class JoinInputCache {
   public JoinInputCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
     entries =
-        ErasableCaches.registerCache(
-            Caffeine.newBuilder()
-                .maximumWeight(capacityBytes)
-                .executor(Runnable::run)
-                .weigher(JoinInputCache::weighEntry)
-                .build(),
-            Cache::invalidateAll);
+        Caffeine.newBuilder()
+            .maximumWeight(capacityBytes)
+            .executor(Runnable::run)
+            .weigher(JoinInputCache::weighEntry)
+            .build();
   }
 
   private static int weighEntry(ResultCache.Key key, Batch rows) {

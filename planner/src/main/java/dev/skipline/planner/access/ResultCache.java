@@ -9,7 +9,6 @@ import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.join.SharedArrays;
-import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskMemory;
@@ -87,13 +86,11 @@ public final class ResultCache {
   public ResultCache(long capacityBytes) {
     maxEntryBytes = Math.min(capacityBytes / 32, 16 << 20);
     entries =
-        ErasableCaches.registerCache(
-            Caffeine.newBuilder()
-                .maximumWeight(capacityBytes)
-                .executor(Runnable::run)
-                .weigher(ResultCache::weighEntry)
-                .buildAsync(),
-            results -> results.synchronous().invalidateAll());
+        Caffeine.newBuilder()
+            .maximumWeight(capacityBytes)
+            .executor(Runnable::run)
+            .weigher(ResultCache::weighEntry)
+            .buildAsync();
   }
 
   private static int weighEntry(Key key, Optional<List<Batch>> result) {

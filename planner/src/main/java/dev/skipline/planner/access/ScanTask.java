@@ -1,11 +1,9 @@
 package dev.skipline.planner.access;
 
 import dev.skipline.core.filter.Filter;
-import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.part.Part;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Chunks of one segment that survived pruning with the same residual filter.
@@ -14,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param rowCount the rows of {@code chunks}
  * @param resultGroup results of tasks with different groups are kept apart
  * @param firstRow the first row to read of the first chunk
- * @param deletedRows the hidden rows of the segment; null if and only if the part has no deletion
- *     vector
  */
 public record ScanTask(
     long tableId,
@@ -25,14 +21,12 @@ public record ScanTask(
     Filter filter,
     long rowCount,
     int resultGroup,
-    int firstRow,
-    @Nullable DeletedRows deletedRows) {
+    int firstRow) {
   /**
    * Sending and merging a byte of a partial aggregate costs about as much as scanning these rows.
    */
   public static final int ROWS_PER_PARTIAL_BYTE = 4;
 
-  /** Creates a task for a part without a deletion vector. */
   public ScanTask(
       long tableId,
       Part part,
@@ -41,7 +35,7 @@ public record ScanTask(
       Filter filter,
       long rowCount,
       int resultGroup) {
-    this(tableId, part, segmentIndex, chunks, filter, rowCount, resultGroup, 0, null);
+    this(tableId, part, segmentIndex, chunks, filter, rowCount, resultGroup, 0);
   }
 
   /** Returns the task for some of these chunks, from {@code startRow} of the first of them. */
@@ -54,8 +48,7 @@ public record ScanTask(
         filter,
         rowCount * selected.length / chunks.length,
         resultGroup,
-        startRow,
-        deletedRows);
+        startRow);
   }
 
   /** Returns the result group of each partial in the reply to a request for {@code tasks}. */

@@ -6,7 +6,6 @@ import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.manifest.Manifest;
 import dev.skipline.storage.part.BucketLayout;
-import dev.skipline.storage.part.DeletedRows;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import dev.skipline.storage.synopsis.Pruner;
@@ -96,8 +95,6 @@ final class SegmentPruner {
     int first = manifest.getFirstChunk(segment);
     int end = manifest.getFirstChunk(segment + 1);
     segmentChunkCount += end - first;
-    DeletedRows deletedRows =
-        part.deletions() == null ? null : synopses.deletionVector().getRows(part, segment);
     int keyCount = keys == null ? 0 : keys.keyCount();
     List<Pruner.Group> groups;
     if (keys != null && chunkColumns.apply(keys.keyColumnId()) instanceof SynopsisTable keyChunks) {
@@ -122,8 +119,7 @@ final class SegmentPruner {
                     (long) keyCount * ColumnChunk.PAGE_ROWS,
                     (long) chunks.length * manifest.getRowCount(first + chunks[0])),
                 resultGroup,
-                0,
-                deletedRows));
+                0));
         return;
       }
       groups = Pruner.pruneCandidates(filter, chunkColumns, first, candidateChunks);
@@ -134,12 +130,7 @@ final class SegmentPruner {
       for (Pruner.Group chunks : resolver.resolveChunks(candidates, chunkColumns, first)) {
         long rowCount = 0;
         for (int chunk : chunks.units()) {
-          rowCount +=
-              manifest.getRowCount(first + chunk)
-                  - (deletedRows == null ? 0 : deletedRows.countRows(chunk));
-        }
-        if (rowCount == 0) {
-          continue;
+          rowCount += manifest.getRowCount(first + chunk);
         }
         if (keyCount > 0
             && chunks.units().length <= 2L * keyCount
@@ -156,8 +147,7 @@ final class SegmentPruner {
                 chunks.residual(),
                 rowCount,
                 resultGroup,
-                0,
-                deletedRows));
+                0));
       }
     }
   }

@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
-import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.aggregate.PartialMerger;
@@ -45,9 +44,7 @@ record TopGroupsReader(
   private static final long MIN_FILTERED_ROWS = 1 << 18;
 
   static <T> Cache<List<Object>, T> createPlanCache() {
-    return ErasableCaches.registerCache(
-        Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofHours(1)).build(),
-        Cache::invalidateAll);
+    return Caffeine.newBuilder().maximumSize(10_000).expireAfterWrite(Duration.ofHours(1)).build();
   }
 
   /** The outcome of a scan for {@link TruncatedPartials}. */

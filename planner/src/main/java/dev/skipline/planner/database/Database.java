@@ -1,6 +1,10 @@
 package dev.skipline.planner.database;
 
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.WorkloadSettings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What SQL sessions need from the cluster. Methods block and throw {@code SqlException}. */
 public interface Database {
@@ -10,6 +14,23 @@ public interface Database {
   /** Returns the settings as of the latest snapshot or later, without waiting. */
   WorkloadSettings getWorkloadSettings();
 
-  /** Returns the view through which one session reads and changes tables. */
-  SessionDatabase openSession();
+  /** Commits {@code change}. For a new projection, returns once it is ready. */
+  void changeSchema(SchemaChange change, QueryContext context);
+
+  /**
+   * Begins an atomic load.
+   *
+   * @param loadId makes the load safe to retry; generated if null
+   * @param replacedLoadIds committed loads whose rows the same commit removes
+   */
+  TableLoad beginLoad(TableSchema table, @Nullable String loadId, List<String> replacedLoadIds);
+
+  /** Removes the rows of a committed load as a new version. */
+  void removeLoad(TableSchema table, String loadId, QueryContext context);
+
+  /** Gives up the table's files that have no copy left, and marks their loads as incomplete. */
+  void discardLostFiles(TableSchema table, QueryContext context);
+
+  /** Brings back the rows of a removal as one new version, and removes what replaced them. */
+  void restoreRemoval(long removalId, QueryContext context);
 }

@@ -1,7 +1,6 @@
 package dev.skipline.planner.database;
 
 import dev.skipline.core.schema.Column;
-import dev.skipline.core.vector.BatchCursor;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +16,6 @@ public interface TableLoad extends AutoCloseable {
    */
   long appendInput(
       InputStream input, List<Column> columns, Map<String, String> options, QueryContext context);
-
-  /**
-   * Consumes {@code rows}, whose values have the types of {@code columns}, and returns their count.
-   * After a failure the load can only be closed.
-   */
-  long appendRows(BatchCursor rows, List<Column> columns, QueryContext context);
 
   /** Makes the rows durable and visible, and returns the load version that first held them. */
   long commit(QueryContext context);

@@ -108,7 +108,6 @@ public final class ServerCommand implements Callable<Integer> {
                 Duration.ofDays(options.queryLogDays),
                 (long) options.queryLogMebibytes << 20));
     services.push(sessions);
-    broker.followErasures(sessions);
     broker.listenForPeers();
     Authenticator authenticator = new Authenticator(broker);
     BrokerServices brokerServices =

@@ -1,18 +1,14 @@
 package dev.skipline.storage.manifest;
 
-import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.Representation;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.io.ByteCursor;
 import dev.skipline.storage.io.Corruption;
 import dev.skipline.storage.segment.SegmentSummary;
 import dev.skipline.storage.synopsis.StoredRepresentations;
-import dev.skipline.storage.synopsis.Synopsis;
 import dev.skipline.storage.synopsis.SynopsisTable;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,34 +63,6 @@ public final class Manifest {
   /** Returns the manifest file of a part that consists of {@code segments}. */
   public static byte[] build(List<SegmentSummary> segments) {
     return ManifestWriter.writeManifest(segments);
-  }
-
-  /**
-   * Returns the manifest file of a part with only {@code segments} and {@code columns} of {@code
-   * file}.
-   */
-  public static byte[] selectSegments(byte[] file, List<Integer> segments, List<Column> columns) {
-    Manifest manifest = readHeader(file);
-    List<Column> stored =
-        columns.stream().filter(column -> manifest.findBlock(column.id()) != null).toList();
-    List<SynopsisTable> tables =
-        stored.stream()
-            .map(column -> (SynopsisTable) manifest.readColumn(column.id(), file).chunks())
-            .toList();
-    List<SegmentSummary> summaries = new ArrayList<>();
-    for (int segment : segments) {
-      int[] chunks =
-          IntStream.range(manifest.getFirstChunk(segment), manifest.getFirstChunk(segment + 1))
-              .toArray();
-      List<Synopsis> synopses =
-          tables.stream()
-              .flatMap(table -> Arrays.stream(chunks).mapToObj(table::readSynopsis))
-              .toList();
-      summaries.add(
-          SegmentSummary.create(
-              0, 0, stored, Arrays.stream(chunks).map(manifest::getRowCount).toArray(), synopses));
-    }
-    return build(summaries);
   }
 
   /** Returns the number of leading bytes that {@link #readHeader} needs. */

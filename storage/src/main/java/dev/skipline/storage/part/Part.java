@@ -15,12 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param minTime the least value of the table's time column among the base rows that the part
  *     represents, in that column's unit; unspecified for {@link #NO_DAY}
  * @param maxTime the greatest such value
- * @param rowCount without the rows that its deletion vector hides
  * @param loadNumbers the loads whose rows it represents, ascending
  * @param manifest the synopses of the segments and their chunks
  * @param buckets null unless it is a part of an index, and for those of releases without buckets
- * @param deletions null unless some of its rows are hidden. Its times and synopses then still bound
- *     the others, but need not be exact.
  */
 public record Part(
     int projectionId,
@@ -32,23 +29,7 @@ public record Part(
     List<Long> loadNumbers,
     StoredFile manifest,
     List<StoredFile> segments,
-    @Nullable BucketLayout buckets,
-    @Nullable Deletions deletions) {
-  /**
-   * A part's {@link DeletionVector}.
-   *
-   * @param rowCount the rows that it hides
-   * @param firstWriteId the write that hid the first of them
-   * @param segmentIndexes null except in {@linkplain #withSegments a subset}, where it has the
-   *     index in the vector of each segment
-   */
-  public record Deletions(
-      StoredFile file, long rowCount, long firstWriteId, @Nullable List<Integer> segmentIndexes) {
-    /** Whether it hides a row that a write with a lower ID than {@code id} has deleted. */
-    public boolean precedesId(long id) {
-      return Math.min(firstWriteId, file.id().writeId()) < id;
-    }
-  }
+    @Nullable BucketLayout buckets) {
 
   /** The day of rows whose time is NULL, and of all rows of a table without a time column. */
   public static final int NO_DAY = Integer.MIN_VALUE;
@@ -63,33 +44,7 @@ public record Part(
     segments = PackedFileList.copyOf(segments);
   }
 
-  /** Creates a part without a deletion vector. */
-  public Part(
-      int projectionId,
-      int day,
-      long minTime,
-      long maxTime,
-      long rowCount,
-      int chunkCount,
-      List<Long> loadNumbers,
-      StoredFile manifest,
-      List<StoredFile> segments,
-      @Nullable BucketLayout buckets) {
-    this(
-        projectionId,
-        day,
-        minTime,
-        maxTime,
-        rowCount,
-        chunkCount,
-        loadNumbers,
-        manifest,
-        segments,
-        buckets,
-        null);
-  }
-
-  /** Creates a part without buckets or a deletion vector. */
+  /** Creates a part without buckets. */
   public Part(
       int projectionId,
       int day,
@@ -145,8 +100,7 @@ public record Part(
         loadNumbers,
         manifest,
         segments,
-        buckets,
-        deletions);
+        buckets);
   }
 
   /** Returns a new set of the loads that {@code parts} represent. */
@@ -163,51 +117,8 @@ public record Part(
     return loadNumbers;
   }
 
-  /** Returns an ID that stands for the part's visible rows. */
   public FileId getId() {
-    return deletions == null ? manifest.id() : deletions.file.id();
-  }
-
-  /** Returns this part without {@code addedCount} more rows, which {@code vectorFile} hides too. */
-  public Part hideRows(StoredFile vectorFile, long addedCount) {
-    return new Part(
-        projectionId,
-        day,
-        minTime,
-        maxTime,
-        rowCount - addedCount,
-        chunkCount,
-        loadNumbers,
-        manifest,
-        segments,
-        buckets,
-        new Deletions(
-            vectorFile,
-            getDeletedRowCount() + addedCount,
-            deletions == null
-                ? vectorFile.id().writeId()
-                : Math.min(deletions.firstWriteId, deletions.file.id().writeId()),
-            null));
-  }
-
-  public long getDeletedRowCount() {
-    return deletions == null ? 0 : deletions.rowCount;
-  }
-
-  /** Returns this part without naming {@code emptyLoads}, of which it has no visible row. */
-  public Part withoutLoads(Set<Long> emptyLoads) {
-    return new Part(
-        projectionId,
-        day,
-        minTime,
-        maxTime,
-        rowCount,
-        chunkCount,
-        loadNumbers.stream().filter(load -> !emptyLoads.contains(load)).toList(),
-        manifest,
-        segments,
-        buckets,
-        deletions);
+    return manifest.id();
   }
 
   /** Returns this part with each of its files as {@code mapper} gives it. */
@@ -222,14 +133,7 @@ public record Part(
         loadNumbers,
         mapper.apply(manifest),
         segments.stream().map(mapper).toList(),
-        buckets,
-        deletions == null
-            ? null
-            : new Deletions(
-                mapper.apply(deletions.file),
-                deletions.rowCount,
-                deletions.firstWriteId,
-                deletions.segmentIndexes));
+        buckets);
   }
 
   /**
@@ -248,20 +152,7 @@ public record Part(
         subsetLoadNumbers,
         manifest,
         subset,
-        null,
-        deletions == null
-            ? null
-            : new Deletions(
-                deletions.file,
-                deletions.rowCount,
-                deletions.firstWriteId,
-                subset.stream()
-                    .map(segments::indexOf)
-                    .map(index ->
-                        deletions.segmentIndexes == null
-                            ? index
-                            : deletions.segmentIndexes.get(index))
-                    .toList()));
+        null);
   }
 
   public long getSegmentBytes() {

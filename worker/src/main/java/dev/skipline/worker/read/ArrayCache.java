@@ -2,7 +2,6 @@ package dev.skipline.worker.read;
 
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.error.SqlException;
-import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryHolder;
 import dev.skipline.core.vector.Vector;
@@ -41,7 +40,6 @@ final class ArrayCache implements MemoryHolder, AutoCloseable {
         new MemoryBudget(
             "join table cache", nodePool.getLimitBytes() / POOL_SHARE_DIVISOR, nodePool);
     memory.setHolder(this);
-    ErasableCaches.registerCache(this, cache -> cache.evictEntries(Long.MAX_VALUE));
   }
 
   /** The arrays of one request, which stay cached until it is closed. */

@@ -11,7 +11,6 @@ import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.RpcMethod;
-import dev.skipline.storage.part.DeletionVector;
 import dev.skipline.storage.part.FileId;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -28,8 +27,6 @@ public final class ReadProtocol {
       new RpcMethod<>("read.scan", ScanRequest.class, Reply.class);
   public static final RpcMethod<ManifestRequest, Reply> READ_MANIFESTS =
       new RpcMethod<>("read.manifests", ManifestRequest.class, Reply.class);
-  public static final RpcMethod<DeletionVectorRequest, Reply> READ_DELETION_VECTORS =
-      new RpcMethod<>("read.deletionVectors", DeletionVectorRequest.class, Reply.class).asBulk();
   public static final RpcMethod<Empty, NodeLoad> GET_LOAD =
       new RpcMethod<>("read.load", Empty.class, NodeLoad.class);
   public static final RpcMethod<UUID, Reply> FETCH_RESULT =
@@ -116,8 +113,6 @@ public final class ReadProtocol {
   public record ArrayReference(String digest, long decodedBytes, @Nullable ByteBuffer content) {}
 
   public record ManifestRequest(List<FileId> manifests, Set<Integer> columnIds) {}
-
-  public record DeletionVectorRequest(List<FileId> files) {}
 
   public record Renewal(boolean isRetained) {}
 
@@ -223,7 +218,4 @@ public final class ReadProtocol {
 
   /** A held result was not fetched in time; the scan must be repeated. */
   public record Expired() implements Body {}
-
-  /** One entry per requested file, in request order. */
-  public record DeletionVectors(List<DeletionVector> vectors) implements Body {}
 }

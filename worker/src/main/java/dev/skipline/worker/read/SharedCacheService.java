@@ -2,7 +2,6 @@ package dev.skipline.worker.read;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.skipline.core.memory.ErasableCaches;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.RpcServer;
 import java.util.HashMap;
@@ -21,13 +20,11 @@ final class SharedCacheService {
 
   static void registerHandlers(RpcServer server, long capacityBytes) {
     Cache<String, byte[]> cache =
-        ErasableCaches.registerCache(
-            Caffeine.newBuilder()
-                .maximumWeight(capacityBytes)
-                .executor(Runnable::run)
-                .<String, byte[]>weigher((_, value) -> ENTRY_OVERHEAD_BYTES + value.length)
-                .build(),
-            Cache::invalidateAll);
+        Caffeine.newBuilder()
+            .maximumWeight(capacityBytes)
+            .executor(Runnable::run)
+            .<String, byte[]>weigher((_, value) -> ENTRY_OVERHEAD_BYTES + value.length)
+            .build();
     server.registerTask(
         ReadProtocol.FETCH_CACHED,
         (request, _) -> CompletableFuture.completedFuture(findValues(cache, request.keys())));
