@@ -2,7 +2,6 @@ package dev.skipline.benchmark;
 
 import dev.skipline.benchmark.driver.BenchCommand;
 import dev.skipline.cli.CommandLines;
-import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
@@ -18,7 +17,6 @@ public final class BenchmarkMain {
   private BenchmarkMain() {}
 
   public static void main(String[] arguments) {
-    Locale.setDefault(Locale.ROOT);
     System.exit(CommandLines.execute(new BenchmarkMain(), arguments));
   }
 }

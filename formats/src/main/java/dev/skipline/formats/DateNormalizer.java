@@ -46,13 +46,17 @@ final class DateNormalizer {
 
   /** Spellings that PostgreSQL's syntax cannot misread: the year is first, or the month a name. */
   private static final Pattern UNAMBIGUOUS_FIELD_ORDER =
-      Pattern.compile("\\d{4,7}[./-]\\d{1,2}[./-]\\d.*|(?=.*\\d{4})[\\d ./-]*[A-Za-z]{3}.*|epoch");
+      Pattern.compile(
+          "\\d{4,7}[./-]\\d{1,2}[./-]\\d.*|(?=.*\\d{4})(?:\\d{8}|\\d{0,4})[ ./-]*[A-Za-z]{3}.*|epoch");
 
   private DateNormalizer() {}
 
   /** Returns whether PostgreSQL's syntax reads the value as {@link #normalizeDate} would. */
   static boolean isPlainIso(byte[] bytes, int start, int end) {
-    if (end - start < "yyyy-mm-dd".length() || bytes[start + 4] != '-' || bytes[start + 7] != '-') {
+    if (end - start < "yyyy-mm-dd".length()
+        || bytes[start + 4] != '-'
+        || bytes[start + 7] != '-'
+        || !Character.isDigit(bytes[start])) {
       return false;
     }
     boolean hasName = false;

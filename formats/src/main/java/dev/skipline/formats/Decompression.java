@@ -10,8 +10,11 @@ import io.netty.buffer.Unpooled;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
+import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import org.apache.commons.compress.compressors.brotli.BrotliCompressorInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
@@ -71,7 +74,7 @@ final class Decompression {
   /**
    * Stores the {@code size} bytes of the native {@code body} at {@code target[offset..)}.
    * Hardwood's decompressors retain a buffer of the largest page per thread, and do not verify the
-   * CRC-32 of gzip, so only the legacy LZ4 framing uses one.
+   * CRC-32 of gzip.
    */
   static void decompressPage(
       ByteBuffer body, CompressionCodec codec, byte[] target, int offset, int size)
@@ -113,27 +116,27 @@ final class Decompression {
   }
 
   /**
-   * Reads frames of a big-endian decompressed length, a compressed length and a block. Older Arrow
-   * releases wrote one bare block under the same codec name.
+   * Reads frames of a big-endian decompressed length and one or more blocks, each after its
+   * compressed length. Older Arrow releases wrote one bare block under the same codec name.
    */
   private static int readHadoopLz4(ByteBuffer body, byte[] target, int offset, int size) {
     ByteBuffer frames = body.slice();
     int length = 0;
-    while (frames.remaining() >= 2 * Integer.BYTES) {
-      int frameSize = frames.getInt();
-      int blockSize = frames.getInt();
-      if (frameSize < 0
-          || frameSize > size - length
-          || blockSize < 0
-          || blockSize > frames.remaining()) {
-        break;
+    try {
+      while (length < size) {
+        int frameSize = frames.getInt();
+        int frameEnd = Objects.checkFromIndexSize(length, frameSize, size) + frameSize;
+        while (length < frameEnd) {
+          int blockSize = frames.getInt();
+          ByteBuffer block = frames.slice(frames.position(), blockSize);
+          length += readLz4Block(block, target, offset + length, frameEnd - length);
+          frames.position(frames.position() + blockSize);
+        }
       }
-      length +=
-          readLz4Block(
-              frames.slice(frames.position(), blockSize), target, offset + length, frameSize);
-      frames.position(frames.position() + blockSize);
+      return length;
+    } catch (BufferUnderflowException | IndexOutOfBoundsException | LZ4Exception _) {
+      return readLz4Block(body, target, offset, size);
     }
-    return length == size ? size : readLz4Block(body, target, offset, size);
   }
 
   private static InputStream openBody(ByteBuffer body) {

@@ -17,14 +17,19 @@ import java.util.stream.IntStream;
  *
  * @param fieldIndexes the field of each of {@code columns}
  * @param unnamedFields fields under an empty header cell, which must be empty too
+ * @param trailingFieldCount the blank fields that follow {@code fieldCount} in a row of data
  */
 public record FieldLayout(
-    int fieldCount, List<Column> columns, List<Integer> fieldIndexes, List<Integer> unnamedFields) {
+    int fieldCount,
+    List<Column> columns,
+    List<Integer> fieldIndexes,
+    List<Integer> unnamedFields,
+    int trailingFieldCount) {
   private static final Pattern SEPARATORS = Pattern.compile("[\\s\\p{Z}_-]+");
 
   static FieldLayout matchByPosition(List<Column> columns) {
     return new FieldLayout(
-        columns.size(), columns, IntStream.range(0, columns.size()).boxed().toList(), List.of());
+        columns.size(), columns, IntStream.range(0, columns.size()).boxed().toList(), List.of(), 0);
   }
 
   /** Matches each name exactly, or else by its {@linkplain #normalizeName normalized form}. */
@@ -67,7 +72,11 @@ public record FieldLayout(
       report.addNotice("skipped columns that the table lacks: " + String.join(", ", unknownNames));
     }
     return new FieldLayout(
-        names.size(), List.copyOf(fields.keySet()), List.copyOf(fields.values()), unnamedFields);
+        names.size(), List.copyOf(fields.keySet()), List.copyOf(fields.values()), unnamedFields, 0);
+  }
+
+  FieldLayout withTrailingFieldCount(int count) {
+    return new FieldLayout(fieldCount, columns, fieldIndexes, unnamedFields, count);
   }
 
   /** Drops letter case and word separators, so that "Tower ID" equals tower_id. */

@@ -124,14 +124,7 @@ final class HeaderDetector {
         options.isDelimiterExplicit() ? new byte[] {dialect.delimiter()} : DELIMITERS) {
       TextDialect candidate = dialect.withSeparators(delimiter, dialect.terminator(), false);
       try {
-        List<LeadingRow> rows =
-            new ArrayList<>(LeadingRow.readRows(bytes, length, start, candidate, MAX_ROW_COUNT));
-        // The buffer may end inside the last row.
-        if (rows.size() > 2 && rows.getLast().end().byteCount() >= InputBlockReader.BLOCK_BYTES) {
-          rows.removeLast();
-        }
-        rows.removeIf(row -> row.listValues().isEmpty());
-        samples.add(new Sample(candidate, rows));
+        samples.add(new Sample(candidate, readSampleRows(start, candidate)));
       } catch (SqlException failure) {
         firstFailure = Objects.requireNonNullElse(firstFailure, failure);
       }
@@ -152,6 +145,19 @@ final class HeaderDetector {
       samples.removeIf(sample -> sample.dialect.delimiter() == ',');
     }
     return samples;
+  }
+
+  private List<LeadingRow> readSampleRows(InputBlockReader.Records start, TextDialect candidate) {
+    List<LeadingRow> rows =
+        new ArrayList<>(LeadingRow.readRows(bytes, length, start, candidate, MAX_ROW_COUNT));
+    // The buffer may end inside the last row, unless that is one of the input's first two.
+    if (!rows.isEmpty()
+        && rows.getLast().getNumber() > 2
+        && rows.getLast().end().byteCount() >= Math.max(length, InputBlockReader.BLOCK_BYTES)) {
+      rows.removeLast();
+    }
+    rows.removeIf(row -> row.listValues().isEmpty());
+    return rows;
   }
 
   private boolean hasCommaSeparatedHeader(Sample sample, List<Sample> samples) {
@@ -197,12 +203,13 @@ final class HeaderDetector {
             && !names.getFirst().startsWith(" ")
             && names.stream().skip(1).allMatch(name -> name.startsWith(" "));
     FieldLayout layout = FieldLayout.matchByName(names, columns, options, report);
+    InputBlockReader.Records dataStart = skipHeader(candidate, layout, start);
     return new TextHeader(
         dialect.withSeparators(
             candidate.sample.dialect.delimiter(), dialect.terminator(), isPadded),
-        layout,
+        addTrailingFields(layout, candidate, dataStart),
         names,
-        skipHeader(candidate, layout, start));
+        dataStart);
   }
 
   /** Returns the only delimiter that gives a field per column. */
@@ -276,7 +283,8 @@ final class HeaderDetector {
       if (options.skippedRowCountAfterHeader() != null) {
         throw createFileError("--skip-after-header needs a header; use --skip-rows");
       }
-      return new TextHeader(chosenDialect, layout, List.of(), start);
+      return new TextHeader(
+          chosenDialect, addTrailingFields(layout, candidate, start), List.of(), start);
     }
     LeadingRow header = candidate.getHeader();
     if (options.skippedRowCount() == null
@@ -289,8 +297,43 @@ final class HeaderDetector {
           header,
           "could be a title or the header; use --skip-rows with the number of rows above the header");
     }
+    InputBlockReader.Records dataStart = skipHeader(candidate, layout, start);
     return new TextHeader(
-        chosenDialect, layout, header.trimFields(), skipHeader(candidate, layout, start));
+        chosenDialect,
+        addTrailingFields(layout, candidate, dataStart),
+        header.trimFields(),
+        dataStart);
+  }
+
+  /**
+   * Returns {@code layout} with the blank fields in which all sampled rows of data end, unless an
+   * unquoted separator in a value could explain them.
+   */
+  private FieldLayout addTrailingFields(
+      FieldLayout layout, Candidate candidate, InputBlockReader.Records dataStart) {
+    List<LeadingRow> rows;
+    try {
+      rows = readSampleRows(dataStart, candidate.sample.dialect);
+    } catch (SqlException _) {
+      // The decoder reports the malformed row with its number.
+      return layout;
+    }
+    int headerFieldCount =
+        candidate.headerIndex < 0 ? layout.fieldCount() : candidate.getHeader().fields().size();
+    int fieldCount =
+        rows.isEmpty() || rows.getFirst().fields().size() == headerFieldCount
+            ? headerFieldCount
+            : rows.stream().mapToInt(row -> row.fields().size()).min().orElseThrow();
+    boolean isCertain =
+        fieldCount <= headerFieldCount
+            || options.ignoresExtraColumns()
+            || (fieldCount == layout.fieldCount() + 1
+                && !rows.stream()
+                    .allMatch(row ->
+                        classifier.hasShiftedReading(
+                            row, layout, candidate.sample.dialect.delimiter())));
+    return layout.withTrailingFieldCount(
+        isCertain ? Math.max(0, fieldCount - layout.fieldCount()) : 0);
   }
 
   /** Decides whether the rows have fields for the partition columns of the input's path. */

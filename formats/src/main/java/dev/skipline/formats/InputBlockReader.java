@@ -49,6 +49,18 @@ final class InputBlockReader {
     return length;
   }
 
+  /** Returns whether the buffer holds the rest of the input. */
+  boolean isAtEnd() {
+    return nextByte < 0;
+  }
+
+  /** Doubles the buffer's length, or returns false at the end of the input or at the limit. */
+  boolean extendBuffer() throws IOException {
+    int previousLength = length;
+    fillBuffer(Math.min(2 * length, MAX_RECORD_BYTES));
+    return length > previousLength;
+  }
+
   /** Removes {@code records} from the front of the buffer and refills it. */
   void skipRecords(Records records) throws IOException {
     length -= records.byteCount;
@@ -65,15 +77,19 @@ final class InputBlockReader {
       throws IOException {
     List<RecordSplit.Block> blocks = new ArrayList<>();
     boolean isFinished = false;
+    int maxBlockLength = BLOCK_BYTES;
     while (!isFinished) {
-      isFinished = nextByte < 0;
-      Records records = scanner.scanRecords(bytes, length, isFinished, nextRow);
+      int blockLength = Math.min(length, maxBlockLength);
+      isFinished = isAtEnd() && blockLength == length;
+      Records records = scanner.scanRecords(bytes, blockLength, isFinished, nextRow);
       if (records.byteCount > 0) {
         sink.appendBytes(bytes, 0, records.byteCount);
         blocks.add(new RecordSplit.Block(records.byteCount, nextRow));
         skipRecords(records);
-      } else if (length < MAX_RECORD_BYTES) {
-        fillBuffer(Math.min(2 * length, MAX_RECORD_BYTES));
+        maxBlockLength = BLOCK_BYTES;
+      } else if (blockLength < MAX_RECORD_BYTES) {
+        maxBlockLength = Math.min(2 * maxBlockLength, MAX_RECORD_BYTES);
+        fillBuffer(maxBlockLength);
       } else {
         throw SqlException.of(
             SqlState.PROGRAM_LIMIT_EXCEEDED,

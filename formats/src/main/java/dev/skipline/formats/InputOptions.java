@@ -2,8 +2,8 @@ package dev.skipline.formats;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.type.ColumnListText;
 import dev.skipline.core.type.TimeZones;
-import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -35,7 +35,7 @@ public record InputOptions(
     String partitionPath,
     TextDialect dialect,
     boolean isDelimiterExplicit,
-    Charset encoding,
+    TextEncoding encoding,
     int footerLength,
     boolean ignoresExtraColumns,
     boolean isDeferred) {
@@ -79,7 +79,7 @@ public record InputOptions(
             dialect.isLenient() ? options : parquet,
             removeText(options, "timezone", "UTC"),
             nullText);
-    Charset encoding = findCharset(removeText(text, "encoding", "UTF-8"));
+    TextEncoding encoding = findCharset(removeText(text, "encoding", "UTF-8"));
     int footerLength = Objects.requireNonNullElse(removeCount(parquet, "footer_length"), 0);
     if (!options.isEmpty()) {
       throw SqlException.of(
@@ -110,7 +110,10 @@ public record InputOptions(
     try {
       zoneId = TimeZones.parseLoadOption(timeZone).getId();
     } catch (SqlException _) {
-      throw createValueError("timezone", timeZone, "a time zone such as Europe/Dublin");
+      throw createValueError(
+          "timezone",
+          timeZone,
+          "a time zone such as Europe/Dublin, or an offset east of Greenwich such as +03:00 (the sign of UTC+3 is ambiguous)");
     }
     String decimalSeparator = removeText(options, "decimal_separator", "");
     if (!decimalSeparator.matches("[.,]?")) {
@@ -185,7 +188,7 @@ public record InputOptions(
 
   private static List<String> removeList(Map<String, String> options, String name) {
     String value = options.remove(name);
-    return value == null ? List.of() : List.of(value.split(",", -1));
+    return value == null ? List.of() : ColumnListText.parseNames(value);
   }
 
   public static boolean removeBoolean(Map<String, String> options, String name) {
@@ -218,10 +221,9 @@ public record InputOptions(
     }
   }
 
-  private static Charset findCharset(String name) {
+  private static TextEncoding findCharset(String name) {
     try {
-      // PostgreSQL calls windows-1252 WIN1252.
-      return Charset.forName(name.replaceFirst("(?i)^win(\\d+)$", "windows-$1"));
+      return TextEncoding.parse(name);
     } catch (IllegalArgumentException _) {
       throw createValueError("encoding", name, "a character encoding such as LATIN1");
     }

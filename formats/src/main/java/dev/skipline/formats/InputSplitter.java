@@ -81,7 +81,7 @@ public final class InputSplitter {
    */
   private static InputStream openText(InputStream input, InputOptions options, MemoryBudget memory)
       throws IOException {
-    Charset encoding = options.encoding();
+    TextEncoding encoding = options.encoding();
     PeekingStream text = new PeekingStream(input);
     if (options.dialect().isLenient()) {
       text =
@@ -97,7 +97,7 @@ public final class InputSplitter {
         byte[] byteOrderMark = "\ufeff".getBytes(charset);
         if (text.startsWith(byteOrderMark)) {
           text.skipNBytes(byteOrderMark.length);
-          encoding = charset;
+          encoding = new TextEncoding(charset);
         }
       }
       if (text.peekBytes(1).length == 0) {
@@ -105,7 +105,7 @@ public final class InputSplitter {
             options.fileName(), "the file is empty; it needs at least a header");
       }
     }
-    return encoding.equals(UTF_8) ? text : new TranscodingStream(text, encoding);
+    return encoding.charset().equals(UTF_8) ? text : new TranscodingStream(text, encoding);
   }
 
   private static final class PeekingStream extends PushbackInputStream {

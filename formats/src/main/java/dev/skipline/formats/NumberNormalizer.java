@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class NumberNormalizer {
   private static final Pattern DECIMAL_POINT = compileNumber("[, '\u2019]", "\\.");
   private static final Pattern DECIMAL_COMMA = compileNumber("[. '\u2019]", ",");
-  private static final Pattern ONE_GROUP =
+  static final Pattern ONE_GROUP =
       Pattern.compile("[\\s\\p{Z}]*[+\u2212-]?[1-9]\\d{0,2}[.,]\\d{3}[\\s\\p{Z}]*");
 
   private final DataType type;
@@ -106,7 +106,9 @@ final class NumberNormalizer {
   /** Returns the reading of {@code value} under {@code pattern}, if the type can hold it. */
   private @Nullable String readNumber(Pattern pattern, String value) {
     Matcher number = pattern.matcher(value);
-    if (!number.matches()) {
+    // Scientific notation never groups digits, so the comma of 1,234E+05 starts the fraction.
+    if (!number.matches()
+        || (number.group("group") != null && !number.group("exponent").isEmpty())) {
       return null;
     }
     String whole = number.group("whole").replaceAll("[^\\d+-]", "");

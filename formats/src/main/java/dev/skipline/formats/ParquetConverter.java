@@ -298,6 +298,8 @@ final class ParquetConverter {
   private void checkConversion(int row) {
     if (field.kind() == Kind.LOCAL_TIMESTAMP || field.kind() == Kind.UTC_TIMESTAMP) {
       Timestamps.checkTimestamp(words[row]);
+    } else if (field.kind() == Kind.DATE) {
+      Timestamps.checkDate(words[row]);
     }
     double value = Double.longBitsToDouble(words[row]);
     if (field.kind() == Kind.FLOATING_POINT
@@ -327,7 +329,10 @@ final class ParquetConverter {
           formatDouble(
               Float.float16ToFloat((short) PackedBits.readInt(values.bytes(), getStart(row))));
       case TIME -> formatTime(word);
-      case DATE -> textFormat.formatValue(DataType.DATE, word);
+      case DATE ->
+          word < Timestamps.MIN_DATE || word > Timestamps.MAX_DATE
+              ? word + " days since 1970"
+              : textFormat.formatValue(DataType.DATE, word);
       case LOCAL_TIMESTAMP, UTC_TIMESTAMP -> formatTimestamp(word);
       case TEXT -> new String(values.bytes(), getStart(row), getEnd(row) - getStart(row), UTF_8);
       case UUID ->

@@ -10,6 +10,7 @@ import dev.skipline.core.schema.Column;
  * @param scale the fraction digits of a NUMBER, or of the seconds of a time or timestamp
  * @param hasLittleEndianLevels whether BIT_PACKED levels start at a byte's least significant bit,
  *     as Impala wrote them contrary to the specification
+ * @param hasPaddedPages whether zeros may follow the values of a page, as fastparquet writes them
  */
 public record ParquetField(
     Column column,
@@ -18,7 +19,8 @@ public record ParquetField(
     boolean isOptional,
     Kind kind,
     int scale,
-    boolean hasLittleEndianLevels) {
+    boolean hasLittleEndianLevels,
+    boolean hasPaddedPages) {
   /** The meaning of the physical values. */
   public enum Kind {
     BOOLEAN,

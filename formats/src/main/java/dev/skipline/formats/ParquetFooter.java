@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import dev.hardwood.internal.thrift.FileMetaDataReader;
 import dev.hardwood.internal.thrift.ThriftCompactReader;
+import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
@@ -16,11 +17,13 @@ import dev.skipline.core.schema.Column;
 import dev.skipline.formats.ParquetField.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,9 @@ record ParquetFooter(
     List<ParquetField> fields, List<Integer> leafIndexes, List<RowGroup> rowGroups, String writer) {
   private static final int MAX_LENGTH = 64 << 20;
   private static final int MAX_SCALE = 1000;
+
+  /** The Thrift IDs of num_rows and row_groups, whose absence Hardwood takes for an empty file. */
+  private static final Set<Integer> ROW_FIELD_IDS = Set.of(3, 4);
 
   static void checkLength(String fileName, int footerLength) {
     if (footerLength > MAX_LENGTH) {
@@ -49,7 +55,7 @@ record ParquetFooter(
     Map<String, ValueOptions.Unit> durationUnits;
     Map<String, ColumnSchema> leavesByName = new LinkedHashMap<>();
     try {
-      metadata = FileMetaDataReader.read(new ThriftCompactReader(ByteBuffer.wrap(footer)));
+      metadata = readMetadata(footer);
       durationUnits = ArrowDurations.findUnits(metadata.keyValueMetadata());
       List<ColumnSchema> leaves = FileSchema.fromSchemaElements(metadata.schema()).getColumns();
       for (ColumnSchema leaf : leaves) {
@@ -59,6 +65,7 @@ record ParquetFooter(
             "column %s appears more than once",
             name);
       }
+      // No checksum covers the footer, so damage shows only where its parts disagree.
       for (RowGroup group : metadata.rowGroups()) {
         checkArgument(
             group.numRows() >= 0
@@ -66,7 +73,14 @@ record ParquetFooter(
                 && group.columns().stream().allMatch(chunk -> chunk.metaData() != null),
             "a row group does not match the schema");
         for (ColumnSchema leaf : leaves) {
-          long valueCount = group.columns().get(leaf.columnIndex()).metaData().numValues();
+          ColumnMetaData chunk = group.columns().get(leaf.columnIndex()).metaData();
+          checkArgument(
+              chunk.type() == leaf.type(),
+              "column %s has the type %s in the schema and %s in a row group",
+              leaf.fieldPath(),
+              leaf.type(),
+              chunk.type());
+          long valueCount = chunk.numValues();
           checkArgument(
               valueCount == group.numRows() || isNested(leaf),
               "column %s has %s values in a row group of %s rows",
@@ -75,6 +89,12 @@ record ParquetFooter(
               group.numRows());
         }
       }
+      long rowCount = metadata.rowGroups().stream().mapToLong(RowGroup::numRows).sum();
+      checkArgument(
+          rowCount == metadata.numRows(),
+          "the file has %s rows, but its row groups have %s",
+          metadata.numRows(),
+          rowCount);
     } catch (RuntimeException | StackOverflowError failure) {
       throw InputErrors.createFileError(
           options.fileName(), "invalid Parquet footer: " + failure.getMessage());
@@ -96,11 +116,24 @@ record ParquetFooter(
               leaf,
               layout.columns().get(i),
               durationUnits.get(leaf.fieldPath().topLevelName()),
-              writer.startsWith("impala"),
+              writer,
               options));
       leafIndexes.add(leaf.columnIndex());
     }
     return new ParquetFooter(fields, leafIndexes, metadata.rowGroups(), writer);
+  }
+
+  private static FileMetaData readMetadata(byte[] footer) {
+    ThriftCompactReader fieldReader = new ThriftCompactReader(ByteBuffer.wrap(footer));
+    Set<Integer> fieldIds = new HashSet<>();
+    for (int header = fieldReader.readFieldHeader();
+        header != ThriftCompactReader.STOP_FIELD;
+        header = fieldReader.readFieldHeader()) {
+      fieldIds.add((int) ThriftCompactReader.fieldId(header));
+      fieldReader.skipField(ThriftCompactReader.fieldType(header));
+    }
+    checkArgument(fieldIds.containsAll(ROW_FIELD_IDS), "num_rows or row_groups is missing");
+    return FileMetaDataReader.read(new ThriftCompactReader(ByteBuffer.wrap(footer)));
   }
 
   /** Before 1.2.9, parquet-mr left the header of the dictionary page out of a chunk's size. */
@@ -129,7 +162,7 @@ record ParquetFooter(
       ColumnSchema leaf,
       Column column,
       ValueOptions.@Nullable Unit durationUnit,
-      boolean hasLittleEndianLevels,
+      String writer,
       InputOptions options) {
     String fileName = options.fileName();
     Kind kind = findKind(leaf);
@@ -169,7 +202,8 @@ record ParquetFooter(
         leaf.maxDefinitionLevel() > 0,
         kind,
         scale,
-        hasLittleEndianLevels);
+        writer.startsWith("impala"),
+        writer.startsWith("fastparquet"));
   }
 
   private static int getScale(LogicalType.TimeUnit unit) {

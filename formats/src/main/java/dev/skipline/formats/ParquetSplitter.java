@@ -1,5 +1,7 @@
 package dev.skipline.formats;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.RowGroup;
@@ -24,12 +26,18 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Cuts a Parquet file at row groups, forwarding the column chunks that the table needs. */
 public final class ParquetSplitter {
   private static final int MAGIC = 0x31524150; // "PAR1", little-endian
   private static final int TRAILER_BYTES = 2 * Integer.BYTES;
+
+  /** Text can start with the magic number too, but lacks the control bytes of a Thrift struct. */
+  private static final Pattern SIGNATURE = Pattern.compile("(?s)PAR1(?:\\z|.*[\\x00-\\x08\\x15])");
+
+  private static final int SIGNATURE_BYTES = 64;
 
   /** Less than any footer, so this many bytes follow the last chunk. */
   private static final int MAX_DICTIONARY_HEADER_BYTES = 32;
@@ -63,9 +71,10 @@ public final class ParquetSplitter {
     this.sink = sink;
   }
 
-  /** Returns whether {@code file} starts with Parquet's magic number. */
+  /** Returns whether {@code file} is Parquet, even if it is truncated. */
   public static boolean isParquet(SeekableByteChannel file) throws IOException {
-    return file.size() >= Integer.BYTES && readRange(file, 0, Integer.BYTES).getInt() == MAGIC;
+    byte[] start = readRange(file, 0, SIGNATURE_BYTES).array();
+    return SIGNATURE.matcher(new String(start, ISO_8859_1)).lookingAt();
   }
 
   /** Returns the file metadata, which precedes its own length and the closing magic number. */

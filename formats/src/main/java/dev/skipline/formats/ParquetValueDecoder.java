@@ -74,6 +74,14 @@ final class ParquetValueDecoder {
     return start;
   }
 
+  /** Throws if bytes follow the values, as when the schema does not describe the page. */
+  private void checkPageEnd(boolean allowsZeros) {
+    while (allowsZeros && position < limit && bytes[position] == 0) {
+      position++;
+    }
+    checkArgument(position == limit, "a page has %s bytes after its values", limit - position);
+  }
+
   void clearDictionary() {
     dictionary = new long[0];
   }
@@ -149,6 +157,7 @@ final class ParquetValueDecoder {
     if (encoding == Encoding.PLAIN) {
       ShortCodes.unpackCodes(
           bytes, consumeBytes(PackedBits.computeLength(count, 1)), 1, 0, 0, codes, 0, count);
+      checkPageEnd(field.hasPaddedPages());
       return;
     }
     int width = readRunWidth(encoding, Short.SIZE);
@@ -158,11 +167,12 @@ final class ParquetValueDecoder {
       if ((header & 1) == 0) {
         ShortCodes.fillCodes(codes, index, runLength, (int) readRepeatedValue(width));
       } else {
-        int start = consumeBytes(PackedBits.computeLength(runLength, width));
+        int start = consumePackedRun(header, runLength, width);
         ShortCodes.unpackCodes(bytes, start, width, 0, 0, codes, index, runLength);
       }
       index += runLength;
     }
+    checkPageEnd(true);
   }
 
   private int readRunWidth(Encoding encoding, int maxWidth) {
@@ -216,11 +226,19 @@ final class ParquetValueDecoder {
       if ((header & 1) == 0) {
         Arrays.fill(words, index, index + runLength, readRepeatedValue(width));
       } else {
-        int start = consumeBytes(PackedBits.computeLength(runLength, width));
+        int start = consumePackedRun(header, runLength, width);
         PackedBits.unpackValues(bytes, start, width, 0, words, index, runLength);
       }
       index += runLength;
     }
+    checkPageEnd(true);
+  }
+
+  /** Returns the offset of a bit-packed run, and skips the unused values that a last run has. */
+  private int consumePackedRun(long header, int runLength, int width) {
+    int start = consumeBytes(PackedBits.computeLength(runLength, width));
+    position = (int) Math.min(limit, start + (header >>> 1) * width);
+    return start;
   }
 
   private long readRunHeader() {
@@ -229,6 +247,7 @@ final class ParquetValueDecoder {
       byte next = bytes[consumeBytes(1)];
       header |= (next & 0x7fL) << shift;
       if (next >= 0) {
+        checkArgument(header > 1, "a run has no values");
         return header;
       }
     }
@@ -291,6 +310,7 @@ final class ParquetValueDecoder {
         }
       }
     }
+    checkPageEnd(field.hasPaddedPages());
   }
 
   private int getValueBytes() {

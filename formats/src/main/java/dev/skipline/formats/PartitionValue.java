@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.TypeKind;
@@ -53,6 +54,9 @@ public record PartitionValue(Column column, String text) {
       return VectorBuilder.buildVector(column.type(), Collections.singletonList(null));
     }
     try {
+      if (text.contains("\ufffd")) {
+        throw new SqlException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "not valid UTF-8");
+      }
       if (isText) {
         return VectorBuilder.buildVector(
             column.type(), List.of(TextFormat.UTC.parseValue(column.type(), text)));

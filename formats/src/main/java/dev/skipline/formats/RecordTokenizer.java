@@ -151,6 +151,20 @@ final class RecordTokenizer {
         && (start == end || Arrays.equals(bytes, start, end, nullText, 0, nullText.length));
   }
 
+  /** Returns whether the field has neither bytes nor quotes. */
+  boolean isEmpty(int field) {
+    return fields[field] >= 0 && getLength(field) == 0;
+  }
+
+  /** Returns whether the field is CSV's unquoted end-of-data marker, and a byte follows it. */
+  boolean isEndMarker(int field) {
+    return fields[field] >= 0
+        && getLength(field) == 2
+        && bytes[getStart(field)] == '\\'
+        && bytes[getStart(field) + 1] == '.'
+        && getEnd(field) < length;
+  }
+
   boolean isBlank(int field) {
     return isBlank(getStart(field), getEnd(field));
   }

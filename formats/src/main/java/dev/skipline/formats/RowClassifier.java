@@ -157,14 +157,49 @@ final class RowClassifier {
     return false;
   }
 
+  /**
+   * Returns whether {@code row}, which has a field more than {@code layout}, fits the columns if
+   * two of its values are one that contains {@code delimiter}.
+   */
+  boolean hasShiftedReading(LeadingRow row, FieldLayout layout, byte delimiter) {
+    List<String> fields = row.fields();
+    for (int field = layout.fieldCount() - 1; field >= 0; field--) {
+      int index = layout.fieldIndexes().indexOf(field);
+      Column column = index < 0 ? null : layout.columns().get(index);
+      String next = fields.get(field + 1);
+      if (next.isBlank()) {
+        continue;
+      }
+      if (column == null || canHoldValue(column, fields.get(field) + (char) delimiter + next)) {
+        return true;
+      }
+      if (!next.equals(options.dialect().nullText()) && !canHoldValue(column, next)) {
+        return false;
+      }
+    }
+    return false;
+  }
+
+  /** Counts a value that an option would make valid too, such as 1,234. */
+  private boolean canHoldValue(Column column, String value) {
+    TypeKind kind = column.type().kind();
+    return kind == TypeKind.TEXT
+        || (kind.isNumeric() && NumberNormalizer.ONE_GROUP.matcher(value).matches())
+        || isValidValue(column, value);
+  }
+
   private boolean isLabel(Column column, String value) {
+    return !isValidValue(column, value) && !NUMBER_START.matcher(value).lookingAt();
+  }
+
+  private boolean isValidValue(Column column, String value) {
     try {
       byte[] bytes = value.getBytes(UTF_8);
       new ValueParser(column.type(), options.valueOptions())
           .parseInto(bytes, 0, bytes.length, new VectorBuilder(column.type(), 1));
-      return false;
+      return true;
     } catch (SqlException _) {
-      return !NUMBER_START.matcher(value).lookingAt();
+      return false;
     }
   }
 }

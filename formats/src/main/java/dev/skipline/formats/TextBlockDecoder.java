@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.ColumnListText;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.PlainNumberParser;
 import dev.skipline.core.type.TextFormat;
@@ -17,6 +18,7 @@ import dev.skipline.formats.RepeatedHeaderFinder.RowKind;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,8 +148,13 @@ final class TextBlockDecoder implements BlockDecoder {
     }
     int end = tokenizer.getFieldCount();
     int expectedEnd = first + layout.fieldCount();
+    boolean isEndMarker = end == first + 1 && tokenizer.isEndMarker(first);
+    if (isEndMarker && (layout.fieldCount() == 1 || !dialect.isLenient())) {
+      throw InputErrors.createRowError(
+          fileName, row, "\\. could be a value or the end-of-data marker; quote it or remove it");
+    }
     // With one field per row, an empty row is the only way to write NULL.
-    if (dialect.isLenient() && layout.fieldCount() > 1 && areBlank(first, end)) {
+    if (dialect.isLenient() && layout.fieldCount() > 1 && (isEmptyRow(first, end) || isEndMarker)) {
       emptyRows = emptyRows.addRow(row);
       tokenizer.truncateFields(first);
       return;
@@ -166,13 +173,7 @@ final class TextBlockDecoder implements BlockDecoder {
           "the row is a second header that cannot be skipped; split the file there, or use"
               + " --header=false with --skip-rows if the row is data");
     }
-    if (end < expectedEnd
-        || (end > expectedEnd && !(dialect.isLenient() && areBlank(expectedEnd, end)))) {
-      throw InputErrors.createRowError(
-          fileName,
-          row,
-          "the row has " + (end - first) + " fields, expected " + layout.fieldCount());
-    }
+    checkFieldCount(row, first, end);
     for (int field : layout.unnamedFields()) {
       if (!tokenizer.isBlank(first + field)) {
         throw InputErrors.createRowError(
@@ -185,6 +186,40 @@ final class TextBlockDecoder implements BlockDecoder {
     }
     tokenizer.truncateFields(expectedEnd);
     rowNumbers.add(row);
+  }
+
+  /** A field too many or too few shifts the later values, even if the row's last one is blank. */
+  private void checkFieldCount(long row, int firstField, int endField) {
+    int fieldCount = endField - firstField;
+    int expectedCount = layout.fieldCount() + layout.trailingFieldCount();
+    if (fieldCount == expectedCount && areBlank(firstField + layout.fieldCount(), endField)) {
+      return;
+    }
+    boolean endsInSeparator = tokenizer.isBlank(endField - 1);
+    if (fieldCount == layout.fieldCount() && !endsInSeparator) {
+      return;
+    }
+    throw InputErrors.createRowError(
+        fileName,
+        row,
+        "the row has "
+            + fieldCount
+            + " fields, expected "
+            + (endsInSeparator && fieldCount != expectedCount ? expectedCount : layout.fieldCount())
+            + (dialect.isLenient() && endsInSeparator && fieldCount > expectedCount
+                ? "; quote values that contain the separator, or use --ignore-extra-columns if"
+                    + " every row ends in a separator"
+                : ""));
+  }
+
+  /** Returns whether all fields are blank, and none is a text value such as "" or a space. */
+  private boolean isEmptyRow(int firstField, int endField) {
+    return areBlank(firstField, endField)
+        && (endField - firstField < layout.fieldCount()
+            || IntStream.range(0, fields.size())
+                .filter(index -> layout.columns().get(index).type().kind() == TypeKind.TEXT)
+                .allMatch(
+                    index -> tokenizer.isEmpty(firstField + layout.fieldIndexes().get(index))));
   }
 
   private boolean areBlank(int firstField, int endField) {
@@ -313,6 +348,7 @@ final class TextBlockDecoder implements BlockDecoder {
   }
 
   private static boolean isListed(Column column, List<String> names) {
-    return !names.isEmpty() && (names.contains(column.name()) || names.contains("*"));
+    return !names.isEmpty()
+        && (names.contains(column.name()) || names.equals(List.of(ColumnListText.WILDCARD)));
   }
 }

@@ -3,6 +3,7 @@ package dev.skipline.formats;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.ColumnListText;
 import java.util.List;
 
 /**
@@ -18,15 +19,21 @@ record TextHeader(
     InputBlockReader.Records skippedRecords) {
   /** Reads the header from {@code bytes[0..length)}, the start of the input. */
   static TextHeader read(
-      byte[] bytes, int length, List<Column> columns, InputOptions options, InputReport report) {
-    TextDialect dialect = options.dialect();
-    dialect =
-        dialect.withSeparators(dialect.delimiter(), findTerminator(bytes, length, dialect), false);
+      byte[] bytes,
+      int length,
+      TextDialect dialect,
+      List<Column> columns,
+      InputOptions options,
+      InputReport report) {
     List<String> columnNames = columns.stream().map(Column::name).toList();
     checkColumnNames(dialect.forceNullColumns(), columnNames);
     checkColumnNames(dialect.forceNotNullColumns(), columnNames);
     if (dialect.isLenient() && length > 0) {
       return new HeaderDetector(bytes, length, columns, dialect, options, report).detectHeader();
+    }
+    if (length == 0 && options.header() == InputOptions.Header.MATCH) {
+      throw InputErrors.createFileError(
+          options.fileName(), "the input is empty, but HEADER match needs a header");
     }
     FieldLayout layout = FieldLayout.matchByPosition(columns);
     if (options.header() == null || options.header() == InputOptions.Header.ABSENT || length == 0) {
@@ -46,21 +53,9 @@ record TextHeader(
     return new TextHeader(dialect, layout, List.of(), header.end());
   }
 
-  /** As in PostgreSQL, the first line break outside quotes decides what ends a record. */
-  private static byte findTerminator(byte[] bytes, int length, TextDialect dialect) {
-    boolean isQuoted = false;
-    for (int i = 0; i < length && (isQuoted || bytes[i] != '\n'); i++) {
-      isQuoted ^= dialect.isCsv() && bytes[i] == dialect.quote();
-      if (!isQuoted && bytes[i] == '\r' && (i + 1 == length || bytes[i + 1] != '\n')) {
-        return '\r';
-      }
-    }
-    return '\n';
-  }
-
   private static void checkColumnNames(List<String> names, List<String> columnNames) {
     for (String name : names) {
-      if (!name.equals("*") && !columnNames.contains(name)) {
+      if (!names.equals(List.of(ColumnListText.WILDCARD)) && !columnNames.contains(name)) {
         throw SqlException.of(
             SqlState.INVALID_COLUMN_REFERENCE, "column \"%s\" is not referenced by COPY", name);
       }

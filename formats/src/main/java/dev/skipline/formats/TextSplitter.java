@@ -26,8 +26,17 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
       SplitSink sink)
       throws IOException {
     InputBlockReader reader = new InputBlockReader(input, options.fileName());
+    TextDialect dialect = bufferLeadingRecords(reader, options.dialect());
     TextHeader header =
-        TextHeader.read(reader.getBytes(), reader.getLength(), columns, options, report);
+        TextHeader.read(reader.getBytes(), reader.getLength(), dialect, columns, options, report);
+    if (header.skippedRecords().byteCount() == reader.getLength()
+        && !reader.isAtEnd()
+        && reader.getBytes()[reader.getLength() - 1] != dialect.terminator()) {
+      throw InputErrors.createRowError(
+          options.fileName(),
+          header.skippedRecords().recordCount(),
+          "the header does not end within the first " + (reader.getLength() >> 20) + " MiB");
+    }
     InputContext context = report.resolveColumns(columns, header.layout().columns(), options);
     if (header.dialect().suggestsDecimalComma()) {
       report.requireDecimalPoint();
@@ -38,6 +47,37 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
         blocks ->
             new RecordSplit(context, header.dialect(), header.layout(), header.names(), blocks),
         sink);
+  }
+
+  /** Buffers the first two records, and returns {@code dialect} with the input's terminator. */
+  private static TextDialect bufferLeadingRecords(InputBlockReader reader, TextDialect dialect)
+      throws IOException {
+    while (true) {
+      byte[] bytes = reader.getBytes();
+      int length = reader.getLength();
+      TextDialect found =
+          dialect.withSeparators(
+              dialect.delimiter(), findTerminator(bytes, length, dialect), false);
+      if (new TextSplitter(found).scanRecords(bytes, length, false, 1).recordCount() >= 2
+          || !reader.extendBuffer()) {
+        return found;
+      }
+    }
+  }
+
+  /** As in PostgreSQL, the first line break outside quotes decides what ends a record. */
+  private static byte findTerminator(byte[] bytes, int length, TextDialect dialect) {
+    boolean isQuoted = false;
+    for (int i = 0; i < length && (isQuoted || bytes[i] != '\n'); i++) {
+      if (dialect.isCsv() && bytes[i] == dialect.quote()) {
+        isQuoted = !isQuoted;
+      } else if (bytes[i] == dialect.escape() && (isQuoted || !dialect.isCsv())) {
+        i++;
+      } else if (!isQuoted && bytes[i] == '\r' && (i + 1 == length || bytes[i + 1] != '\n')) {
+        return '\r';
+      }
+    }
+    return '\n';
   }
 
   @Override
@@ -101,6 +141,7 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
     int start = end - 2;
     boolean isMarker =
         !dialect.isLenient()
+            && (end < length || !dialect.isCsv())
             && start >= 0
             && bytes[start] == '\\'
             && bytes[start + 1] == '.'

@@ -10,18 +10,19 @@ import java.io.OutputStreamWriter;
 import java.io.Reader;
 import java.io.Writer;
 import java.nio.ByteBuffer;
-import java.nio.charset.Charset;
 
 /** Converts a stream to UTF-8. An invalid byte sequence throws instead of being replaced. */
 final class TranscodingStream extends InputStream {
+  private final TextEncoding encoding;
   private final Reader reader;
   private final char[] characters = new char[1 << 14];
   private final ByteArrayOutputStream encoded = new ByteArrayOutputStream();
   private final Writer writer = new OutputStreamWriter(encoded, UTF_8);
   private ByteBuffer pending = ByteBuffer.allocate(0);
 
-  TranscodingStream(InputStream input, Charset encoding) {
-    reader = new InputStreamReader(input, encoding.newDecoder());
+  TranscodingStream(InputStream input, TextEncoding encoding) {
+    this.encoding = encoding;
+    reader = new InputStreamReader(input, encoding.charset().newDecoder());
   }
 
   @Override
@@ -45,6 +46,7 @@ final class TranscodingStream extends InputStream {
       if (count < 0) {
         return false;
       }
+      encoding.replaceCharacters(characters, count);
       encoded.reset();
       writer.write(characters, 0, count);
       writer.flush();

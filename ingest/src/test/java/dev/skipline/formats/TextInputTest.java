@@ -133,7 +133,7 @@ class TextInputTest {
         "b\ta\rx\t1\ré\t2\r",
         "sep=|\na|b\n1|x\n2|é\n",
         "Call report,\n,\n\"a\", \"b\"\n1,x\n\n,\n 2 ,\"é\"\n\n",
-        ",a,b,\n,1,x,\n,2,é,,\n"
+        ",a,b,\n,1,x,\n,2,é,\n"
       })
   void detectsDialectAndHeader(String input) throws IOException {
     assertThat(decodeRows(input, COLUMNS, DETECT)).containsExactly("1|x", "2|é");

@@ -264,7 +264,7 @@ class LoadTest {
         .map(CompletableFuture::join)
         .containsOnly("40001");
     assertContent("altered", List.of());
-    for (String options : List.of("STREAM '0/2'", "SHARD '2/2'", "SHARD '0/257'", "SHARD 'x'")) {
+    for (String options : List.of("STREAM '0/2'", "SHARD '2/2'", "SHARD '0/1001'", "SHARD 'x'")) {
       assertThatThrownBy(() -> openStream(1, "altered", options, calls))
           .isInstanceOfSatisfying(
               SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("22023"));

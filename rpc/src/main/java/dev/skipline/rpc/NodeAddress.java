@@ -4,6 +4,6 @@ package dev.skipline.rpc;
 public record NodeAddress(String host, int port) {
   @Override
   public String toString() {
-    return host + ":" + port;
+    return (host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host) + ":" + port;
   }
 }

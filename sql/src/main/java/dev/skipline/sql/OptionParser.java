@@ -2,6 +2,7 @@ package dev.skipline.sql;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.type.ColumnListText;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -9,7 +10,7 @@ import java.util.Map;
 final class OptionParser {
   private OptionParser() {}
 
-  /** Parses {@code (name [=] [value], ...)}. A column list becomes names joined by commas. */
+  /** Parses {@code (name [=] [value], ...)}. A column list becomes a {@link ColumnListText}. */
   static Map<String, String> parseOptions(TokenStream tokens) {
     Map<String, String> options = new LinkedHashMap<>();
     tokens.expect("(");
@@ -17,7 +18,7 @@ final class OptionParser {
       String name = tokens.readLabel();
       boolean hasValue = tokens.accept("=") || !(tokens.isAt(",") || tokens.isAt(")"));
       if (tokens.isAt("(")) {
-        addOption(options, name, String.join(",", tokens.readOptionalColumnList()));
+        addOption(options, name, ColumnListText.formatNames(tokens.readOptionalColumnList()));
       } else {
         addOption(
             options, name, !hasValue ? "true" : tokens.accept("*") ? "*" : parseValue(tokens));

@@ -3,10 +3,10 @@ package dev.skipline.broker.session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.type.ColumnListText;
 import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlLimits;
 import java.util.Arrays;
@@ -64,10 +64,12 @@ final class CopyFormat {
     quote = csv ? parseCharacter("quote", reader.apply("quote", "\"")) : 0;
     escape = csv ? parseCharacter("escape", reader.apply("escape", Character.toString(quote))) : 0;
     String forceQuote = csv ? reader.apply("force_quote", "") : "";
-    forceQuotedColumns.addAll(
-        forceQuote.equals("*")
-            ? columnNames
-            : Splitter.on(',').omitEmptyStrings().splitToList(forceQuote));
+    if (!forceQuote.isEmpty()) {
+      forceQuotedColumns.addAll(
+          forceQuote.equals(ColumnListText.WILDCARD)
+              ? columnNames
+              : ColumnListText.parseNames(forceQuote));
+    }
     if (!unused.isEmpty()) {
       throw SqlErrors.createUnsupportedError(
           "COPY TO option " + unused.keySet() + " in format " + format);

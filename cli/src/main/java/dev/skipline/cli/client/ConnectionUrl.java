@@ -6,9 +6,12 @@ import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.TimeZone;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -19,6 +22,10 @@ public final class ConnectionUrl {
       Pattern.compile(
           "postgres(?:ql)?://(?:(?<user>[^:@/]*)(?::(?<password>[^@/]*))?@)?"
               + "(?<hosts>[^@/?]+)(?:/(?<database>[^?@]+)?)?(?<query>\\?.*)?");
+
+  private static final Pattern OPTIONS = Pattern.compile("[?&]options=([^&]*)");
+  private static final Pattern TIME_ZONE_OPTION =
+      Pattern.compile("(?i)(?:^|\\s)(?:-c\\s*|--)timezone=(\\S+)");
 
   /** How long a host may be silent during a login. It is short if there are others to try. */
   private static final int FAILOVER_TIMEOUT_SECONDS = 10;
@@ -81,8 +88,27 @@ public final class ConnectionUrl {
     return connect(new Properties());
   }
 
-  /** Connects with additional pgjdbc {@code properties}. */
+  /** Connects with additional pgjdbc {@code properties}, in UTC unless the URL names a zone. */
   public Connection connect(Properties properties) throws SQLException {
+    // pgjdbc always sends the JVM's default zone, as a parameter that overrides the URL's options.
+    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
+    Connection connection = openConnection(properties);
+    try (Statement statement = connection.createStatement()) {
+      Matcher options = OPTIONS.matcher(jdbcUrl);
+      Matcher zone =
+          TIME_ZONE_OPTION.matcher(
+              options.find() ? URLDecoder.decode(options.group(1), UTF_8) : "");
+      while (zone.find()) {
+        statement.execute("SET TimeZone = " + statement.enquoteLiteral(zone.group(1)));
+      }
+    } catch (SQLException failure) {
+      connection.close();
+      throw failure;
+    }
+    return connection;
+  }
+
+  private Connection openConnection(Properties properties) throws SQLException {
     Properties merged = new Properties();
     merged.putAll(credentials);
     merged.putAll(properties);

@@ -18,6 +18,9 @@ final class CsvPrinter implements ResultPrinter {
   /** The unclosed quote makes a strict CSV parser fail. */
   static final String FAILURE_MARKER = "\"incomplete result: the statement failed\n";
 
+  /** COPY FROM takes this for the end of the data unless it is quoted. */
+  private static final byte[] END_OF_DATA_MARKER = {'\\', '.'};
+
   /** Text that a spreadsheet would evaluate. A signed number, such as a phone number, is inert. */
   private static final Pattern FORMULA_START =
       Pattern.compile("(?![+-][0-9.]++(?:[eE][+-]?\\d++)?\\z)(?:[\\t\\r]|\\s*+[=+\\-@])");
@@ -63,7 +66,8 @@ final class CsvPrinter implements ResultPrinter {
 
   private int writeField(byte[] value, int start) {
     // Some parsers take an unquoted # at the start of a line for a comment.
-    if (value.length == 0 || (start == 0 && value[0] == '#')) {
+    if (value.length == 0
+        || (start == 0 && (value[0] == '#' || Arrays.equals(value, END_OF_DATA_MARKER)))) {
       return writeQuoted(value, start);
     }
     for (int index = 0; index < value.length; index++) {

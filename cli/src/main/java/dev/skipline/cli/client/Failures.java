@@ -16,13 +16,18 @@ public final class Failures {
 
   /** Returns null for a failure that indicates a bug. */
   public static @Nullable String describeFailure(Exception failure) {
+    String message = findMessage(failure);
+    return message == null ? null : TerminalText.escapeControlCharacters(message);
+  }
+
+  private static @Nullable String findMessage(Exception failure) {
     return switch (failure) {
       case SQLException error ->
           String.valueOf(error.getMessage()).replaceFirst("^(ERROR|FATAL): ", "")
               + " (SQLSTATE "
               + error.getSQLState()
               + ")";
-      case UncheckedIOException error -> describeFailure(requireNonNull(error.getCause()));
+      case UncheckedIOException error -> findMessage(requireNonNull(error.getCause()));
       case NoSuchFileException error -> "no such file: " + error.getFile();
       case FileSystemException error ->
           error.getClass().getSimpleName() + ": " + error.getMessage();

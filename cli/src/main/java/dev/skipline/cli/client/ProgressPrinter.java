@@ -48,7 +48,7 @@ public class ProgressPrinter implements AutoCloseable {
 
   public final synchronized void printLine(PrintStream stream, String line) {
     System.err.print(isTerminal ? ERASE_LINE : "");
-    stream.println(line);
+    stream.println(TerminalText.escapeControlCharacters(line));
   }
 
   private synchronized void printProgress(long totalBytes) {

@@ -42,7 +42,6 @@ import picocli.CommandLine.Option;
 public final class SqlCommand implements Callable<Integer> {
   private static final int FETCH_ROW_COUNT = 10_000;
   private static final Pattern QUERY = Pattern.compile("(SELECT|WITH|TABLE|VALUES)\\b");
-  private static final Pattern COPY_IN = Pattern.compile("COPY\\b.* FROM STDIN\\b");
   private static final Pattern COPY_OUT = Pattern.compile("COPY\\b.* TO STDOUT\\b");
 
   enum OutputFormat {
@@ -103,10 +102,13 @@ public final class SqlCommand implements Callable<Integer> {
           scripts.add(decodeScript(System.in.readAllBytes()));
         }
       }
+      List<SplitStatement> statements = new ArrayList<>();
       for (String script : scripts) {
-        runStatements(connection, splitter.appendLine(script));
-        runStatements(connection, splitter.finishInput());
+        statements.addAll(splitter.appendLine(script));
+        statements.addAll(splitter.finishInput());
       }
+      CopyInput.checkScript(statements);
+      runStatements(connection, statements);
     }
     return 0;
   }
@@ -125,7 +127,8 @@ public final class SqlCommand implements Callable<Integer> {
         if (connection.isClosed()) {
           throw error;
         }
-        console.printf("%s%n", error.getMessage());
+        console.printf(
+            "%s%n", TerminalText.escapeControlCharacters(String.valueOf(error.getMessage())));
       }
     }
   }
@@ -143,13 +146,13 @@ public final class SqlCommand implements Callable<Integer> {
 
   private void runStatement(BaseConnection connection, SplitStatement statement)
       throws SQLException, IOException {
-    if (COPY_IN.matcher(statement.keywords()).lookingAt()) {
+    if (CopyInput.readsInput(statement)) {
       if (commands.isEmpty() && scriptFile == null) {
         throw new SQLException(
             "COPY FROM STDIN must be given with -c or -f",
             SqlState.FEATURE_NOT_SUPPORTED.getCode());
       }
-      System.err.println("COPY " + connection.getCopyAPI().copyIn(statement.text(), System.in));
+      System.err.println("COPY " + CopyInput.copyRows(connection, statement.text()));
     } else if (COPY_OUT.matcher(statement.keywords()).lookingAt()) {
       copyToOutput(connection, statement.text());
     } else {

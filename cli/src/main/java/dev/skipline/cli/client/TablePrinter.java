@@ -9,7 +9,6 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class TablePrinter implements ResultPrinter {
   private static final int SAMPLED_ROW_COUNT = 1000;
   private static final int MAX_PADDED_WIDTH = 120;
-  private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}&&[^\\n]]");
 
   private final OutputStream output;
   private final ByteArrayList line = new ByteArrayList();
@@ -117,10 +115,7 @@ final class TablePrinter implements ResultPrinter {
 
   /** A terminal would execute them. */
   private static Cell escapeControlCharacters(byte[] text) {
-    String escaped =
-        CONTROL_CHARACTER
-            .matcher(new String(text, UTF_8))
-            .replaceAll(match -> "\\\\x%02X".formatted(match.group().codePointAt(0)));
+    String escaped = TerminalText.escapeControlCharacters(new String(text, UTF_8));
     return new Cell(escaped.getBytes(UTF_8), escaped.codePointCount(0, escaped.length()));
   }
 }

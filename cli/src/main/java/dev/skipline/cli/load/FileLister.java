@@ -28,21 +28,20 @@ final class FileLister {
   record ListedFile(LoadRequest.InputFile input, String absoluteName, long byteCount) {}
 
   private final List<String> skippedNames = new ArrayList<>();
+  private final List<IOException> failures = new ArrayList<>();
 
-  /** Returns the files in {@code arguments} and, in name order, below its directories. */
+  /** Returns the usable files in {@code arguments} and, in name order, below its directories. */
   List<ListedFile> listFiles(List<String> arguments) throws IOException {
     List<ListedFile> files = new ArrayList<>();
     for (String argument : arguments) {
-
+      checkArgument(!argument.isEmpty(), "a FILE argument must not be empty");
       Path path = Path.of(argument);
       for (Path file : Files.isDirectory(path) ? walkDirectory(path) : List.of(path)) {
-        BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-        checkArgument(attributes.isRegularFile(), "%s is not a regular file", file);
-        files.add(
-            new ListedFile(
-                LoadRequest.InputFile.of(file),
-                file.toAbsolutePath().normalize().toString(),
-                attributes.size()));
+        try {
+          files.add(describeFile(file));
+        } catch (IOException failure) {
+          failures.add(failure);
+        }
       }
     }
     Set<String> absoluteNames = new HashSet<>();
@@ -51,6 +50,24 @@ final class FileLister {
           absoluteNames.add(file.absoluteName), "%s is listed more than once", file.input.name());
     }
     return files;
+  }
+
+  private static ListedFile describeFile(Path file) throws IOException {
+    BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+    if (!attributes.isRegularFile()) {
+      throw new IOException(file + " is not a regular file");
+    }
+    String absoluteName = file.toAbsolutePath().normalize().toString();
+    // The name becomes a load ID and partition values.
+    if (absoluteName.contains("\ufffd")) {
+      throw new IOException(file + ": the path is not valid UTF-8; rename the file");
+    }
+    return new ListedFile(LoadRequest.InputFile.of(file), absoluteName, attributes.size());
+  }
+
+  /** Returns a failure for each file or directory that {@link #listFiles} could not use. */
+  List<IOException> getFailures() {
+    return failures;
   }
 
   /** Returns the hidden entries and markers, such as _SUCCESS, of the listed directories. */
@@ -95,6 +112,14 @@ final class FileLister {
             return FileVisitResult.CONTINUE;
           }
 
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException failure) {
+            if (file.equals(root) || !skipIfHidden(file)) {
+              failures.add(failure);
+            }
+            return FileVisitResult.CONTINUE;
+          }
+
           private boolean skipIfHidden(Path entry) {
             boolean isHidden = isHidden(entry.getFileName().toString());
             if (isHidden) {
@@ -103,7 +128,9 @@ final class FileLister {
             return isHidden;
           }
         });
-    checkArgument(!files.isEmpty(), "the directory %s has no files", root);
+    if (files.isEmpty()) {
+      failures.add(new IOException("the directory " + root + " has no files"));
+    }
     return files.stream().sorted().toList();
   }
 }

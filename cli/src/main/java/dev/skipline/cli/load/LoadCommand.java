@@ -120,7 +120,14 @@ public final class LoadCommand implements Callable<Integer> {
 
     ConnectionUrl url = connection.getUrl();
     FileLister lister = new FileLister();
-    return loadFiles(url, lister.listFiles(arguments), lister.getSkippedNames());
+    List<ListedFile> files = lister.listFiles(arguments);
+    List<IOException> failures = lister.getFailures();
+    failures.forEach(failure -> System.err.println("error: " + Failures.describeFailure(failure)));
+    if (!isPerFile && !failures.isEmpty()) {
+      return 1;
+    }
+    int exitStatus = loadFiles(url, files, lister.getSkippedNames());
+    return failures.isEmpty() ? exitStatus : 1;
   }
 
   private int loadFiles(ConnectionUrl url, List<ListedFile> files, List<String> skippedNames)

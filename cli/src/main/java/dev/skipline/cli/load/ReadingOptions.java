@@ -2,8 +2,6 @@ package dev.skipline.cli.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.skipline.core.type.TimeZones;
-import dev.skipline.core.type.ZoneOffsets;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -107,10 +105,6 @@ final class ReadingOptions {
   private boolean forcesNull;
 
   /** Returns the COPY options for files of any format. */
-  ZoneOffsets parseTimeZone() {
-    return TimeZones.parseLoadOption(timeZone);
-  }
-
   Map<String, String> collectCommonOptions() {
     Map<String, String> options = new HashMap<>();
     putOption(options, "timezone", timeZone);

@@ -92,7 +92,8 @@ public final class ClusterCommand {
                 options.jvmOptions,
                 options.serverOptions));
     cluster.start();
-    System.out.println(cluster.listNodes().size() + " nodes are ready.");
+    System.out.println(
+        cluster.listNodes().stream().filter(cluster::hasStarted).count() + " nodes are ready.");
     for (LocalNode broker : cluster.listNodes(Role.BROKER)) {
       System.out.printf(
           "%s: PostgreSQL port %d, console http://%s:%d/%n",
@@ -117,7 +118,9 @@ public final class ClusterCommand {
     System.out.println(cluster.getUrl());
   }
 
-  @Command(name = "status", description = "Lists the nodes as running, starting or stopped.")
+  @Command(
+      name = "status",
+      description = "Lists the nodes as running, starting, stopped or removed.")
   void printStatus(
       @Mixin DirectoryOption directory,
       @Option(names = "--json", description = "Prints JSON.") boolean json)
@@ -127,6 +130,7 @@ public final class ClusterCommand {
     for (LocalNode node : cluster.listNodes()) {
       Long pid = cluster.findProcess(node).map(ProcessHandle::pid).orElse(null);
       String liveState = cluster.hasStarted(node) ? "running" : "starting";
+      String exitState = cluster.isRemoved(node) ? "removed" : "stopped";
       statuses.add(
           new NodeStatus(
               node.id(),
@@ -136,7 +140,7 @@ public final class ClusterCommand {
               node.httpPort(),
               node.zone(),
               cluster.getDataDirectory(node).toString(),
-              pid == null ? "stopped" : liveState));
+              pid == null ? exitState : liveState));
     }
     if (json) {
       System.out.println(LocalCluster.JSON.writeValueAsString(Map.of("nodes", statuses)));
@@ -168,7 +172,10 @@ public final class ClusterCommand {
       for (LocalNode node : cluster.listNodes(role)) {
         cluster.stopNodes(List.of(node));
         cluster.startNodes(List.of(node));
-        System.out.println("Restarted " + node.id());
+        System.out.println(
+            cluster.isRemoved(node)
+                ? node.id() + " was removed from the cluster and stays stopped"
+                : "Restarted " + node.id());
       }
     }
   }

@@ -1,9 +1,18 @@
 package dev.skipline.cli.local;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.skipline.server.node.Role;
+import dev.skipline.server.node.ServerCommand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 
 /** The content of a local cluster's {@code cluster.json}. */
 record ClusterLayout(List<LocalNode> nodes, List<String> jvmOptions, List<String> serverOptions) {
@@ -21,14 +30,20 @@ record ClusterLayout(List<LocalNode> nodes, List<String> jvmOptions, List<String
     return Math.min(ZONE_COUNT, listNodes(Role.STORAGE).size());
   }
 
-  /** Returns this layout with the nodes and settings that {@code options} adds. */
-  ClusterLayout applyOptions(ClusterOptions options) throws IOException {
+  /**
+   * Returns this layout with the nodes and settings that {@code options} adds.
+   *
+   * @param isRemoved tells the drained nodes, which a requested node count may leave out
+   */
+  ClusterLayout applyOptions(ClusterOptions options, Predicate<LocalNode> isRemoved)
+      throws IOException {
     PortAllocator ports = new PortAllocator(options.firstNodePort(), nodes);
     ports.reservePort(options.sqlPort());
     List<LocalNode> updated = new ArrayList<>();
     for (Role role : Role.values()) {
       List<LocalNode> existing = listNodes(role);
-      int nodeCount = chooseNodeCount(role, existing.size(), options);
+      int memberCount = (int) existing.stream().filter(isRemoved.negate()).count();
+      int nodeCount = Math.max(existing.size(), chooseNodeCount(role, memberCount, options));
       for (int index = 0; index < nodeCount; index++) {
         LocalNode node =
             index < existing.size() ? existing.get(index) : createNode(role, index, ports);
@@ -45,11 +60,47 @@ record ClusterLayout(List<LocalNode> nodes, List<String> jvmOptions, List<String
     ClusterLayout layout =
         new ClusterLayout(
             updated,
-            options.jvmOptions().isEmpty() ? jvmOptions : options.jvmOptions(),
-            options.serverOptions().isEmpty() ? serverOptions : options.serverOptions());
+            mergeOptions(jvmOptions, options.jvmOptions(), ClusterLayout::getJvmOptionKey),
+            mergeOptions(
+                serverOptions, options.serverOptions(), ClusterLayout::getServerOptionKey));
     layout.checkOptionPrefixes(layout.jvmOptions);
     layout.checkOptionPrefixes(layout.serverOptions);
+    for (String option : options.serverOptions()) {
+      checkArgument(
+          findServerOption(option) != null,
+          "option \"%s\" is not an option of the server command",
+          getOptionName(option));
+    }
     return layout;
+  }
+
+  /**
+   * Returns the entries of {@code saved} whose keys {@code added} lacks, and then {@code added}.
+   */
+  private static List<String> mergeOptions(
+      List<String> saved, List<String> added, UnaryOperator<String> getKey) {
+    List<String> addedKeys = added.stream().map(getKey).toList();
+    return Stream.concat(
+            saved.stream().filter(option -> !addedKeys.contains(getKey.apply(option))),
+            added.stream())
+        .toList();
+  }
+
+  /** The JVM lets the last of two flags win, except that it refuses two collectors. */
+  private static String getJvmOptionKey(String option) {
+    return option.replaceFirst("-XX:\\+Use\\w+GC$", "-XX:+UseGC");
+  }
+
+  /** A further value of a repeatable option, such as a drive, replaces no other. */
+  private static String getServerOptionKey(String option) {
+    OptionSpec spec = findServerOption(option);
+    return spec != null && spec.isMultiValue() ? option : getOptionName(option);
+  }
+
+  private static @Nullable OptionSpec findServerOption(String option) {
+    return CommandSpec.forAnnotatedObject(new ServerCommand())
+        .optionsMap()
+        .get(getOptionName(option).replaceFirst(".*:", ""));
   }
 
   /** Returns the entries of {@code options} that apply to {@code node}, without their prefixes. */
@@ -113,7 +164,10 @@ record ClusterLayout(List<LocalNode> nodes, List<String> jvmOptions, List<String
               + " "
               + role
               + " nodes and cannot shrink to "
-              + requestedCount);
+              + requestedCount
+              + (role == Role.STORAGE
+                  ? "; run \"admin drain\" and \"cluster restart\" first"
+                  : ""));
     }
     return requestedCount;
   }

@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * Requested settings of a local cluster. Zero or an empty list keeps the setting of an existing
- * cluster and selects the default for a new one.
+ * cluster and selects the default for a new one. Options are added to the saved ones.
  *
  * @param sqlPort the PostgreSQL port of the first broker
  * @param firstNodePort where the search for the other free ports begins

@@ -21,6 +21,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -35,7 +36,7 @@ import tools.jackson.databind.json.JsonMapper;
  * metrics-token      the bearer token of /metrics; owner-only
  * nodes/ID/          a node's data directory
  * logs/ID.log
- * run/ID.pid, run/ID.ready
+ * run/ID.pid, run/ID.ready, run/ID.removed
  * </pre>
  */
 public final class LocalCluster {
@@ -48,6 +49,8 @@ public final class LocalCluster {
           .build();
 
   private static final String LAYOUT_FILE = "cluster.json";
+  private static final Pattern REMOVAL_ERROR =
+      Pattern.compile("error: storage node \\d+ does not exist");
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -87,7 +90,9 @@ public final class LocalCluster {
       boolean exists = Files.exists(layoutFile);
       ClusterLayout previous = exists ? open(directory).layout : ClusterLayout.EMPTY;
       LocalCluster cluster =
-          new LocalCluster(directory.toRealPath(), previous.applyOptions(options));
+          new LocalCluster(
+              directory.toRealPath(),
+              previous.applyOptions(options, new LocalCluster(directory, previous)::isRemoved));
       for (LocalNode node : previous.nodes()) {
         if (!cluster.listNodes().contains(node) && cluster.findProcess(node).isPresent()) {
           throw new IOException(
@@ -180,7 +185,12 @@ public final class LocalCluster {
     return Files.exists(getRunFile(node, "ready"));
   }
 
-  /** Starts whichever nodes are down, and returns once all are ready. */
+  /** Whether the last process of {@code node} exited because the catalog has removed the node. */
+  boolean isRemoved(LocalNode node) {
+    return Files.exists(getRunFile(node, "removed"));
+  }
+
+  /** Starts whichever nodes are down, and returns once all are ready, except removed ones. */
   public void start() throws IOException, InterruptedException {
     startNodes(listNodes());
   }
@@ -191,18 +201,31 @@ public final class LocalCluster {
       processes.add(launchNode(node));
     }
     long deadline = System.nanoTime() + START_TIMEOUT.plusSeconds(nodes.size()).toNanos();
-    while (!nodes.stream().allMatch(this::hasStarted)) {
+    while (!nodes.stream().allMatch(node -> hasStarted(node) || isRemoved(node))) {
       for (int index = 0; index < nodes.size(); index++) {
         LocalNode node = nodes.get(index);
         if (!processes.get(index).isAlive()) {
-          throw createStartFailure(node, "exited");
-        }
-        if (System.nanoTime() - deadline > 0 && !hasStarted(node)) {
+          recordExit(node);
+        } else if (System.nanoTime() - deadline > 0 && !hasStarted(node)) {
           throw createStartFailure(node, "did not become ready before the timeout");
         }
       }
       Thread.sleep(POLL_INTERVAL);
     }
+  }
+
+  /** Throws unless {@code node} exited because it was drained. */
+  private void recordExit(LocalNode node) throws IOException {
+    // A JVM that fails to start logs "Error" or "Exception".
+    boolean wasRemoved =
+        readLogTail(node).reversed().stream()
+            .filter(line -> line.matches("(?i)(?:error|exception).*"))
+            .limit(1)
+            .anyMatch(REMOVAL_ERROR.asPredicate());
+    if (!wasRemoved) {
+      throw createStartFailure(node, "exited");
+    }
+    Files.writeString(getRunFile(node, "removed"), "");
   }
 
   /** Launches the process of {@code node} unless it is running. Does not wait for readiness. */
@@ -215,6 +238,8 @@ public final class LocalCluster {
           return running.get();
         }
         Files.deleteIfExists(getRunFile(node, "ready"));
+        // A restored catalog may list the node again.
+        Files.deleteIfExists(getRunFile(node, "removed"));
         Process process =
             new ProcessBuilder(buildCommand(node))
                 .directory(directory.toFile())
@@ -312,8 +337,12 @@ public final class LocalCluster {
     return directory.resolve("run", node.id() + "." + extension);
   }
 
-  private IOException createStartFailure(LocalNode node, String reason) throws IOException {
+  private List<String> readLogTail(LocalNode node) throws IOException {
     List<String> lines = new String(Files.readAllBytes(getLogFile(node)), UTF_8).lines().toList();
+    return lines.subList(Math.max(0, lines.size() - 30), lines.size());
+  }
+
+  private IOException createStartFailure(LocalNode node, String reason) throws IOException {
     return new IOException(
         node.id()
             + " "
@@ -321,7 +350,7 @@ public final class LocalCluster {
             + "; the end of "
             + getLogFile(node)
             + ":\n"
-            + String.join("\n", lines.subList(Math.max(0, lines.size() - 30), lines.size())));
+            + String.join("\n", readLogTail(node)));
   }
 
   private static FileChannel lockDirectory(Path directory) throws IOException {

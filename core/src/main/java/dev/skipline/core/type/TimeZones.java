@@ -18,7 +18,7 @@ public final class TimeZones {
   private static final Pattern HOURS = Pattern.compile("[+-]?\\d{1,2}(\\.\\d{1,6})?");
   private static final Pattern POSIX_OFFSET =
       Pattern.compile("(?:([A-Z]{0,6})|<([A-Z\\d:+-]{0,9})>)([+-]?\\d{1,2}(?::[0-5]\\d){0,2})");
-  private static final Pattern ISO_OFFSET = Pattern.compile("(?:UTC|GMT|UT)?([+-][\\d:]+)");
+  private static final Pattern ISO_OFFSET = Pattern.compile("(?i)(UTC|GMT|UT)?([+-][\\d:]+)");
 
   private TimeZones() {}
 
@@ -48,14 +48,20 @@ public final class TimeZones {
 
   /**
    * Parses the {@code timezone} option of a load. It is like {@link #parseSetting}, except that
-   * {@code +05:30} and {@code UTC+05:30} count east, as in ISO 8601.
+   * {@code +05:30} counts east, as in ISO 8601, and {@code UTC+3} is refused: SQL counts it west,
+   * and the programs that write files count it east.
    */
   public static ZoneOffsets parseLoadOption(String name) {
     Matcher matcher = ISO_OFFSET.matcher(name);
     try {
-      return matcher.matches() && ZoneDatabase.findRegion(name) == null
-          ? ZoneOffsets.of(ZoneOffset.of(requireNonNull(matcher.group(1))))
-          : parseSetting(name);
+      if (!matcher.matches() || ZoneDatabase.findRegion(name) != null) {
+        return parseSetting(name);
+      }
+      ZoneOffset offset = ZoneOffset.of(requireNonNull(matcher.group(2)));
+      if (matcher.group(1) != null && !offset.equals(ZoneOffset.UTC)) {
+        throw createUnknownZoneError(name);
+      }
+      return ZoneOffsets.of(offset);
     } catch (DateTimeException _) {
       throw createUnknownZoneError(name);
     }

@@ -55,7 +55,14 @@ class TimeZonesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"+05:30, 19800", "UTC+3, 10800", "-0800, -28800", "Etc/GMT+3, -10800", "Z, 0"})
+  @CsvSource({
+    "+05:30, 19800",
+    "+3, 10800",
+    "UTC+0, 0",
+    "-0800, -28800",
+    "Etc/GMT+3, -10800",
+    "Z, 0"
+  })
   void loadOptionCountsOffsetsEast(String name, long expectedSeconds) {
     assertThat(TimeZones.parseLoadOption(name).getOffset(0))
         .isEqualTo(expectedSeconds * MICROS_PER_SECOND);

@@ -17,24 +17,28 @@ import java.util.regex.Pattern;
  *     every storage machine has a broker and a shard. See journal/load-streams.md.
  */
 record LoadTopology(Position shard, Position stream, String streamGroup, boolean sortsLocally) {
+  /** One per storage node of the largest cluster. */
+  private static final int MAX_SHARD_COUNT = 1000;
+
+  private static final int MAX_STREAM_COUNT = 256;
+
   static final LoadTopology SINGLE = removeOptions(new HashMap<>());
 
   /** One of {@code count} members. */
   record Position(int index, int count) {
-    private static final int MAX_COUNT = 256;
-    private static final Pattern FORMAT = Pattern.compile("(\\d{1,3})/(\\d{1,3})");
+    private static final Pattern FORMAT = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
 
-    static Position removeOption(Map<String, String> options, String name) {
+    static Position removeOption(Map<String, String> options, String name, int maxCount) {
       String value = InputOptions.removeText(options, name, "0/1");
       Matcher matcher = FORMAT.matcher(value);
       if (matcher.matches()) {
         Position position =
             new Position(Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2)));
-        if (position.index < position.count && position.count <= MAX_COUNT) {
+        if (position.index < position.count && position.count <= maxCount) {
           return position;
         }
       }
-      throw InputOptions.createValueError(name, value, "I/N with 0 <= I < N <= " + MAX_COUNT);
+      throw InputOptions.createValueError(name, value, "I/N with 0 <= I < N <= " + maxCount);
     }
   }
 
@@ -42,8 +46,8 @@ record LoadTopology(Position shard, Position stream, String streamGroup, boolean
   static LoadTopology removeOptions(Map<String, String> options) {
     LoadTopology topology =
         new LoadTopology(
-            Position.removeOption(options, "shard"),
-            Position.removeOption(options, "stream"),
+            Position.removeOption(options, "shard", MAX_SHARD_COUNT),
+            Position.removeOption(options, "stream", MAX_STREAM_COUNT),
             InputOptions.removeText(options, "stream_group", ""),
             InputOptions.removeBoolean(options, "local_sort"));
     if (topology.stream.count > 1 && !topology.streamGroup.matches(".{1,64}")) {

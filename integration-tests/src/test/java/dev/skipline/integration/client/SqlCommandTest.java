@@ -79,6 +79,18 @@ class SqlCommandTest {
   }
 
   @Test
+  void appliesColumnListOptionsOnlyToNamedColumns() throws Exception {
+    String sql =
+        """
+        CREATE TABLE listed (a text, b text, "a,b" text, "*" text);
+        COPY listed FROM STDIN (FORMAT csv, FORCE_NULL ("a,b"), FORCE_NOT_NULL ("*"));
+        COPY (SELECT * FROM listed ORDER BY a) TO STDOUT (FORMAT csv, FORCE_QUOTE ("a,b"))
+        """;
+    assertThat(runSql("\"\",,\"\",\nx,x,x,x\n", "-c", sql).assertSuccess())
+        .isEqualTo("\"\",,,\"\"\nx,x,\"x\",x\n");
+  }
+
+  @Test
   void marksOutputThatAFailureCutShort() throws Exception {
     for (String format : List.of("table", "csv", "json")) {
       CommandResult result = runSql(SharedCluster.LATE_FAILURE_QUERY, "--format=" + format);

@@ -1,0 +1,70 @@
+package dev.skipline.formats;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.Ascii;
+import java.nio.charset.Charset;
+
+/**
+ * A character encoding as PostgreSQL defines it: the nearest charset of the JDK, in whose output
+ * each of {@code decodedCharacters} stands for the one at the same index of {@code replacements}.
+ */
+public record TextEncoding(Charset charset, String decodedCharacters, String replacements) {
+  TextEncoding(Charset charset) {
+    this(charset, "", "");
+  }
+
+  /**
+   * Returns the encoding that PostgreSQL means by {@code name}, or else the one that Java means.
+   *
+   * @throws IllegalArgumentException if the name is unknown or the JDK lacks the encoding
+   */
+  static TextEncoding parse(String name) {
+    // PostgreSQL ignores letter case and punctuation.
+    String key = Ascii.toLowerCase(name).replaceAll("[^a-z0-9]", "").replace("windows", "win");
+    return switch (key) {
+      case "latin6", "iso885910" ->
+          new TextEncoding(
+              ISO_8859_1,
+              "¡¢£¤¥¦¨©ª«¬®¯±²³´µ¶¸¹º»¼½¾¿ÀÇÈÊÌÑÒ×Ùàçèêìñò÷ùÿ",
+              "ĄĒĢĪĨĶĻĐŠŦŽŪŊąēģīĩķļđšŧž―ūŋĀĮČĘĖŅŌŨŲāįčęėņōũųĸ");
+      case "latin8", "iso885914" ->
+          new TextEncoding(
+              ISO_8859_1, "¡¢¤¥¦¨ª«¬¯°±²³´µ·¸¹º»¼½¾¿Ð×Þð÷þ", "ḂḃĊċḊẀẂḋỲŸḞḟĠġṀṁṖẁṗẃṠỳẄẅṡŴṪŶŵṫŷ");
+      case "eucjp" -> new TextEncoding(Charset.forName("x-eucJP-Open"), "—〜‖−¢£¬¦", "―～∥－￠￡￢￤");
+      default -> new TextEncoding(Charset.forName(findJavaName(key, name)));
+    };
+  }
+
+  private static String findJavaName(String key, String name) {
+    return switch (key) {
+      case "utf8", "unicode", "sqlascii" -> "UTF-8";
+      case "latin7" -> "ISO-8859-13";
+      case "koi8", "koi8r" -> "KOI8-R";
+      case "koi8u" -> "KOI8-U";
+      case "win866", "alt" -> "IBM866";
+      case "win" -> "windows-1251";
+      case "abc", "tcvn", "tcvn5712", "vscii" -> "windows-1258";
+      case "sjis", "shiftjis", "mskanji" -> "windows-31j";
+      case "shiftjis2004" -> "x-SJIS_0213";
+      case "euccn" -> "GB2312";
+      case "euckr" -> "EUC-KR";
+      case "euctw" -> "x-EUC-TW";
+      case "uhc" -> "x-windows-949";
+      case "gbk", "win936" -> "x-mswin-936";
+      case "big5", "win950" -> "x-Big5-Solaris";
+      default ->
+          key.matches("(?:win|iso8859|latin)\\d+")
+              ? key.replace("win", "windows-").replace("iso8859", "ISO-8859-")
+              : name;
+    };
+  }
+
+  /** Applies the replacements to {@code characters[0..count)}. */
+  void replaceCharacters(char[] characters, int count) {
+    for (int i = 0; i < count && !replacements.isEmpty(); i++) {
+      int index = decodedCharacters.indexOf(characters[i]);
+      characters[i] = index < 0 ? characters[i] : replacements.charAt(index);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.skipline.formats;
+
+import static dev.skipline.formats.InputFixture.createColumns;
+import static dev.skipline.formats.InputFixture.decodeRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.PhysicalType;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.type.DataType;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import net.jpountz.lz4.LZ4Factory;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Parquet files that must give their exact rows or an error. */
+class ParquetDamageTest {
+  /** Hardwood warns about thousands of the damaged files. */
+  private static final Logger HARDWOOD_LOGGER = Logger.getLogger("dev.hardwood");
+
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void disableWarnings() {
+    HARDWOOD_LOGGER.setLevel(Level.SEVERE);
+  }
+
+  private byte[] writeColumn(String expression, String version) throws Exception {
+    Path file = directory.resolve("input.parquet");
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "COPY (SELECT %s AS a FROM range(4500) numbers(i)) TO '%s' (ROW_GROUP_SIZE 2048, PARQUET_VERSION %s)"
+              .formatted(expression, file, version));
+    }
+    return Files.readAllBytes(file);
+  }
+
+  private static List<String> decodeAsText(byte[] file) throws IOException {
+    return decodeRows(file, createColumns(DataType.TEXT), "format=parquet");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "i, v1",
+    "i, v2",
+    "i % 7, v1",
+    "i / 4, v1",
+    "i / 4, v2",
+    "i % 3 = 0, v1",
+    "i::TEXT, v1",
+    "i::TEXT, v2",
+    "(i % 5)::TEXT, v1",
+    "CASE WHEN i % 9 > 0 THEN i END, v1"
+  })
+  void damagedFooterChangesNoRow(String expression, String version) throws Exception {
+    byte[] file = writeColumn(expression, version);
+    List<String> expected = decodeAsText(file);
+    int footerEnd = file.length - 2 * Integer.BYTES;
+    for (int offset = footerEnd - PackedBits.readInt(file, footerEnd);
+        offset < footerEnd;
+        offset++) {
+      // The ninth trial zeroes the rest of the footer.
+      for (int bit = 0; bit <= Byte.SIZE; bit++) {
+        byte[] damaged = file.clone();
+        damaged[offset] ^= (byte) (1 << bit);
+        Arrays.fill(damaged, offset, bit == Byte.SIZE ? footerEnd : offset, (byte) 0);
+        try {
+          if (!decodeAsText(damaged).equals(expected)) {
+            throw new AssertionError("bit " + bit + " at offset " + offset + " changes the rows");
+          }
+        } catch (SqlException error) {
+          assertThat(error).hasMessageStartingWith("input");
+        }
+      }
+    }
+  }
+
+  @Test
+  void acceptsPagePaddingOnlyFromFastparquet() throws IOException {
+    assertThat(decodeAsText(buildPaddedFile("fastparquet-python version 2024.2.0")))
+        .containsExactly("7");
+    assertThatThrownBy(() -> decodeAsText(buildPaddedFile("parquet-cpp-arrow")))
+        .hasMessageContaining("8 bytes after its values");
+  }
+
+  private static byte[] buildPaddedFile(String writer) {
+    byte[] body = HexFormat.of().parseHex("020000000201" + "07000000" + "00".repeat(8));
+    return new ParquetFileBuilder(PhysicalType.INT32, writer)
+        .addPage(1, ParquetFileBuilder.RLE, ParquetFileBuilder.PLAIN, body)
+        .buildFile();
+  }
+
+  @Test
+  void refusesDateOutOfRange() throws Exception {
+    byte[] file = writeColumn("DATE '1970-01-01' + 1799366400", "v1");
+    for (DataType type : List.of(DataType.DATE, DataType.TIMESTAMP, DataType.TEXT)) {
+      assertThatThrownBy(() -> decodeRows(file, createColumns(type), "format=parquet"))
+          .hasMessageContainingAll("1799366400 days", "out of range");
+    }
+  }
+
+  /** Hadoop divides a frame into blocks if it exceeds the compressor's buffer. */
+  @ParameterizedTest
+  @CsvSource({"6000, 6000", "2000, 2000", "6000, 2000", "3000, 1000"})
+  void readsHadoopLz4Frames(int frameSize, int blockSize) throws IOException {
+    byte[] expected = new byte[6000];
+    SplittableRandom random = new SplittableRandom(1);
+    // Short periods give matches that overlap their own output.
+    for (int i = 0; i < expected.length; i++) {
+      expected[i] = i % 100 < 20 ? (byte) random.nextInt(4) : expected[i - 1 - i / 100 % 17];
+    }
+    ByteBuffer body = ByteBuffer.allocateDirect(2 * expected.length);
+    for (int offset = 0; offset < expected.length; offset += blockSize) {
+      if (offset % frameSize == 0) {
+        body.putInt(frameSize);
+      }
+      byte[] block =
+          LZ4Factory.safeInstance().fastCompressor().compress(expected, offset, blockSize);
+      body.putInt(block.length).put(block);
+    }
+    byte[] actual = new byte[expected.length];
+    Decompression.decompressPage(body.flip(), CompressionCodec.LZ4, actual, 0, actual.length);
+    assertThat(actual).isEqualTo(expected);
+  }
+}

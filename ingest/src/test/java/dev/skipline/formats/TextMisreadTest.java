@@ -1,0 +1,133 @@
+package dev.skipline.formats;
+
+import static dev.skipline.formats.InputFixture.createColumns;
+import static dev.skipline.formats.InputFixture.decodeRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skipline.core.type.DataType;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Inputs that have a plausible wrong reading. Each loads exactly, or its error names the cause. */
+class TextMisreadTest {
+  private static final Map<Character, DataType> TYPES =
+      Map.of(
+          'i',
+          DataType.INTEGER,
+          't',
+          DataType.TEXT,
+          'f',
+          DataType.DOUBLE,
+          'd',
+          DataType.DATE,
+          's',
+          DataType.TIMESTAMPTZ);
+
+  /** {@code types} has a key of {@link #TYPES} per column, and {@code input} has Java's escapes. */
+  private static List<String> decodeCsv(String types, String options, String input)
+      throws IOException {
+    return decodeRows(
+        input.translateEscapes(),
+        createColumns(
+            types.chars().mapToObj(type -> TYPES.get((char) type)).toArray(DataType[]::new)),
+        ("format=csv " + options).split(" "));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      textBlock =
+          """
+          tt  ! detect=on     ! a,b,\\nx,,\\ny,z\\n                ! [x|null, y|z]
+          it  ! detect=on     ! a,b\\n1,x,\\n2,,\\n                ! [1|x, 2|null]
+          tt  ! detect=on ignore_extra_columns=on ! a,b\\nx,y,\\n  ! [x|y]
+          tt  ! detect=on     ! a,b\\n"",""\\n , \\n,\\n  \\n      ! [|,  | ]
+          ii  ! detect=on     ! a,b\\n"",""\\n1,2\\n               ! [1|2]
+          it  ! detect=on     ! a,b\\n1,x\\n\\\\.\\n               ! [1|x]
+          t   ! detect=off    ! x\\n\\\\.                          ! [x, \\.]
+          t   ! detect=off    ! "\\\\."\\n\\\\.\\n                 ! [\\.]
+          t   ! header=match  ! a\\n                               ! []
+          t   ! escape=\\     ! "\\\\"\\r"\\nx\\n                  ! '["\r, x]'
+          if  ! detect=on     ! a;b\\n1;1,234E+05\\n               ! [1|123400]
+          """)
+  void loadsExactly(String types, String options, String input, String expected)
+      throws IOException {
+    assertThat(decodeCsv(types, options, input)).hasToString(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      textBlock =
+          """
+          t   ! header=match  ! ''                                 ! the input is empty
+          ifi ! detect=on     ! a,b,c\\n1,5.00,7\\n2,1,234.00,\\n  ! row 3: the row has 4 fields
+          ifi ! detect=on     ! a,b,c\\n2,1,234,\\n                ! row 2: the row has 4 fields
+          ifi ! detect=on     ! 2,1,234.00,\\n1,5.00,7\\n          ! row 1: the row has 4 fields
+          itt ! detect=on     ! a,b,c\\n1,x,y,\\n2,v,w,\\n         ! --ignore-extra-columns
+          ttt ! detect=on     ! a,b,c,\\nx,y,,\\nx,y,z,,\\n        ! row 3: the row has 5 fields
+          tt  ! detect=on ignore_extra_columns=on ! a,b\\nx,y\\nx,y,\\n ! row 3: the row has 3 fields
+          t   ! detect=on     ! a\\nx\\n\\\\.\\n                   ! end-of-data marker
+          t   ! detect=off    ! x\\n\\\\.\\ny\\n                   ! end-of-data marker
+          if  ! detect=on decimal_separator=, ! a;b\\n1;1.234E+05  ! decimal separator
+          if  ! detect=on     ! a;b\\n1;   1.234\\n2;   17,5\\n    ! --decimal-separator
+          is  ! detect=on     ! a,b\\n1,20270108-09:05:00\\n       ! not a known spelling
+          id  ! detect=on     ! a,b\\n1,  05-03-2027\\n            ! --date-order
+          is  ! detect=on date_order=dmy ! a,b\\n1,05/03/2027 UTC  ! text follows the date
+          s   ! timezone=UTC+3 ! 2027-01-05 12:00                  ! ambiguous
+          s   ! timezone=gmt-03:00 ! 2027-01-05 12:00              ! ambiguous
+          it  ! detect=on partition_path=b=K%F6ln ! a\\n1\\n       ! not valid UTF-8
+          """)
+  void refusesInputAndNamesCause(String types, String options, String input, String expected) {
+    assertThatThrownBy(() -> decodeCsv(types, options, input)).hasMessageContaining(expected);
+  }
+
+  /** The expected texts are PostgreSQL's. */
+  @ParameterizedTest
+  @CsvSource({
+    "UNICODE, 61c3a90a, aé",
+    "SQL_ASCII, 61, a",
+    "SJIS, 8160, ～",
+    "EUC_JP, a1c1, ～",
+    "KOI8R, ef, О",
+    "WIN866, 8e, О",
+    "ISO_8859_5, be, О",
+    "WIN874, a1, ก",
+    "LATIN6, a1, Ą",
+    "Latin-7, c0, Ą",
+    "LATIN8, a1, Ḃ",
+    "UHC, b0a1, 가",
+    "UTF-16LE, e900, é",
+    "cp850, 82, é"
+  })
+  void resolvesEncodingAsPostgresDoes(String name, String hex, String expected) throws IOException {
+    assertThat(
+            decodeRows(
+                HexFormat.of().parseHex(hex), createColumns(DataType.TEXT), "encoding=" + name))
+        .containsExactly(expected);
+  }
+
+  @Test
+  void readsLeadingRowsThatExceedOneBlock() throws IOException {
+    for (int length :
+        List.of(InputBlockReader.BLOCK_BYTES - 1, InputBlockReader.BLOCK_BYTES + 10)) {
+      String value = "h".repeat(length);
+      for (String terminator : List.of("\n", "\r\n", "\r")) {
+        assertThat(decodeCsv("t", "header=on", value + terminator + "x" + terminator))
+            .containsExactly("x");
+      }
+      assertThat(decodeCsv("ti", "detect=on", '"' + value + "\",1\nx,2\n"))
+          .containsExactly(value + "|1", "x|2");
+    }
+    assertThatThrownBy(() ->
+            decodeCsv(
+                "t", "header=on", "h".repeat(InputBlockReader.MAX_RECORD_BYTES + 10) + "\nx\n"))
+        .hasMessageContaining("the header does not end within the first 16 MiB");
+  }
+}
