@@ -9,6 +9,19 @@ import java.util.function.Consumer;
 
 /** Splits the blocks in which some columns have more text than should be decoded at once. */
 record BlockSplitter(List<ColumnChunk.RangeEstimator> textColumns) {
+  /** The input column, an intermediate vector and the result, with their slack. */
+  private static final long BUFFER_BYTES_PER_VALUE = 32;
+
+  /** Like {@link #forExpressions}, and also bounds the buffers that very many expressions reuse. */
+  static BlockSplitter forBufferedExpressions(List<ChunkExpression> expressions) {
+    List<ColumnChunk.RangeEstimator> estimators = new ArrayList<>(forExpressions(expressions).textColumns);
+    long rowBytes = BUFFER_BYTES_PER_VALUE * expressions.size();
+    if (rowBytes * RowBlock.MAX_ROWS > ColumnChunk.MAX_READ_BYTES) {
+      estimators.add((from, to) -> rowBytes * (to - from));
+    }
+    return new BlockSplitter(estimators);
+  }
+
   static BlockSplitter forExpressions(List<ChunkExpression> expressions) {
     List<ColumnChunk.RangeEstimator> columns = new ArrayList<>();
     expressions.forEach(expression -> columns.addAll(expression.getTextColumns()));

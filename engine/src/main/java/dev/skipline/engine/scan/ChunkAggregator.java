@@ -297,7 +297,7 @@ final class ChunkAggregator {
             && slots.byGroup.beginRows(indexes, selection.countRows());
     boolean[] fitsSlots = {usesSlots};
     selection.forEachBlock(
-        BlockSplitter.forExpressions(expressions),
+        BlockSplitter.forBufferedExpressions(expressions),
         block -> {
           List<Batch> values =
               nonNullColumn == null
