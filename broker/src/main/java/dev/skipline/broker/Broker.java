@@ -4,11 +4,14 @@ import dev.skipline.broker.routing.RemotePartStorage;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.session.BrokerPeers;
 import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.WorkloadSettings;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.ingest.coordinator.LoadCoordinator;
 import dev.skipline.planner.access.JoinInputCache;
 import dev.skipline.planner.access.ResultCache;
@@ -41,7 +44,7 @@ public final class Broker implements Database, AutoCloseable {
   private final ResultCache resultCache;
   private final JoinInputCache joinInputs;
 
-  private Broker(NodeConfig config) throws IOException {
+  private Broker(NodeConfig config, SpillSpace spillSpace) throws IOException {
     long heapBytes = Runtime.getRuntime().maxMemory();
     client = new RpcClient(config.secret());
     catalog = new CatalogClient(client, config);
@@ -50,7 +53,7 @@ public final class Broker implements Database, AutoCloseable {
     server = new RpcServer(config.secret());
     server.setIncarnationSource(() -> catalog.getCachedState().getIncarnationId());
     peers = new RemoteBrokers(config.address(), server, client, catalog);
-    Router router = new Router(client);
+    Router router = new Router(client, spillSpace);
     catalog.addStateListener(router::updateState);
     // Statements may take half of the heap, and the garbage collector needs room beyond the caches.
     storage = new RemotePartStorage(router, heapBytes / 6);
@@ -62,8 +65,8 @@ public final class Broker implements Database, AutoCloseable {
   }
 
   /** Returns at once; statements fail until the catalog is reachable. */
-  public static Broker start(NodeConfig config) throws IOException {
-    return new Broker(config);
+  public static Broker start(NodeConfig config, SpillSpace spillSpace) throws IOException {
+    return new Broker(config, spillSpace);
   }
 
   public BrokerPeers getPeers() {
@@ -96,7 +99,8 @@ public final class Broker implements Database, AutoCloseable {
 
   @Override
   public Snapshot openSnapshot(QueryContext context) {
-    return new BrokerSnapshot(catalog.readState(), storage, resultCache, joinInputs);
+    CatalogLease lease = Cancellation.awaitBlockingRead(catalog::readState, CatalogLease::close);
+    return new BrokerSnapshot(lease, storage, resultCache, joinInputs);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.skipline.catalog.files.DriveReport;
 import dev.skipline.catalog.files.FileProtocol;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.planner.database.VirtualTable;
 import dev.skipline.rpc.Empty;
@@ -45,6 +46,10 @@ record DriveTable(RpcClient client) {
                     .thenApply(list -> list.drives().stream().map(drive -> new Row(node, drive)))
                     .exceptionally(_ -> Stream.empty()))
             .toList();
-    return calls.stream().flatMap(CompletableFuture::join);
+    return calls.stream()
+        .flatMap(call -> {
+          Cancellation.awaitCurrent(call);
+          return call.join();
+        });
   }
 }

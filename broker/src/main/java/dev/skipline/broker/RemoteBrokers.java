@@ -6,6 +6,7 @@ import dev.skipline.broker.session.BrokerPeers;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogProtocol;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
@@ -70,6 +71,7 @@ final class RemoteBrokers implements BrokerPeers {
             .toList();
     List<R> responses = new ArrayList<>();
     for (CompletableFuture<R> call : calls) {
+      Cancellation.awaitCurrent(call.handle((_, _) -> Empty.INSTANCE));
       try {
         responses.add(call.join());
       } catch (CompletionException failure) {

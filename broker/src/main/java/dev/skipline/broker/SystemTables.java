@@ -16,6 +16,7 @@ import dev.skipline.catalog.state.Removal;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.planner.database.VirtualTable;
 import dev.skipline.storage.part.BucketLayout;
@@ -107,12 +108,15 @@ record SystemTables(CatalogClient catalog, FileClient files) {
           name,
           columns,
           (snapshot, _) ->
-              rows.apply(((BrokerSnapshot) snapshot).lease().getState())
+              Cancellation.awaitBlockingRead(
+                      () -> rows.apply(((BrokerSnapshot) snapshot).lease().getState()),
+                      Stream::close)
                   .map(this::boxRow)
                   .toList());
     }
 
     private List<@Nullable Object> boxRow(R row) {
+      Cancellation.checkCurrent();
       List<@Nullable Object> values = new ArrayList<>(accessors.size());
       accessors.forEach(accessor -> values.add(accessor.apply(row)));
       return values;

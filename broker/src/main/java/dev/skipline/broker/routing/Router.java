@@ -6,7 +6,6 @@ import dev.skipline.broker.admission.Admission;
 import dev.skipline.broker.admission.WorkCost;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.StorageNodeInfo;
-import dev.skipline.core.expression.Expression;
 import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.spill.SpillSpace;
@@ -36,9 +35,10 @@ public final class Router {
   private final SpillSpace spillSpace;
   private final ScanCostModel costModel = new ScanCostModel();
 
-  private record Grouping(long tableId, List<Expression> values) {
+  /** Expressions can be large, and a collision of their hashes only changes the plan. */
+  private record Grouping(long tableId, int valuesHash) {
     static Grouping of(long tableId, ScanOutput.Groups groups) {
-      return new Grouping(tableId, GroupQuery.listGroupingValues(groups));
+      return new Grouping(tableId, GroupQuery.listGroupingValues(groups).hashCode());
     }
   }
 

@@ -43,6 +43,23 @@ public final class Cancellation {
     }
   }
 
+  /**
+   * Runs a blocking {@code read} that ignores cancellation, and stops waiting for it if this
+   * thread's task is canceled. Its result then goes to {@code disposer}.
+   */
+  public static <T> T awaitBlockingRead(Supplier<T> read, Consumer<T> disposer) {
+    if (!isBound()) {
+      return read.get();
+    }
+    CompletableFuture<T> result = CompletableFuture.supplyAsync(read, Thread::startVirtualThread);
+    try {
+      return CURRENT.get().awaitResult(result);
+    } catch (SqlException failure) {
+      var _ = result.thenAccept(disposer);
+      throw failure;
+    }
+  }
+
   /** Returns whether this thread runs a task. */
   public static boolean isBound() {
     return CURRENT.isBound();

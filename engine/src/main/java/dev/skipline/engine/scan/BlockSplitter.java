@@ -14,7 +14,8 @@ record BlockSplitter(List<ColumnChunk.RangeEstimator> textColumns) {
 
   /** Like {@link #forExpressions}, and also bounds the buffers that very many expressions reuse. */
   static BlockSplitter forBufferedExpressions(List<ChunkExpression> expressions) {
-    List<ColumnChunk.RangeEstimator> estimators = new ArrayList<>(forExpressions(expressions).textColumns);
+    List<ColumnChunk.RangeEstimator> estimators =
+        new ArrayList<>(forExpressions(expressions).textColumns);
     long rowBytes = BUFFER_BYTES_PER_VALUE * expressions.size();
     if (rowBytes * RowBlock.MAX_ROWS > ColumnChunk.MAX_READ_BYTES) {
       estimators.add((from, to) -> rowBytes * (to - from));

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.skipline.server.node.Role;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -99,6 +100,27 @@ class CancellationTest {
                   .formatted(CLIENT_COUNT > 1 ? "|53000" : ""));
       return elapsed.toMillis();
     }
+  }
+
+  @Test
+  void timeoutEndsWaitForCatalog() throws Exception {
+    List<String> memberIds = cluster.nodes.listNodeIds(Role.CATALOG);
+    try (Connection connection = cluster.nodes.connect()) {
+      executeSql(connection, "SET statement_timeout = 1000");
+      try {
+        for (String memberId : memberIds) {
+          cluster.nodes.pauseNode(memberId);
+        }
+        assertThatThrownBy(() -> executeSql(connection, "SELECT count(*) FROM numbers"))
+            .hasFieldOrPropertyWithValue("SQLState", "57014");
+      } finally {
+        for (String memberId : memberIds) {
+          cluster.nodes.resumeNode(memberId);
+        }
+      }
+    }
+    cluster.nodes.waitUntilResult(
+        "SELECT count(*) FROM system.nodes WHERE role = 'storage' AND state = 'up'", "2");
   }
 
   @Test

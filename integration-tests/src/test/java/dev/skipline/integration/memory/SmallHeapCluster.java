@@ -34,11 +34,14 @@ final class SmallHeapCluster implements AutoCloseable {
 
   final TestCluster nodes;
 
-  SmallHeapCluster() throws Exception { this("1g"); }
+  SmallHeapCluster() throws Exception {
+    this("1g");
+  }
 
-SmallHeapCluster(String brokerHeapSize) throws Exception {
+  SmallHeapCluster(String brokerHeapSize) throws Exception {
     nodes =
-        TestCluster.start(2, 1, "storage:-Xmx1g", "broker:-Xmx" + brokerHeapSize, "-XX:+ExitOnOutOfMemoryError");
+        TestCluster.start(
+            2, 1, "storage:-Xmx1g", "broker:-Xmx" + brokerHeapSize, "-XX:+ExitOnOutOfMemoryError");
     nodes.executeSql(
         "CREATE TABLE numbers (id integer, bucket integer, label text) WITH (cluster_by = 'id')");
     loadRows("numbers", ROW_COUNT, id -> id + "," + id % 10 + ",row " + id);

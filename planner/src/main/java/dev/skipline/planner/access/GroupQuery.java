@@ -2,7 +2,6 @@ package dev.skipline.planner.access;
 
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.join.SharedArrays;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.plan.GroupSelection;
@@ -21,9 +20,7 @@ public record GroupQuery(ScanOutput.Groups groups, GroupSelection selection) {
             .filter(AggregateCall::distinct)
             .flatMap(call -> call.arguments().stream())
             .toList();
-    // Caches keep the result, which must not retain a join table.
-    return (values.isEmpty() ? groups.keys() : values)
-        .stream().map(SharedArrays.createNamer()::rewriteExpression).toList();
+    return values.isEmpty() ? groups.keys() : values;
   }
 
   public List<Batch> buildFinalBatches(PartialMerger merger, QueryContext context) {

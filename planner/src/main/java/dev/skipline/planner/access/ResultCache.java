@@ -14,6 +14,7 @@ import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.core.vector.ChargedCursor;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.QueryContext;
@@ -58,12 +59,14 @@ public final class ResultCache {
   /** The SHA-256 digest of a serialized plan. */
   record Plan(HashCode digest) {}
 
-  /** What decides the size of a plan's partials. */
-  record Grouping(long tableId, List<Expression> values, boolean truncated) {
+  /** What decides the size of a plan's partials. Expressions can be large, so it has their hash. */
+  record Grouping(long tableId, int valueCount, int valuesHash, boolean truncated) {
     static Grouping of(Table table, ScanOutput.Groups groups, ScanOutput output) {
+      List<Expression> values = GroupQuery.listGroupingValues(groups);
       return new Grouping(
           table.schema().id(),
-          GroupQuery.listGroupingValues(groups),
+          values.size(),
+          values.hashCode(),
           output instanceof ScanOutput.LeadingGroups);
     }
   }
@@ -104,7 +107,7 @@ public final class ResultCache {
   PartialSize getPartialSize(Grouping grouping, long segmentCount) {
     Long byteCount = largestPartialBytes.getIfPresent(grouping);
     if (byteCount == null) {
-      return grouping.values.isEmpty() ? PartialSize.SMALL : PartialSize.UNKNOWN;
+      return grouping.valueCount == 0 ? PartialSize.SMALL : PartialSize.UNKNOWN;
     }
     return byteCount >= MIN_LARGE_PARTIAL_BYTES || byteCount * segmentCount >= MIN_LARGE_TOTAL_BYTES
         ? PartialSize.LARGE
@@ -113,7 +116,7 @@ public final class ResultCache {
 
   /** A selective filter makes any grouping small, so one large partial outweighs all small ones. */
   void recordPartialBytes(Grouping grouping, long byteCount) {
-    if (!grouping.values.isEmpty()) {
+    if (grouping.valueCount > 0) {
       largestPartialBytes.asMap().merge(grouping, byteCount, Math::max);
     }
   }
@@ -206,7 +209,7 @@ public final class ResultCache {
     Entry entry = acquireEntry(key);
     if (!entry.isOwned()) {
       List<Batch> batches = entry.awaitResult(context);
-      return batches == null ? source.get() : BatchCursor.of(batches);
+      return batches == null ? source.get() : new ChargedCursor(batches, context.getMemory());
     }
     try {
       BatchCursor cursor = source.get();
@@ -228,7 +231,7 @@ public final class ResultCache {
           cursor.close();
           List<Batch> batches = List.copyOf(buffered);
           entry.publishResult(batches);
-          return BatchCursor.of(batches);
+          return new ChargedCursor(batches, context.getMemory());
         }
         buffered.add(batch);
       }

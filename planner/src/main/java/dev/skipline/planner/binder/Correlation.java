@@ -6,6 +6,7 @@ import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.engine.plan.BrokerFunction;
 import dev.skipline.engine.plan.Plan;
@@ -128,7 +129,9 @@ final class Correlation {
             BrokerCalls.coerceArguments("subquery", function, arguments, context));
   }
 
-  /** Runs the plan of {@code binder} for the outer {@code values}; its rows stay charged. */
+  /**
+   * Runs the plan of {@code binder} for the outer {@code values}; they and its rows stay charged.
+   */
   Batch runQuery(
       List<@Nullable Object> values,
       BiFunction<BindContext, EnclosingScope.ColumnResolver, Plan> binder) {
@@ -152,7 +155,14 @@ final class Correlation {
         .getMemory()
         .reserveBytes(
             rows.estimateBytes()
-                + (long) BYTES_PER_CACHED_VALUE * (values.size() + rows.rowCount()));
+                + values.stream()
+                    .mapToLong(value ->
+                        isVolatile
+                            ? 0
+                            : Math.max(
+                                BYTES_PER_CACHED_VALUE, ObjectVector.estimateValueBytes(value)))
+                    .sum()
+                + (long) BYTES_PER_CACHED_VALUE * rows.rowCount());
     return rows;
   }
 

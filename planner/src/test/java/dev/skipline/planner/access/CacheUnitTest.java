@@ -2,7 +2,6 @@ package dev.skipline.planner.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
@@ -72,7 +71,7 @@ class CacheUnitTest {
 
   @Test
   void partialsOfManySegmentsCountAsLarge() {
-    var grouping = new ResultCache.Grouping(1, List.of(Expression.TRUE), false);
+    var grouping = new ResultCache.Grouping(1, 1, 0, false);
     assertThat(cache.getPartialSize(grouping, 9000)).isEqualTo(ResultCache.PartialSize.UNKNOWN);
     cache.recordPartialBytes(grouping, 20_000);
     cache.recordPartialBytes(grouping, 100);

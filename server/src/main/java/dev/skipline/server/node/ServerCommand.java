@@ -6,6 +6,7 @@ import dev.skipline.broker.session.QueryWarmUp;
 import dev.skipline.broker.session.SessionManager;
 import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.rpc.NodeConfig;
 import dev.skipline.server.http.ConsoleEndpoint;
 import dev.skipline.server.http.HttpService;
@@ -92,7 +93,8 @@ public final class ServerCommand implements Callable<Integer> {
 
   private void startBroker(NodeConfig config, HttpService http, @Nullable SSLContext tlsContext)
       throws IOException, InterruptedException {
-    Broker broker = Broker.start(config);
+    SpillSpace spillSpace = options.createSpillSpace();
+    Broker broker = Broker.start(config, spillSpace);
     services.push(broker);
     QueryWarmUp warmUp = new QueryWarmUp(config.dataDirectory(), options.getWarmUpLimit());
     services.push(warmUp);
@@ -102,7 +104,7 @@ public final class ServerCommand implements Callable<Integer> {
             broker.getPeers(),
             warmUp,
             broker.getSystemTables(),
-            options.createSpillSpace(),
+            spillSpace,
             new QueryLogArchive(
                 config.dataDirectory().resolve("query-log"),
                 Duration.ofDays(options.queryLogDays),
