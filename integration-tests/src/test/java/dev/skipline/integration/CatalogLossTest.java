@@ -10,6 +10,8 @@ import dev.skipline.catalog.CatalogProtocol;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
+import java.nio.file.Files;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -110,6 +112,27 @@ class CatalogLossTest {
 
     cluster.startNodes("storage-1");
     faults.assertSum(21);
+  }
+
+  @Test
+  @ExpectedFailure("C8")
+  void membersServeAfterAllMovedToNewAddressesWithTheirDisks() throws Exception {
+    cluster.killAllNodes();
+    try (CatalogFaults moved =
+        new CatalogFaults(TestCluster.configure(1, 1, List.of(), List.of()))) {
+      for (String member : MEMBERS) {
+        Files.move(
+            cluster.getDataDirectory(member),
+            moved.cluster().getDataDirectory(member),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
+      moved.launchNodes(MEMBERS);
+      StorageFaults logs = new StorageFaults(moved.cluster());
+      waitUntil(
+          "the member is ready or waits",
+          () -> logs.readLog("catalog-1").matches("(?s).*(is ready|waiting to hear from).*"));
+      assertThat(logs.readLog("catalog-1")).doesNotContain("waiting to hear from");
+    }
   }
 
   /** Asks the leader directly, since a broker would refuse a state older than its own. */

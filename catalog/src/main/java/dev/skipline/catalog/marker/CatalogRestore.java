@@ -1,5 +1,7 @@
 package dev.skipline.catalog.marker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Maps;
 import dev.skipline.catalog.CatalogProtocol.RestoreRequest;
 import dev.skipline.catalog.marker.MarkerProtocol.Announcement;
@@ -20,10 +22,10 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.NodeAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,6 @@ record CatalogRestore(
     MarkerReader reader,
     CatalogState current,
     Announcements announcements,
-    RestoreRequest request,
     Function<CatalogState, @Nullable String> findOtherQuorum) {
   /** The epochs of one incarnation, so that no marker of an earlier one can be the newest. */
   private static final long EPOCHS_PER_INCARNATION = 1_000_000_000L;
@@ -48,9 +49,10 @@ record CatalogRestore(
    * Returns the first state of the new incarnation, or null if the current state is to be kept.
    *
    * @param isWorking whether the current state is verified and can be changed
+   * @param nonce makes the ID of the new incarnation unique
    */
   @Nullable CatalogState planState(
-      boolean isWorking, String incarnationId, List<List<NodeAddress>> voterSets) {
+      RestoreRequest request, boolean isWorking, String nonce, List<List<NodeAddress>> voterSets) {
     byte[] content = request.backup();
     CatalogState backup =
         content == null
@@ -69,6 +71,14 @@ record CatalogRestore(
       return null;
     }
     String nodeIncarnationId = announcements.findIncarnationId(clusterId);
+    String otherClusterId = announcements.findOtherClusterId(current);
+    if (backup != null && nodeIncarnationId == null && otherClusterId != null) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "cannot restore the backup of cluster %s: the storage nodes belong to cluster %s",
+          clusterId,
+          otherClusterId);
+    }
     List<Source> sources = listSources(id -> id.equals(nodeIncarnationId));
     List<Reply> replies = reader.collectPromises(sources, 0);
     RollForward found = reader.rollForward(CatalogState.EMPTY, replies);
@@ -85,39 +95,82 @@ record CatalogRestore(
     Lineage lineage = found.state().getLineage();
     sources = listSources(id -> id.equals(nodeIncarnationId) || lineage.descendsFrom(id));
     replies = reader.collectPromises(sources, 0);
-    checkComplete(found, replies);
+    checkComplete(request, found, replies);
     // The promises stop a surviving leader of the old incarnation.
     long epoch = MarkerReader.chooseEpoch(found.state(), replies);
     replies = reader.collectPromises(sources, epoch);
     found = reader.rollForward(found.state(), replies);
-    boolean isComplete = checkComplete(found, replies);
+    boolean isComplete = checkComplete(request, found, replies);
+    return beginIncarnation(
+        found.state(), isComplete, replies, nodeIncarnationId, nonce, voterSets);
+  }
 
-    CatalogState state = found.state();
-    List<List<Integer>> holderSets = MarkerHolders.getHolderSets(state);
-    if (!isComplete) {
-      // The names of unreadable markers still show the generation of an earlier such restore.
-      long lostPosition =
-          replies.stream().mapToLong(reply -> reply.coverage().head().position()).max().orElse(0);
-      state = markAbsentNodesDown(state, replies, incarnationId).beginNewGeneration(lostPosition);
-      List<Integer> holders = MarkerHolders.selectHolders(state);
-      holderSets = holders.isEmpty() ? List.of() : List.of(holders);
+  /**
+   * Continues a restore that no storage node took part in, if the first nodes to arrive are of an
+   * incarnation that its backup did not know; otherwise returns null. Without holders, the current
+   * state has acknowledged no change.
+   */
+  @Nullable CatalogState planStateForLateNodes(List<List<NodeAddress>> voterSets) {
+    if (current.recovery().restoreIds().isEmpty() || !current.recovery().holderSets().isEmpty()) {
+      return null;
     }
-    Set<String> restoreIds = new LinkedHashSet<>(state.recovery().restoreIds());
-    if (nodeIncarnationId != null && !lineage.descendsFrom(nodeIncarnationId)) {
+    String nodeIncarnationId = announcements.findIncarnationId(current.clusterId());
+    if (nodeIncarnationId == null || current.getLineage().descendsFrom(nodeIncarnationId)) {
+      return null;
+    }
+    String nonce =
+        UUID.nameUUIDFromBytes((current.getIncarnationId() + nodeIncarnationId).getBytes(UTF_8))
+            .toString();
+    return beginIncarnation(current, false, List.of(), nodeIncarnationId, nonce, voterSets);
+  }
+
+  /**
+   * Returns the successor of {@code restored} that nodes of {@code nodeIncarnationId} can join.
+   * Unless {@code isComplete}, it skips every ID that a lost commit may have used, and has no
+   * holders until the leader chooses them among the live nodes.
+   */
+  private CatalogState beginIncarnation(
+      CatalogState restored,
+      boolean isComplete,
+      List<Reply> replies,
+      @Nullable String nodeIncarnationId,
+      String nonce,
+      List<List<NodeAddress>> voterSets) {
+    List<String> restoreIds = new ArrayList<>(restored.recovery().restoreIds());
+    if (nodeIncarnationId != null && !restored.getLineage().descendsFrom(nodeIncarnationId)) {
       restoreIds.add(nodeIncarnationId);
     }
-    restoreIds.add(incarnationId);
+    long usedEpoch = MarkerReader.chooseEpoch(restored, replies);
+    // The names of unreadable markers still show their positions.
+    long usedPosition =
+        replies.stream().mapToLong(reply -> reply.coverage().head().position()).max().orElse(0);
+    for (String restoreId : restoreIds) {
+      IncarnationStart start = IncarnationStart.parseId(restoreId);
+      usedEpoch = Math.max(usedEpoch, start.epoch());
+      usedPosition = Math.max(usedPosition, start.position());
+    }
+    long epoch = (usedEpoch / EPOCHS_PER_INCARNATION + 1) * EPOCHS_PER_INCARNATION;
+    CatalogState state = restored;
+    if (!isComplete) {
+      state = markAbsentNodesDown(restored, replies, nonce);
+      do {
+        state = state.beginNewGeneration(state.position());
+      } while (state.position() <= usedPosition);
+    }
+    restoreIds.add(new IncarnationStart(epoch, state.position() + 1).formatId(nonce));
     RecoveryInfo recovery =
         new RecoveryInfo(
             state.recovery().position(),
             List.copyOf(restoreIds),
-            isSameCluster ? current.recovery().replacedClusterId() : current.clusterId(),
-            (epoch / EPOCHS_PER_INCARNATION + 1) * EPOCHS_PER_INCARNATION,
-            holderSets,
+            state.clusterId().equals(current.clusterId())
+                ? current.recovery().replacedClusterId()
+                : current.clusterId(),
+            epoch,
+            isComplete ? MarkerHolders.getHolderSets(restored) : List.of(),
             voterSets,
             List.of());
     return state.applyEntry(
-        new CatalogEntry(incarnationId, 0, new CatalogCommand.SetRecoveryInfo(recovery)));
+        new CatalogEntry(nonce, 0, new CatalogCommand.SetRecoveryInfo(recovery)));
   }
 
   private String chooseClusterId() {
@@ -150,7 +203,7 @@ record CatalogRestore(
   }
 
   /** Throws if a marked entry may be missing, unless the request accepts that. */
-  private boolean checkComplete(RollForward found, List<Reply> replies) {
+  private boolean checkComplete(RestoreRequest request, RollForward found, List<Reply> replies) {
     String problem =
         found.problem() != null ? found.problem() : findMissingNodes(found.state(), replies);
     if (problem == null && found.state().clusterId().equals(current.clusterId())) {
@@ -211,22 +264,21 @@ record CatalogRestore(
             .filter(reply -> reply.source().target().incarnationId().equals(incarnationId))
             .count();
     long otherCount = absentIds.size() + replies.size() - ownCount;
-    boolean hasMajority = state.nodes().isEmpty() ? replies.isEmpty() : ownCount > otherCount;
-    return hasMajority
+    return ownCount > otherCount && !state.nodes().isEmpty()
         ? null
         : "only %d of the %d storage nodes have contacted this catalog as nodes of incarnation %s"
             .formatted(ownCount, state.nodes().size(), incarnationId);
   }
 
   private static CatalogState markAbsentNodesDown(
-      CatalogState state, List<Reply> replies, String incarnationId) {
+      CatalogState state, List<Reply> replies, String nonce) {
     Set<Integer> answeredIds = MarkerReader.collectNodeIds(replies, false);
     Map<Integer, NodeHealth> health =
         Maps.toMap(
             state.nodes().keySet(),
             id -> answeredIds.contains(id) ? NodeHealth.UP : NodeHealth.DOWN);
     return state.applyEntry(
-        new CatalogEntry(incarnationId + "-health", 0, new CatalogCommand.SetNodeHealth(health)));
+        new CatalogEntry(nonce + "-health", 0, new CatalogCommand.SetNodeHealth(health)));
   }
 
   static List<String> describeNodes(CatalogState state, List<Integer> nodeIds) {

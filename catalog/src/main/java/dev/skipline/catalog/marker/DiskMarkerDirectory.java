@@ -1,7 +1,11 @@
 package dev.skipline.catalog.marker;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.io.MoreFiles;
 import dev.skipline.storage.io.DurableFiles;
+import dev.skipline.storage.io.PageCache;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +39,13 @@ final class DiskMarkerDirectory implements MarkerDirectory {
   void restoreReserve() throws IOException {
     if (!Files.exists(reserve) && getUsableBytes() > MIN_USABLE_BYTES_FOR_RESERVE) {
       Files.write(reserve, new byte[RESERVE_BYTES]);
+    }
+  }
+
+  /** Makes the next reads reach the device, whose damage the page cache would hide. */
+  void evictFiles() {
+    for (File file : requireNonNullElse(directory.toFile().listFiles(), new File[0])) {
+      PageCache.evictRange(file.toPath(), 0, 0);
     }
   }
 

@@ -92,6 +92,7 @@ public final class HistoryVerifier {
     if (log.getState().clusterId().isEmpty()) {
       log.commitCommand(initialization);
     }
+    installState(createRestore().planStateForLateNodes(log.getVoterSets()));
     if (hasAnnouncedNewerMarkers()) {
       log.setMarkedPosition(LeaderLog.UNVERIFIED);
     }
@@ -207,18 +208,23 @@ public final class HistoryVerifier {
    * Begins a new incarnation, unless the catalog is working. The result is served once the storage
    * nodes have joined it and {@link #verifyHistory} has succeeded.
    */
-  public synchronized void restoreCatalog(RestoreRequest request, String incarnationId) {
+  public synchronized void restoreCatalog(RestoreRequest request, String nonce) {
     verifyHistory();
-    CatalogState current = log.getState();
+    CatalogRestore restore = createRestore();
     boolean isWorking = findRefusal() == null && !writer.areAllHoldersDown();
-    CatalogState restored =
-        new CatalogRestore(reader, current, announcements, request, this::findOtherQuorum)
-            .planState(isWorking, incarnationId, log.getVoterSets());
+    installState(restore.planState(request, isWorking, nonce, log.getVoterSets()));
+  }
+
+  private CatalogRestore createRestore() {
+    return new CatalogRestore(reader, log.getState(), announcements, this::findOtherQuorum);
+  }
+
+  private void installState(@Nullable CatalogState restored) {
     if (restored != null) {
       LOGGER.warn(
           "Restoring load version {} as catalog incarnation {}",
           restored.loadVersion(),
-          incarnationId);
+          restored.getIncarnationId());
       log.setMarkedPosition(LeaderLog.UNVERIFIED);
       writer.reset();
       log.replaceState(CatalogSnapshot.of(restored));

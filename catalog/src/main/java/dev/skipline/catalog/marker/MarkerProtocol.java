@@ -31,10 +31,16 @@ public final class MarkerProtocol {
    *
    * @param promisedEpoch the node ignores markers of earlier epochs
    * @param head the end of the entries that follow the newest snapshot without a gap
+   * @param isDamaged whether a marker that leads to {@code head} was unreadable when last verified
    */
-  public record Coverage(long promisedEpoch, long snapshotPosition, MarkerHead head) {
+  public record Coverage(
+      long promisedEpoch, long snapshotPosition, MarkerHead head, boolean isDamaged) {
     public boolean hasMarkers() {
       return head.position() > 0;
+    }
+
+    boolean hasIntactCopyOf(CatalogState state) {
+      return !isDamaged && head.compareTo(MarkerHead.of(state)) >= 0;
     }
 
     /** Returns whether the node shows that {@code state} is outdated. */

@@ -120,7 +120,7 @@ record MarkerReader(Transport transport) {
     if (state == null) {
       state = applyChain(base, markers);
     }
-    if (state == null || markers.isEmpty()) {
+    if (state == null || markers.isEmpty() || !markers.getLast().head().isInHistoryOf(state)) {
       throw new SqlException(SqlState.DATA_CORRUPTED, "they do not form one history");
     }
     return state;

@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
 public final class MarkerService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MarkerService.class);
   private static final Duration ANNOUNCEMENT_INTERVAL = Duration.ofMillis(250);
+  private static final Duration MIN_VERIFICATION_INTERVAL = Duration.ofSeconds(10);
+  private static final long VERIFIED_BYTES_PER_SECOND = 256 << 10;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final long MAX_HEARTBEAT_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
@@ -40,10 +42,17 @@ public final class MarkerService implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("marker-announcer").daemon().factory());
 
+  private final ScheduledExecutorService verifier =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("marker-verifier").daemon().factory());
+
   /** A restore would take a node for empty as long as its last announcement had no identity. */
   private final AtomicBoolean hasNewIdentity = new AtomicBoolean();
 
   private volatile long heartbeatNanos = System.nanoTime() - MAX_HEARTBEAT_AGE_NANOS;
+
+  /** Confined to the verifier. */
+  private long nextVerificationNanos = System.nanoTime();
 
   /** {@code clusterId} and {@code nodeId} are null if the node's disk has no identity. */
   public MarkerService(
@@ -77,6 +86,21 @@ public final class MarkerService implements AutoCloseable {
             0,
             ANNOUNCEMENT_INTERVAL.toMillis(),
             TimeUnit.MILLISECONDS);
+    var _ =
+        verifier.scheduleWithFixedDelay(
+            FatalErrors.guardPeriodicTask(this::verifyMarkers),
+            MIN_VERIFICATION_INTERVAL.toMillis(),
+            MIN_VERIFICATION_INTERVAL.toMillis(),
+            TimeUnit.MILLISECONDS);
+  }
+
+  private void verifyMarkers() {
+    if (System.nanoTime() - nextVerificationNanos >= 0) {
+      directory.evictFiles();
+      long byteCount = store.verifyMarkers();
+      nextVerificationNanos =
+          System.nanoTime() + TimeUnit.SECONDS.toNanos(byteCount / VERIFIED_BYTES_PER_SECOND);
+    }
   }
 
   /** Returns the catalog incarnation that the node belongs to; empty before it has joined one. */
@@ -147,5 +171,6 @@ public final class MarkerService implements AutoCloseable {
   @Override
   public void close() {
     announcer.shutdownNow();
+    verifier.shutdown();
   }
 }

@@ -9,6 +9,8 @@ import dev.skipline.catalog.marker.MarkerProtocol.Markers;
 import dev.skipline.catalog.marker.MarkerProtocol.PromiseRequest;
 import dev.skipline.catalog.marker.MarkerProtocol.Target;
 import dev.skipline.catalog.marker.MarkerProtocol.WriteRequest;
+import dev.skipline.catalog.state.CatalogCodec;
+import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.Lineage;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -16,12 +18,16 @@ import dev.skipline.rpc.NodeAddress;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A storage node's commit markers: a catalog snapshot and the log entries after it. Thread-safe.
@@ -40,6 +46,11 @@ import org.jspecify.annotations.Nullable;
 final class MarkerStore {
   private record MarkerFile(String name, String clusterId, long fromPosition, MarkerHead head) {}
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(MarkerStore.class);
+
+  /** What a small file counts for in a verification, since it costs a seek. */
+  private static final int MIN_READ_BYTES = 256 << 10;
+
   private static final Pattern MARKER_NAME =
       Pattern.compile("([-0-9a-z]+)_(\\d{1,18})_(\\d{1,18})(?:_(\\d{1,18})_([0-9a-f]{1,16}))?");
   private static final Pattern PROMISE_NAME = Pattern.compile("promise\\.(\\d{1,18})");
@@ -56,6 +67,7 @@ final class MarkerStore {
   private final NavigableSet<MarkerFile> files =
       new TreeSet<>(
           Comparator.comparing(MarkerFile::head).thenComparingLong(MarkerFile::fromPosition));
+  private final Set<MarkerFile> damagedFiles = new HashSet<>();
   private long promisedEpoch;
 
   private @Nullable String clusterId;
@@ -88,6 +100,36 @@ final class MarkerStore {
     }
     if (incarnationId == null && !files.isEmpty()) {
       incarnationId = files.last().clusterId();
+    }
+    verifyMarkers();
+  }
+
+  /**
+   * Checks the checksum of each marker that a recovery would read, outside the lock, and returns
+   * the bytes read. The leader replaces damaged markers with a snapshot.
+   */
+  long verifyMarkers() {
+    long byteCount = 0;
+    for (MarkerFile file : findChain()) {
+      try {
+        byte[] content = directory.readFile(file.name());
+        byteCount += Math.max(content.length, MIN_READ_BYTES);
+        Class<? extends Record> type =
+            file.fromPosition() == 0 ? CatalogSnapshot.class : MarkerProtocol.EntryBatch.class;
+        var _ = CatalogCodec.decodeRecord(type, content);
+        recordVerification(file, null);
+      } catch (IOException | SqlException failure) {
+        recordVerification(file, failure);
+      }
+    }
+    return byteCount;
+  }
+
+  private synchronized void recordVerification(MarkerFile file, @Nullable Exception failure) {
+    if (failure == null) {
+      damagedFiles.remove(file);
+    } else if (files.contains(file) && damagedFiles.add(file)) {
+      LOGGER.warn("The commit marker {} is damaged: {}", file.name(), failure.toString());
     }
   }
 
@@ -160,6 +202,7 @@ final class MarkerStore {
       directory.deleteFile(name);
     }
     files.clear();
+    damagedFiles.clear();
     promisedEpoch = 0;
     incarnationId = null;
     clusterId = null;
@@ -234,9 +277,10 @@ final class MarkerStore {
       return;
     }
     files.add(added);
+    damagedFiles.remove(added);
     while (added.fromPosition() == 0 && files.first().head().compareTo(added.head()) < 0) {
       directory.deleteFile(files.first().name());
-      files.removeFirst();
+      damagedFiles.remove(files.removeFirst());
     }
   }
 
@@ -246,7 +290,8 @@ final class MarkerStore {
     return new Coverage(
         Math.max(promisedEpoch, head.epoch()),
         chain.isEmpty() ? 0 : chain.getFirst().head().position(),
-        head);
+        head,
+        !damagedFiles.isEmpty() && chain.stream().anyMatch(damagedFiles::contains));
   }
 
   synchronized Markers readMarkers(Target target) throws IOException {
@@ -275,13 +320,15 @@ final class MarkerStore {
   }
 
   /** Returns the newest snapshot and the batches that extend it. Batches may overlap. */
-  private List<MarkerFile> findChain() {
+  private synchronized List<MarkerFile> findChain() {
     List<MarkerFile> chain = new ArrayList<>();
     for (MarkerFile file : files) {
       if (file.fromPosition() == 0) {
         chain.clear();
         chain.add(file);
-      } else if (!chain.isEmpty() && file.fromPosition() <= chain.getLast().head().position()) {
+      } else if (!chain.isEmpty()
+          && file.fromPosition() <= chain.getLast().head().position()
+          && file.head().compareTo(chain.getLast().head()) > 0) {
         chain.add(file);
       }
     }

@@ -51,6 +51,9 @@ public final class MarkerWriter {
   private static final long POLL_MILLIS = 200;
   private static final int ENTRIES_PER_SNAPSHOT = 2048;
 
+  /** The calls of {@link #maintainMarkers} after which idle holders are asked about damage. */
+  private static final int MAINTENANCE_CALLS_PER_POLL = 40;
+
   /** One registration of a holder: a restarted node's disk may be empty. Guarded by the writer. */
   private static final class Holder {
     final Target target;
@@ -59,6 +62,7 @@ public final class MarkerWriter {
     @Nullable Coverage coverage;
     boolean isExtending;
     boolean hasFailed;
+    boolean needsPoll;
     long compactedInterval;
 
     Holder(Target target, NodeAddress address, long registrationPosition) {
@@ -75,6 +79,7 @@ public final class MarkerWriter {
   // Guarded by this.
   private final Map<Integer, Holder> holders = new TreeMap<>();
   private final NavigableMap<Long, AppliedLog> unservedLogs = new TreeMap<>();
+  private long maintenanceCount;
 
   private volatile @Nullable AppliedLog servedLog;
 
@@ -193,7 +198,11 @@ public final class MarkerWriter {
   }
 
   private synchronized @Nullable RecoveryInfo planHolderChange() {
-    holders.values().forEach(holder -> holder.hasFailed = false);
+    boolean isPollDue = ++maintenanceCount % MAINTENANCE_CALLS_PER_POLL == 0;
+    for (Holder holder : holders.values()) {
+      holder.hasFailed = false;
+      holder.needsPoll |= isPollDue;
+    }
     advanceMarkers();
     if (log.getMarkedPosition() == LeaderLog.UNVERIFIED) {
       return null;
@@ -287,7 +296,10 @@ public final class MarkerWriter {
       return 0; // More holders are about to be added.
     }
     if (sets.isEmpty()) {
-      return state.position();
+      // After a restore without storage nodes, only the restored state is served.
+      return state.nodes().isEmpty()
+          ? state.position()
+          : IncarnationStart.parseId(state.getIncarnationId()).position();
     }
     long position =
         getStoredPosition(state, sets.getLast(), MarkerHolders.getWriteQuorum(sets.getLast()));
@@ -304,7 +316,9 @@ public final class MarkerWriter {
         .map(holders::get)
         .map(holder -> holder == null ? null : holder.coverage)
         .map(coverage ->
-            coverage != null && coverage.head().epoch() == state.recovery().epoch()
+            coverage != null
+                    && !coverage.isDamaged()
+                    && coverage.head().epoch() == state.recovery().epoch()
                 ? coverage.head().position()
                 : 0)
         .sorted(Comparator.reverseOrder())
@@ -349,13 +363,14 @@ public final class MarkerWriter {
   private void startWrites(Holder holder, AppliedLog applied, Supplier<Marker> snapshot) {
     Coverage coverage = holder.coverage;
     if (!holder.isExtending
-        && (coverage == null || coverage.head().compareTo(MarkerHead.of(applied.state())) < 0)) {
+        && (holder.needsPoll || coverage == null || !coverage.hasIntactCopyOf(applied.state()))) {
       holder.isExtending = true;
+      holder.needsPoll = false;
       startCall(
           () -> extendMarkers(holder, coverage, applied, snapshot),
           stored -> {
             holder.isExtending = false;
-            holder.hasFailed = stored == null;
+            holder.hasFailed = stored == null || stored.isDamaged();
             holder.coverage = stored == null ? coverage : stored;
           });
     }
@@ -372,14 +387,14 @@ public final class MarkerWriter {
 
   private CompletableFuture<Coverage> extendMarkers(
       Holder holder, @Nullable Coverage coverage, AppliedLog applied, Supplier<Marker> snapshot) {
-    if (coverage == null) {
+    if (coverage == null || coverage.hasIntactCopyOf(applied.state())) {
       var request = new PromiseRequest(holder.target, 0);
       return transport.call(holder.address, MarkerProtocol.PROMISE, request, WRITE_TIMEOUT);
     }
     MarkerHead base = coverage.head();
     List<CatalogEntry> entries =
         base.isInHistoryOf(applied.state()) ? applied.findEntriesAfter(base.position()) : null;
-    if (entries == null) {
+    if (entries == null || coverage.isDamaged()) {
       return writeSnapshot(holder, snapshot);
     }
     Marker batch = createMarker(applied.state(), base.position(), new EntryBatch(entries));

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,15 @@ final class CatalogSimulation {
       nodes.add(
           new SimulatedStorageNode(new NodeAddress("node.invalid", port), "zone-" + port % 3));
     }
+  }
+
+  /** Returns a simulation of three members and three storage nodes, none of them started. */
+  static CatalogSimulation createWithThreeNodes() {
+    return LongStream.range(0, 100)
+        .mapToObj(seed -> new CatalogSimulation(seed, FaultProfile.OLD_DISKS, null))
+        .filter(candidate -> candidate.nodes.size() == 3)
+        .findFirst()
+        .orElseThrow();
   }
 
   long createId() {

@@ -22,12 +22,7 @@ class FoundingTest {
   private static final String TABLE_NAME = "acknowledged";
   private static final int STEP_COUNT = 200;
 
-  private final CatalogSimulation simulation =
-      LongStream.range(0, 100)
-          .mapToObj(seed -> new CatalogSimulation(seed, FaultProfile.OLD_DISKS, null))
-          .filter(candidate -> candidate.nodes.size() == 3)
-          .findFirst()
-          .orElseThrow();
+  private final CatalogSimulation simulation = CatalogSimulation.createWithThreeNodes();
   private final List<SimulatedStorageNode> nodes = simulation.nodes;
   private final Member rolledBackMember = simulation.catalog.members.get(0);
   private final Member laggingMember = simulation.catalog.members.get(1);

@@ -63,7 +63,7 @@ final class SimulatedNetwork {
 
   private Coverage applyOldRule(Coverage coverage) {
     if (simulation.oldRule == OldRule.EMPTY_HOLDERS_VOTE && !coverage.hasMarkers()) {
-      return new Coverage(coverage.promisedEpoch(), 1, new MarkerHead(0, 1, 0));
+      return new Coverage(coverage.promisedEpoch(), 1, new MarkerHead(0, 1, 0), false);
     }
     return coverage;
   }

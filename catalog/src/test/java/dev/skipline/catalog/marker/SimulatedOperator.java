@@ -86,7 +86,7 @@ final class SimulatedOperator {
       String incarnationId = "restore-" + simulation.createId();
       leader.history.restoreCatalog(
           new RestoreRequest(random.nextBoolean() ? backup : null, acceptsDataLoss), incarnationId);
-      if (leader.getState().getLineage().descendsFrom(incarnationId)) {
+      if (leader.getState().getIncarnationId().endsWith(incarnationId)) {
         simulation.trace.add(incarnationId);
         restoreCount++;
         isRestoring = true;

@@ -21,7 +21,7 @@ import java.nio.file.Path;
  * <p>No call accesses the memory, so an address that was just unmapped is harmless, except in
  * {@link #unmapPages}.
  */
-final class PageCache {
+public final class PageCache {
   private static final int MADV_WILLNEED = 3;
   private static final int MADV_DONTNEED = 4;
   private static final int POSIX_FADV_DONTNEED = 4;
@@ -90,8 +90,11 @@ final class PageCache {
     }
   }
 
-  /** Evicts the pages of a range that no process has mapped. A failure is ignored. */
-  static void evictRange(Path path, long offset, long length) {
+  /**
+   * Evicts the pages of a range that no process has mapped; a {@code length} of 0 extends to the
+   * end of the file. A failure is ignored.
+   */
+  public static void evictRange(Path path, long offset, long length) {
     var _ = callOnRange(FADVISE, path, offset, length, POSIX_FADV_DONTNEED);
   }
 

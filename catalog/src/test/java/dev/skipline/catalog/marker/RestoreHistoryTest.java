@@ -1,0 +1,246 @@
+package dev.skipline.catalog.marker;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skipline.catalog.CatalogProtocol.RestoreRequest;
+import dev.skipline.catalog.TestCatalog;
+import dev.skipline.catalog.marker.SimulatedGroup.Member;
+import dev.skipline.catalog.state.CatalogCodec;
+import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.CatalogSnapshot;
+import dev.skipline.catalog.state.CatalogState;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores from abandoned, damaged and foreign histories, in a simulation without loads. */
+class RestoreHistoryTest {
+  private static final int STEP_COUNT = 400;
+  private static final long GENERATION_SIZE = 1_000_000_000_000L;
+
+  private final CatalogSimulation simulation = CatalogSimulation.createWithThreeNodes();
+  private final List<SimulatedStorageNode> nodes = simulation.nodes;
+  private final List<Member> members = simulation.catalog.members.subList(0, 3);
+  private byte[] backupWithoutNodes;
+  private byte[] backup;
+
+  @BeforeEach
+  void startCluster() {
+    members.forEach(Member::start);
+    runSteps();
+    backupWithoutNodes = encodeBackup(getServedState());
+    startNodes(nodes);
+    assertThat(createTable("first")).isTrue();
+    backup = encodeBackup(getServedState());
+  }
+
+  @Test
+  void abandonedMarkerIsNotReplayed() {
+    SimulatedStorageNode node = nodes.getFirst();
+    nodes.subList(1, 3).forEach(SimulatedStorageNode::stop);
+    submitTable("abandoned");
+    simulation.network.deliverEvents(STEP_COUNT);
+    SimulatedStorageNode.Disk diskWithMarker = node.disk;
+    node.replaceDisk(new SimulatedStorageNode.Disk());
+    loseCatalog(nodes);
+    restoreCatalog(null, false);
+    node.replaceDisk(diskWithMarker);
+    startNodes(nodes);
+    assertThat(createTable("second")).isTrue();
+
+    nodes.subList(1, 3).forEach(RestoreHistoryTest::deleteMarkers);
+    loseCatalog(nodes);
+    restoreCatalog(backup, false);
+    assertThat(getServedState().tables()).containsOnlyKeys("first", "second");
+  }
+
+  @Test
+  void changeWithoutMarkerIsNotAcknowledgedAndItsBackupIsNotExtended() {
+    nodes.forEach(SimulatedStorageNode::stop);
+    runSteps();
+    assertThat(createTable("abandoned")).isFalse();
+    assertThat(getServedState().tables()).containsOnlyKeys("first");
+    byte[] abandonedBackup = encodeBackup(getLeader().getState());
+    loseCatalog(nodes);
+    restoreCatalog(null, false);
+    assertThat(createTable("second")).isTrue();
+
+    loseCatalog(nodes);
+    restoreCatalog(abandonedBackup, false);
+    assertThat(getServedState().tables()).containsOnlyKeys("first", "second");
+  }
+
+  @Test
+  void nodesJoinASecondRestoreThatRanWithoutThem() {
+    for (int generation = 1; generation <= 2; generation++) {
+      loseCatalog(List.of());
+      restoreCatalog(backup, true);
+      assertThat(createTable("delayed")).isFalse();
+      assertThat(getServedState().tables()).containsOnlyKeys("first");
+      startNodes(nodes);
+      assertThat(getServedState().loadVersion()).isEqualTo(generation * GENERATION_SIZE);
+      assertThat(createTable("generation_" + generation)).isTrue();
+    }
+
+    members.forEach(Member::stop);
+    members.forEach(Member::start);
+    runSteps();
+    assertThat(getServedState().tables()).containsOnlyKeys("first", "delayed", "generation_2");
+  }
+
+  @Test
+  void singleNodeWithoutMarkersShowsWhichGenerationIsUsed() {
+    loseCatalog(List.of());
+    restoreCatalog(backup, true);
+    startNodes(nodes);
+    assertThat(createTable("lost")).isTrue();
+    CatalogState lost = getServedState();
+
+    deleteMarkers(nodes.getFirst());
+    loseCatalog(nodes.subList(0, 1));
+    restoreCatalog(backup, true);
+    assertThat(getServedState().loadVersion()).isEqualTo(2 * GENERATION_SIZE);
+    assertThat(getServedState().nextNodeId()).isGreaterThan(lost.nextNodeId());
+    assertThat(createTable("second")).isTrue();
+
+    startNodes(nodes);
+    assertThat(getServedState().tables()).containsOnlyKeys("first", "second");
+  }
+
+  @Test
+  void clientFollowsNeitherASiblingRestoreNorAnotherCluster() {
+    loseCatalog(List.of());
+    restoreCatalog(backup, true);
+    CatalogState seen = getServedState();
+
+    loseCatalog(List.of());
+    assertThat(getServedState().beginNewGeneration(0).mayFollow(seen)).isFalse();
+    restoreCatalog(backup, true);
+    assertThat(getServedState().loadVersion()).isEqualTo(seen.loadVersion());
+    assertThat(getServedState().mayFollow(seen)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesBackupOfAnotherCluster(boolean acceptsDataLoss) {
+    nodes.forEach(node -> node.replaceDisk(new SimulatedStorageNode.Disk()));
+    loseCatalog(nodes);
+    assertThat(createTable("current")).isTrue();
+    loseCatalog(nodes);
+
+    assertThatThrownBy(() -> restoreCatalog(backup, acceptsDataLoss))
+        .hasMessageContaining("the storage nodes belong to cluster");
+    restoreCatalog(null, false);
+    assertThat(getServedState().tables()).containsOnlyKeys("current");
+  }
+
+  @Test
+  void backupWithoutNodesNeedsTheMarkers() {
+    loseCatalog(List.of());
+    assertThatThrownBy(() -> restoreCatalog(backupWithoutNodes, false))
+        .hasMessageContaining("cannot restore without data loss");
+
+    startNodes(nodes);
+    restoreCatalog(backupWithoutNodes, false);
+    assertThat(getServedState().tables()).containsOnlyKeys("first");
+  }
+
+  @Test
+  void emptyCatalogServesOnceTheForeignNodesAreEmptied() {
+    loseCatalog(nodes);
+    nodes.forEach(node -> node.replaceDisk(new SimulatedStorageNode.Disk()));
+    members.forEach(Member::stop);
+    members.forEach(Member::start);
+    startNodes(nodes.subList(0, 2));
+    assertThatThrownBy(this::getServedState).hasMessageContaining("skipline admin restore");
+
+    startNodes(nodes);
+    assertThat(createTable("current")).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedMarkersAreReplaced(boolean restartsNodes) {
+    for (SimulatedStorageNode node : nodes) {
+      node.disk.markers.replaceAll((_, content) -> new byte[content.length]);
+      if (restartsNodes) {
+        node.stop();
+      } else {
+        requireNonNull(node.store).verifyMarkers();
+      }
+      startNodes(nodes);
+    }
+
+    loseCatalog(nodes);
+    restoreCatalog(null, false);
+    assertThat(getServedState().tables()).containsOnlyKeys("first");
+  }
+
+  private void runSteps() {
+    for (int step = 0; step < STEP_COUNT; step++) {
+      simulation.runMember(simulation.catalog, simulation.chooseElement(members));
+      nodes.forEach(node -> simulation.runStorageNode(simulation.catalog, node));
+      simulation.network.deliverEvents(60);
+    }
+  }
+
+  private void startNodes(List<SimulatedStorageNode> startedNodes) {
+    startedNodes.forEach(SimulatedStorageNode::start);
+    runSteps();
+  }
+
+  /** Stops everything, and starts empty members and {@code runningNodes}. */
+  private void loseCatalog(List<SimulatedStorageNode> runningNodes) {
+    nodes.forEach(SimulatedStorageNode::stop);
+    members.forEach(member -> simulation.faults.replaceMemberDisk(member, 0, true));
+    members.forEach(Member::start);
+    startNodes(runningNodes);
+  }
+
+  private static void deleteMarkers(SimulatedStorageNode node) {
+    node.stop();
+    node.disk.markers.keySet().removeIf(name -> !name.startsWith("incarnation."));
+  }
+
+  private void restoreCatalog(byte @Nullable [] content, boolean acceptsDataLoss) {
+    getLeader()
+        .history
+        .restoreCatalog(
+            new RestoreRequest(content, acceptsDataLoss), "restore-" + simulation.createId());
+    runSteps();
+  }
+
+  /** Returns whether the change was acknowledged. */
+  private boolean createTable(String name) {
+    AtomicBoolean isAcknowledged = submitTable(name);
+    runSteps();
+    return isAcknowledged.get();
+  }
+
+  private AtomicBoolean submitTable(String name) {
+    AtomicBoolean isAcknowledged = new AtomicBoolean();
+    getLeader()
+        .submitCommand(
+            new CatalogCommand.ChangeSchema(TestCatalog.createTable(name)),
+            _ -> isAcknowledged.set(true));
+    return isAcknowledged;
+  }
+
+  private static byte[] encodeBackup(CatalogState state) {
+    return CatalogCodec.encodeRecord(CatalogSnapshot.of(state));
+  }
+
+  private SimulatedLeader getLeader() {
+    return requireNonNull(simulation.catalog.findConfirmedLeader());
+  }
+
+  private CatalogState getServedState() {
+    return getLeader().history.getServedLog().state();
+  }
+}
