@@ -73,6 +73,8 @@ A run of 1,500 seeds left four failures in `ALL_MEMBER_DISKS`. For 329 and 380, 
 
 ## Founding without a member lost loads
 
+Such foundings were later [withdrawn](bugs/R1-two-members-continue-alone.md).
+
 No profile rolled back storage disks and a member's disk together, although the assumptions allow that. The new profile `OLD_DISKS` failed
 83 of 300 seeds. A load is on members A and B and on three holders. A and one holder are down, and B and two holders are rolled back. B and C
 then found a log without the load. The release waited for A, so the guarantee had become weaker.

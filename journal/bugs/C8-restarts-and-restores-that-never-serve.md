@@ -1,0 +1,17 @@
+# C8: restarts and restores that never served
+
+**Found by** a model, as a tester. [The protocol's design](../catalog-protocol.md) has the fixes.
+
+| Form | Cause | Fix | Test | Case |
+|---|---|---|---|---|
+| Storage nodes restart at new addresses | Markers were sought at recorded addresses only | Nodes announce themselves to every member | `StorageNodeIdentityTest.wholeClusterRestartsWithStorageNodesAtNewAddresses` | 09 passes |
+| `set-members` without a live majority | No check | Refused | `CatalogMemberTest.refusesMembersWithoutLiveMajorityAndReportsReadiness` | 10 passes |
+| An empty node defeats the restore guard | A catalog with a node counted as used | Only tables and rows count | `CatalogRestoreTest.emptyNodesNeitherVoteNorDefeatTheGuard` | 11 passes |
+| An old backup is refused | Only the backup's nodes were asked | The announced nodes are | `CatalogRestoreTest.formerHoldersDoNotSufficeAndAnOldBackupDoes` | 12 passes |
+
+**Open: most catalog members move to new addresses with their disks.** They wait for the old addresses, as
+`CatalogLossTest.membersServeAfterAllMovedToNewAddressesWithTheirDisks` shows. Founding a log among the new addresses was considered and not built: moved
+disks look like copies of a catalog that still serves, so both could answer reads. It needs an operator's word, which emptying the
+directories and `admin restore` already gives.
+
+**Cost.** A storage node that is not served sends four announcements per second to each member.
