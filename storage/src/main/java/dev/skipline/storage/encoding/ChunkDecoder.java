@@ -45,6 +45,12 @@ public final class ChunkDecoder {
   /** Opens the chunk whose descriptor is the {@code length} bytes at {@code offset}. */
   public static ColumnChunk openChunk(
       ChecksummedFile file, int offset, int length, int rowCount, Representation representation) {
+    return new GuardedChunk(
+        GuardedChunk.runDecoder(() -> decodeDescriptor(file, offset, length, rowCount, representation)));
+  }
+
+  private static ColumnChunk decodeDescriptor(
+      ChecksummedFile file, int offset, int length, int rowCount, Representation representation) {
     ByteCursor descriptor = new ByteCursor(file.readBytes(offset, length), 0, length);
     int byteCount = descriptor.readVarInt();
     int tag = descriptor.readByte();

@@ -26,7 +26,7 @@ final class BlockReader implements AutoCloseable {
   }
 
   /** Returns a buffer of {@code length} bytes, which the next call reuses. */
-  ByteBuffer getBuffer(int length) {
+  private ByteBuffer getBuffer(int length) {
     if (buffer.capacity() < length) {
       buffer = ByteBuffer.allocate(length).order(ByteOrder.LITTLE_ENDIAN);
     }

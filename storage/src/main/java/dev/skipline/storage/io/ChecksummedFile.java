@@ -23,11 +23,14 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /**
- * A memory-mapped file whose blocks are each verified before their first use. Thread-safe.
+ * A memory-mapped file whose reads return only verified bytes. Thread-safe.
  *
  * <pre>
  * content | CRC32C of each 4 KiB of content | content length, root offset, CRC32C of these two
  * </pre>
+ *
+ * <p>The kernel may evict a page and read it from the disk again between any two accesses, so each
+ * block is copied out of the mapping and the copy is verified, on every read.
  *
  * <p>A page fault that reads the disk delays every safepoint, and reads megabytes around its page.
  * So a block is accessed only if it was recently seen in the page cache; a missing one is requested
@@ -37,7 +40,7 @@ import java.util.function.Supplier;
  * of a truncated file into an {@link InternalError}.
  */
 public final class ChecksummedFile implements AutoCloseable {
-  private static final int BLOCK_SHIFT = 12;
+  static final int BLOCK_SHIFT = 12;
   static final int BLOCK_BYTES = 1 << BLOCK_SHIFT;
   static final int TRAILER_BYTES = 12;
   private static final int MAX_BLOCKS_PER_READ = 32;
@@ -52,12 +55,15 @@ public final class ChecksummedFile implements AutoCloseable {
   private static final long SHORT_CACHE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long RECENT_EVICTION_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  /** When a verified block of any file was last found evicted. */
+  /** When a loaded block of any file was last found evicted. */
   private static final AtomicLong LAST_EVICTION_TIME =
       new AtomicLong(System.nanoTime() - RECENT_EVICTION_NANOS);
 
   private static final ThreadLocal<BlockReader> READERS = ThreadLocal.withInitial(BlockReader::new);
 
+  private static final AtomicLong INSTANCE_COUNT = new AtomicLong();
+
+  private final long instanceNumber = INSTANCE_COUNT.incrementAndGet();
   private final Path path;
   private final BasicFileAttributes attributes;
   private final Arena arena;
@@ -67,10 +73,10 @@ public final class ChecksummedFile implements AutoCloseable {
   private final int contentLength;
   private final int rootOffset;
 
-  /** One bit per block. A racing update can lose a bit, which repeats a verification. */
-  private final long[] verifiedBlocks;
+  /** The blocks that were read and not found evicted since. A racing update can lose a bit. */
+  private final long[] loadedBlocks;
 
-  /** The verified blocks that were in the page cache at some time since {@link #cacheCheckTime}. */
+  /** The loaded blocks that were in the page cache at some time since {@link #cacheCheckTime}. */
   private final long[] readableBlocks;
 
   private volatile long cacheCheckTime = System.nanoTime();
@@ -114,8 +120,8 @@ public final class ChecksummedFile implements AutoCloseable {
       arena.close();
       throw failure;
     }
-    verifiedBlocks = new long[Math.ceilDiv(blockCount, Long.SIZE)];
-    readableBlocks = new long[verifiedBlocks.length];
+    loadedBlocks = new long[Math.ceilDiv(blockCount, Long.SIZE)];
+    readableBlocks = new long[loadedBlocks.length];
   }
 
   static boolean isTrailerIntact(ByteBuffer trailer) {
@@ -128,6 +134,11 @@ public final class ChecksummedFile implements AutoCloseable {
     return contentLength
         + (long) Math.ceilDiv(contentLength, BLOCK_BYTES) * Integer.BYTES
         + TRAILER_BYTES;
+  }
+
+  /** Returns a positive number that no other instance has. */
+  long getInstanceNumber() {
+    return instanceNumber;
   }
 
   Path getPath() {
@@ -148,10 +159,11 @@ public final class ChecksummedFile implements AutoCloseable {
 
   /** Returns the eight bytes at {@code offset}. The content ends with eight bytes of padding. */
   public long getLong(int offset) {
-    if (!isReadable(offset >>> BLOCK_SHIFT) || !isReadable((offset + 7) >>> BLOCK_SHIFT)) {
-      verifyRange(offset, Long.BYTES);
-    }
-    return mapping.getLong(offset);
+    checkRange(offset, Long.BYTES);
+    int start = offset & (BLOCK_BYTES - 1);
+    return start <= BLOCK_BYTES - Long.BYTES
+        ? LittleEndian.getLong(VerifiedBlockCache.getBlock(this, offset, offset + Long.BYTES), start)
+        : LittleEndian.getLong(readBytes(offset, Long.BYTES), 0);
   }
 
   public int getInt(int offset) {
@@ -167,15 +179,46 @@ public final class ChecksummedFile implements AutoCloseable {
 
   /** Copies {@code length} bytes at {@code offset} to {@code output[outputOffset..]}. */
   public void copyBytes(int offset, int length, byte[] output, int outputOffset) {
-    verifyRange(offset, length);
-    mapping.get(offset, output, outputOffset, length);
+    checkRange(offset, length);
+    int end = offset + length;
+    for (int position = offset; position < end; ) {
+      int start = position & (BLOCK_BYTES - 1);
+      int count = Math.min(BLOCK_BYTES - start, end - position);
+      int outputPosition = outputOffset + position - offset;
+      if (count == BLOCK_BYTES) {
+        copyBlock(position, end, output, outputPosition);
+      } else {
+        byte[] block = VerifiedBlockCache.getBlock(this, position, end);
+        System.arraycopy(block, start, output, outputPosition, count);
+      }
+      position += count;
+    }
   }
 
   public byte[] readBytes(int offset, int length) {
-    verifyRange(offset, length);
+    checkRange(offset, length);
     byte[] bytes = new byte[length];
-    mapping.get(offset, bytes);
+    copyBytes(offset, length, bytes, 0);
     return bytes;
+  }
+
+  /**
+   * Copies the whole block that contains {@code offset}, and verifies the copy.
+   *
+   * @param readEnd the offset up to which the caller reads, which sizes a read from the disk
+   */
+  void copyBlock(int offset, int readEnd, byte[] output, int outputOffset) {
+    int block = offset >>> BLOCK_SHIFT;
+    if (!isReadable(block)) {
+      loadBlocks(block, Math.ceilDiv(readEnd, BLOCK_BYTES) - block, offset);
+    }
+    int start = block << BLOCK_SHIFT;
+    int length = Math.min(BLOCK_BYTES, contentLength - start);
+    int checksum = mapping.getInt(getChecksumOffset(block));
+    mapping.get(start, output, outputOffset, length);
+    if (Corruption.computeChecksum(output, outputOffset, length) != checksum) {
+      throw createError("checksum mismatch at offset " + start);
+    }
   }
 
   /**
@@ -229,7 +272,7 @@ public final class ChecksummedFile implements AutoCloseable {
     blocks.set(start >>> BLOCK_SHIFT, Math.ceilDiv(end, BLOCK_BYTES));
   }
 
-  /** Removes blocks from the page cache. A later read of them loads and verifies them again. */
+  /** Removes blocks from the page cache. A later read of them loads them again. */
   void evictBlocks(int firstBlock, int endBlock) {
     long offset = (long) firstBlock << BLOCK_SHIFT;
     long length = (long) (endBlock - firstBlock) << BLOCK_SHIFT;
@@ -237,7 +280,7 @@ public final class ChecksummedFile implements AutoCloseable {
       if (arena.scope().isAlive()) {
         for (int block = firstBlock; block < Math.min(endBlock, blockCount); block++) {
           readableBlocks[block >>> 6] &= ~(1L << block);
-          verifiedBlocks[block >>> 6] &= ~(1L << block);
+          loadedBlocks[block >>> 6] &= ~(1L << block);
         }
         PageCache.unmapPages(address + offset, length);
       }
@@ -256,7 +299,7 @@ public final class ChecksummedFile implements AutoCloseable {
 
   /**
    * Runs {@code reader}, and fails with DATA_CORRUPTED if the file has changed since it was opened:
-   * a write to the file or a truncation alters mapped blocks that are already verified.
+   * the blocks of another file that is copied over it match their checksums.
    */
   public <T> T readGuarded(Supplier<T> reader) {
     try (BlockReader _ = READERS.get()) {
@@ -311,21 +354,15 @@ public final class ChecksummedFile implements AutoCloseable {
     return word < readableBlocks.length && (readableBlocks[word] & (1L << block)) != 0;
   }
 
-  private void verifyRange(int offset, int length) {
+  private void checkRange(int offset, int length) {
     checkFile((offset | length) >= 0 && length <= contentLength - offset, "offset out of range");
-    int lastBlock = (offset + length - 1) >> BLOCK_SHIFT;
-    for (int block = offset >>> BLOCK_SHIFT; block <= lastBlock; block++) {
-      if (!isReadable(block)) {
-        loadBlocks(block, lastBlock + 1 - block, offset);
-      }
-    }
   }
 
   /** Makes {@code firstBlock} readable, and some of the next blocks in its bitmap word. */
   private void loadBlocks(int firstBlock, int requiredCount, int offset) {
     int word = firstBlock >>> 6;
     long cachedBlocks = checkPageCache(word);
-    long laterBlocks = (verifiedBlocks[word] & cachedBlocks) >>> firstBlock;
+    long laterBlocks = (loadedBlocks[word] & cachedBlocks) >>> firstBlock;
     if ((laterBlocks & 1) != 0) {
       return;
     }
@@ -336,7 +373,7 @@ public final class ChecksummedFile implements AutoCloseable {
       runLength++;
     }
     if ((cachedBlocks >>> firstBlock & 1) == 0) {
-      missHandler.accept(Math.max(offset, firstBlock << BLOCK_SHIFT));
+      missHandler.accept(offset);
       cachedBlocks = widenRepeatedMiss(firstBlock, requiredCount);
     }
     int count =
@@ -351,17 +388,7 @@ public final class ChecksummedFile implements AutoCloseable {
         || !isCached(getChecksumOffset(firstBlock), count * Integer.BYTES)) {
       prefetchRanges(IntList.of(firstBlock << BLOCK_SHIFT, (firstBlock + count) << BLOCK_SHIFT), 0);
     }
-    byte[] bytes = READERS.get().getBuffer(BLOCK_BYTES).array();
-    for (int block = firstBlock; block < firstBlock + count; block++) {
-      int start = block << BLOCK_SHIFT;
-      int length = Math.min(BLOCK_BYTES, contentLength - start);
-      mapping.get(start, bytes, 0, length);
-      if (Corruption.computeChecksum(bytes, 0, length)
-          != mapping.getInt(getChecksumOffset(block))) {
-        throw createError("checksum mismatch at offset " + start);
-      }
-    }
-    verifiedBlocks[word] |= blocks;
+    loadedBlocks[word] |= blocks;
     readableBlocks[word] |= blocks;
   }
 
@@ -382,19 +409,19 @@ public final class ChecksummedFile implements AutoCloseable {
     return checkPageCache(block >>> 6);
   }
 
-  /** Returns the cached blocks of a bitmap word. The others will be verified again. */
+  /** Returns the cached blocks of a bitmap word. The others will be loaded again. */
   private long checkPageCache(int word) {
     int firstBlock = word * Long.SIZE;
-    long verified = verifiedBlocks[word];
+    long loaded = loadedBlocks[word];
     long cached =
         PageCache.findCachedBlocks(
             address + ((long) firstBlock << BLOCK_SHIFT),
             Math.min(Long.SIZE, blockCount - firstBlock));
-    if ((verified & ~cached) != 0) {
+    if ((loaded & ~cached) != 0) {
       LAST_EVICTION_TIME.set(System.nanoTime());
-      verifiedBlocks[word] &= cached;
+      loadedBlocks[word] &= cached;
     }
-    readableBlocks[word] = verified & cached;
+    readableBlocks[word] = loaded & cached;
     return cached;
   }
 

@@ -1,5 +1,7 @@
 package dev.skipline.storage.segment;
 
+import dev.skipline.storage.io.LittleEndian;
+import dev.skipline.storage.io.ChecksummedFileWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -91,6 +93,34 @@ class SegmentCorruptionTest {
     }
   }
 
+  /** A page that is read again from a failing disk changes in the same way: with no new attributes. */
+  @Test
+  void changeUnderTheMappingIsNeverReturned() throws IOException {
+    byte[] content = new byte[4 << 20];
+    new SplittableRandom(1).nextBytes(content);
+    try (ChecksummedFileWriter writer = new ChecksummedFileWriter(path)) {
+      for (int offset = 0; offset < content.length; offset += Long.BYTES) {
+        writer.getContent().writeLong(LittleEndian.getLong(content, offset));
+      }
+      writer.finish(0);
+    }
+    FileTime time = Files.getLastModifiedTime(path);
+    try (ChecksummedFile file = new ChecksummedFile(path);
+        FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      assertThat(file.readGuarded(() -> file.readBytes(0, content.length))).isEqualTo(content);
+      for (int offset : new int[] {8192, 20_479, 1_000_000, content.length - 5000}) {
+        channel.write(ByteBuffer.wrap(new byte[] {(byte) (content[offset] ^ 1)}), offset);
+        Files.setLastModifiedTime(path, time);
+
+        assertCorrupted(() -> file.readGuarded(() -> file.getLong(offset)));
+        assertCorrupted(() -> file.readGuarded(() -> file.getLong(offset - 7)));
+        assertCorrupted(() -> file.readGuarded(() -> file.readBytes(offset, 1)));
+        assertCorrupted(() -> file.readGuarded(() -> file.readBytes(offset - 4500, 9000)));
+        assertThat(file.getLong(4090)).isEqualTo(LittleEndian.getLong(content, 4090));
+      }
+    }
+  }
+
   @Test
   void deletionIsDetected() throws IOException {
     try (Segment segment = Segment.open(path)) {
@@ -126,7 +156,8 @@ class SegmentCorruptionTest {
 
   /**
    * The checksums are recomputed after each mutation, so that the decoders see the damage. They may
-   * fail a format check or an array bounds check, but must not hang, exhaust memory or crash.
+   * report corruption, another version or another type, but must not throw anything else, hang,
+   * exhaust memory or crash.
    */
   @Test
   @Timeout(300)
@@ -140,7 +171,10 @@ class SegmentCorruptionTest {
         replaceFile(mutateContent(original, random));
         try (Segment segment = Segment.open(path)) {
           readEverything(segment);
-        } catch (SqlException | IndexOutOfBoundsException | IllegalArgumentException _) {
+        } catch (SqlException failure) {
+          if (failure.getState() != SqlState.DATA_CORRUPTED) {
+            assertThat(failure).hasMessageMatching("segment has format version .*|cannot read a \\w+ column chunk as \\w+");
+          }
           refusedCount++;
         }
       }

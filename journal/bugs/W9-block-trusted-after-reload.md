@@ -1,0 +1,17 @@
+# W9: a block was trusted after it had been read from the disk again
+
+**Found by** two models, as testers. An audit had suspected it ([library-audit.md](../library-audit.md)).
+
+**Symptom.** One flipped bit on one disk gave a wrong sum and no error. A query verified a block, the kernel evicted it, and the scrubber or a page fault read the damaged block back.
+
+**Cause.** `ChecksummedFile` kept a "verified" bit per block and cleared it only when `mincore` showed an eviction. Any reader of the file, in any process, could hide the eviction, and so could the time between two checks.
+
+**Fix.** Nothing about a mapped page is trusted. Every read copies whole 4 KiB blocks to the heap and verifies the copy, which is what the decoders get. Each thread keeps up to 128 such copies (`VerifiedBlockCache`), so that small reads do not repeat the work. `mincore` now only schedules disk reads. No wrong partial result arises, so none is cached.
+
+**Rejected.** A scrubber that never fills the page cache leaves `cp`, backups and page faults. Locking pages needs a memory limit as large as the cache.
+
+**Other readers.** Manifests, spill files and a broker's spool are verified in the buffer that is used. A load's mapped input and runs are verified after their last use. That detects lasting damage, but not a wrong read that is evicted and then read correctly before the check (reasoned, not reproduced).
+
+**Test.** `SegmentCorruptionTest.changeUnderTheMappingIsNeverReturned`. Only the two case scripts were seen to fail without the fix.
+
+**Cost.** A CRC32C of every block that a query reads, and up to 512 KiB of heap per reading thread.
