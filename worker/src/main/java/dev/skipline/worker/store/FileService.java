@@ -104,7 +104,7 @@ public final class FileService {
     store.checkNodeId(request.nodeId());
     return new CheckResult(
         request.files().stream()
-            .filter(id -> !request.verifiedFiles().contains(id) || store.verifyFile(id, _ -> {}))
+            .filter(id -> !request.verifiedFiles().contains(id) || store.verifyFile(id, _ -> {}, DiskScheduler.SHARED.getMaintenanceAccount()))
             .map(store::findUndamagedFile)
             .filter(Objects::nonNull)
             .toList());

@@ -1,5 +1,6 @@
 package dev.skipline.worker.store;
 
+import dev.skipline.storage.disk.DiskAccount;
 import static com.google.common.base.Preconditions.checkState;
 import static java.time.temporal.ChronoField.NANO_OF_SECOND;
 import static java.util.Objects.requireNonNull;
@@ -334,8 +335,9 @@ public final class FileStore {
       if (entry == null || !duplicate.drive().acceptsWrites() || unconfirmedFiles.contains(id)) {
         continue;
       }
-      boolean isRedundant = verifyFile(id, throttle) && getDrive(id).acceptsWrites();
-      if (!isRedundant && !FileVerifier.isIntact(duplicate.getPath(), entry.file(), throttle)) {
+      DiskAccount account = DiskScheduler.SHARED.getMaintenanceAccount();
+      boolean isRedundant = verifyFile(id, throttle, account) && getDrive(id).acceptsWrites();
+      if (!isRedundant && !FileVerifier.isIntactOnDisk(duplicate.getPath(), entry.file(), throttle, account)) {
         continue;
       }
       Lock lock = fileLocks.get(id);
@@ -463,12 +465,22 @@ public final class FileStore {
   }
 
   /**
-   * Reads a whole file, records whether it is damaged, and returns whether it is intact. A failure
+   * Reads a whole file from the disk in the turns of {@code account}, records whether it is damaged, and returns whether it is intact. A failure
    * of the process, such as a lack of file descriptors, records nothing.
    *
    * @param throttle receives the byte count of each read
    */
-  public boolean verifyFile(FileId id, IntConsumer throttle) {
+  boolean verifyFile(FileId id, IntConsumer throttle, DiskAccount account) {
+    return verifyFile(id, throttle, account, damagedFiles.contains(id));
+  }
+
+  /** Also reads through the page cache, which may hold a bad read of an intact block. */
+  void verifySuspectedFile(FileId id) {
+    verifyFile(id, _ -> {}, DiskScheduler.SHARED.getMaintenanceAccount(), true);
+  }
+
+  private boolean verifyFile(
+      FileId id, IntConsumer throttle, DiskAccount account, boolean verifiesPageCache) {
     Entry entry = files.get(id);
     if (entry == null) {
       return false;
@@ -476,7 +488,9 @@ public final class FileStore {
     Path path = getPath(entry.file());
     boolean isIntact;
     try {
-      isIntact = FileVerifier.isIntact(path, entry.file(), throttle);
+      isIntact =
+          (!verifiesPageCache || FileVerifier.isIntact(path, entry.file(), throttle))
+              && FileVerifier.isIntactOnDisk(path, entry.file(), throttle, account);
     } catch (IOException failure) {
       LOGGER.warn("Cannot verify file {}: {}", path, failure.toString());
       return false;

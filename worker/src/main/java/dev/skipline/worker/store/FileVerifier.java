@@ -1,5 +1,7 @@
 package dev.skipline.worker.store;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.storage.disk.DiskAccount;
 import dev.skipline.storage.disk.DiskScheduler;
@@ -21,7 +23,12 @@ import org.jspecify.annotations.Nullable;
 /** Compares whole files with their identity. A throttle receives the byte count of each read. */
 final class FileVerifier {
   private static final int READ_BYTES = 256 << 10;
-  static final OpenOption DIRECT_IO = loadDirectOption();
+  private static final OpenOption DIRECT_IO = loadDirectOption();
+  private static final Set<Path> DIRECT_IO_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+  private interface ChecksumReader {
+    int readChecksum() throws IOException;
+  }
 
   private FileVerifier() {}
 
@@ -31,9 +38,32 @@ final class FileVerifier {
    * @throws IOException if the process cannot tell, as when it has no free file descriptor
    */
   static boolean isIntact(Path path, LocalFile file, IntConsumer throttle) throws IOException {
+    return matchesIdentity(path, file, () -> computeChecksum(path, throttle));
+  }
+
+  /**
+   * Like {@link #isIntact}, but reads in the turns of {@code account} and, if the file system has
+   * direct I/O, around the page cache, which may hold an intact copy of a damaged block.
+   */
+  static boolean isIntactOnDisk(
+      Path path, LocalFile file, IntConsumer throttle, DiskAccount account) throws IOException {
+    return matchesIdentity(
+        path,
+        file,
+        () -> {
+          try (FileChannel channel = openUncached(path);
+              Arena arena = Arena.ofConfined()) {
+            return computeChecksum(channel, allocateAlignedBuffer(arena), throttle, account);
+          }
+        });
+  }
+
+  private static boolean matchesIdentity(Path path, LocalFile file, ChecksumReader reader)
+      throws IOException {
     try {
-      return computeChecksum(path, throttle) == file.checksum()
-          && Fingerprints.computeFingerprint(path) == file.fingerprint();
+      return reader.readChecksum() == file.checksum()
+          && (file.fingerprint() == file.checksum()
+              || Fingerprints.computeFingerprint(path) == file.fingerprint());
     } catch (IOException failure) {
       if (isProcessFailure(path, failure)) {
         throw failure;
@@ -55,22 +85,25 @@ final class FileVerifier {
     };
   }
 
-  /**
-   * Returns whether a file is intact when read with direct I/O, which evicts nothing from the page
-   * cache. Also returns false if the file system has no direct I/O.
-   */
-  static boolean isIntactOnDisk(Path path, LocalFile file, IntConsumer throttle) {
-    try (FileChannel channel = FileChannel.open(path, DIRECT_IO);
-        Arena arena = Arena.ofConfined()) {
-      // With a heap buffer, JDK 25 leaks its temporary native buffer on every direct read.
-      ByteBuffer buffer = arena.allocate(READ_BYTES, READ_BYTES).asByteBuffer();
-      return computeChecksum(channel, buffer, throttle, DiskScheduler.SHARED.getScrubAccount())
-              == file.checksum()
-          && (file.fingerprint() == file.checksum()
-              || Fingerprints.computeFingerprint(path) == file.fingerprint());
-    } catch (IOException | UnsupportedOperationException _) {
-      return false;
+  /** Falls back to buffered reads only in a directory where direct I/O has never worked. */
+  private static FileChannel openUncached(Path path) throws IOException {
+    Path directory = path.resolveSibling("");
+    if (!DIRECT_IO_DIRECTORIES.contains(directory)) {
+      try (FileChannel channel = FileChannel.open(path, DIRECT_IO);
+          Arena arena = Arena.ofConfined()) {
+        // A read past the end tests the alignment, and cannot fail for a damaged block.
+        channel.read(allocateAlignedBuffer(arena), (channel.size() + READ_BYTES) & -READ_BYTES);
+        DIRECT_IO_DIRECTORIES.add(directory);
+      } catch (IOException | UnsupportedOperationException _) {
+        return FileChannel.open(path);
+      }
     }
+    return FileChannel.open(path, DIRECT_IO);
+  }
+
+  /** With a heap buffer, JDK 25 leaks its temporary native buffer on every direct read. */
+  private static ByteBuffer allocateAlignedBuffer(Arena arena) {
+    return arena.allocate(READ_BYTES, READ_BYTES).asByteBuffer();
   }
 
   /** The JDK exports this option, but naming its class causes a warning that has no suppression. */

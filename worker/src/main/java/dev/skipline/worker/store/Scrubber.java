@@ -73,7 +73,7 @@ public final class Scrubber implements AutoCloseable {
     if (!store.isDamaged(id) && suspectedFiles.add(id)) {
       executor.execute(() -> {
         suspectedFiles.remove(id);
-        store.verifyFile(id, _ -> {});
+        store.verifySuspectedFile(id);
       });
     }
   }
@@ -94,10 +94,8 @@ public final class Scrubber implements AutoCloseable {
         return;
       }
       rateLimiter.acquire(SEEK_COST_BYTES);
-      if (!FileVerifier.isIntactOnDisk(
-          store.getPath(file), file, byteCount -> awaitTurn(byteCount, slowRate))) {
-        store.verifyFile(file.id(), rateLimiter::acquire);
-      }
+      store.verifyFile(
+          file.id(), byteCount -> awaitTurn(byteCount, slowRate), DiskScheduler.SHARED.getScrubAccount());
       verifiedBytes.addAndGet(file.byteCount());
     }
     passProgress = 1;
@@ -135,7 +133,7 @@ public final class Scrubber implements AutoCloseable {
   private void verifyDamagedFiles() {
     for (FileId id : store.listDamagedFiles()) {
       if (!executor.isShutdown()) {
-        store.verifyFile(id, rateLimiter::acquire);
+        store.verifyFile(id, rateLimiter::acquire, DiskScheduler.SHARED.getScrubAccount());
       }
     }
     try {

@@ -1,0 +1,73 @@
+package dev.skipline.worker.store;
+
+import java.nio.channels.FileChannel;
+import java.lang.foreign.Arena;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.common.primitives.Bytes;
+import dev.skipline.catalog.files.LocalFile;
+import dev.skipline.storage.disk.DiskScheduler;
+import dev.skipline.storage.part.FileId;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes the image of a loop device under the page cache. Needs the privilege to mount one. */
+class MediumDamageTest {
+  private static final FileId ID = new FileId(1, 1);
+
+  @TempDir Path directory;
+
+  @Test
+  void fileIsDamagedIfEitherTheDiskOrThePageCacheIs() throws Exception {
+    assumeTrue(
+        runShell("truncate -s 32M image && mkfs.ext4 -q -O ^has_journal image && mkdir data && mount -o loop image data"),
+        "cannot mount a loop device");
+    try (RandomAccessFile image = new RandomAccessFile(directory.resolve("image").toFile(), "rw")) {
+      byte[] content = new byte[100_000];
+      new SplittableRandom(1).nextBytes(content);
+      FileStore store = new FileStore(directory.resolve("data"));
+      LocalFile file = LocalFile.of(ID, content);
+      store.publishFile(Files.write(store.getTemporaryDirectory().resolve("upload"), content), file);
+      int offset =
+          Bytes.indexOf(Files.readAllBytes(directory.resolve("image")), Arrays.copyOf(content, 64));
+      assertThat(verifyFile(store)).isTrue();
+
+      image.seek(offset);
+      image.write(content[0] ^ 1);
+      for (int pass = 0; pass < 2; pass++) {
+        assertThat(verifyFile(store)).isFalse();
+        assertThat(store.listDamagedFiles()).containsExactly(ID);
+      }
+
+      // The disk has returned a wrong byte only once, which stays cached while it is mapped.
+      assertThat(runShell("dd if=$(echo data/files/*) iflag=nocache count=0")).isTrue();
+      try (Arena arena = Arena.ofConfined();
+          FileChannel channel = FileChannel.open(store.getPath(file))) {
+        channel.map(FileChannel.MapMode.READ_ONLY, 0, content.length, arena).load();
+        image.seek(offset);
+        image.write(content[0]);
+        assertThat(verifyFile(store)).isFalse();
+      }
+
+      assertThat(runShell("dd if=$(echo data/files/*) iflag=nocache count=0")).isTrue();
+      assertThat(verifyFile(store)).isTrue();
+      assertThat(store.listDamagedFiles()).isEmpty();
+    } finally {
+      assertThat(runShell("umount --lazy data")).isTrue();
+    }
+  }
+
+  private static boolean verifyFile(FileStore store) {
+    return store.verifyFile(ID, _ -> {}, DiskScheduler.SHARED.getScrubAccount());
+  }
+
+  private boolean runShell(String script) throws Exception {
+    return new ProcessBuilder("sh", "-c", script).directory(directory.toFile()).start().waitFor() == 0;
+  }
+}
