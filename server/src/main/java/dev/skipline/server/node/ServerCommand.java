@@ -1,5 +1,6 @@
 package dev.skipline.server.node;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import dev.skipline.broker.Broker;
 import dev.skipline.broker.session.QueryLogArchive;
 import dev.skipline.broker.session.QueryWarmUp;
@@ -151,9 +152,20 @@ public final class ServerCommand implements Callable<Integer> {
     }
   }
 
+  /** Closes the directory to other users, which also covers the files of earlier processes. */
+  private void createDataDirectory() throws IOException {
+    Files.createDirectories(options.dataDirectory);
+    try {
+      Files.setPosixFilePermissions(options.dataDirectory, PosixFilePermissions.fromString("rwx------"));
+    } catch (IOException failure) {
+      // A volume may belong to another user. The launcher's umask then protects each new file.
+      getLogger().warn("Cannot set the mode of {} to 0700: {}", options.dataDirectory, failure.toString());
+    }
+  }
+
   /** Waits briefly, because a killed predecessor holds the lock until the kernel has removed it. */
   private void lockDataDirectory() throws IOException, InterruptedException {
-    Files.createDirectories(options.dataDirectory);
+    createDataDirectory();
     FileChannel lockFile =
         FileChannel.open(
             options.dataDirectory.resolve("process.lock"),
