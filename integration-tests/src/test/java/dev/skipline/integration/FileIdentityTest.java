@@ -107,19 +107,7 @@ class FileIdentityTest {
       faults.queryUncached("SELECT sum(v % 2) FROM descriptors");
     }
     int logLength = faults.readLog("storage-2").length();
-    String pid =
-        Long.toString(
-            cluster
-                .getLocalCluster()
-                .findProcess(cluster.getLocalCluster().getNode("storage-2"))
-                .orElseThrow()
-                .pid());
-    String limit =
-        CommandResult.run("prlimit", "--pid", pid, "--nofile", "--noheadings", "--output=SOFT")
-            .assertSuccess()
-            .strip();
-    CommandResult.run("prlimit", "--pid", pid, "--nofile=3:").assertSuccess();
-    try {
+    try (var _ = faults.exhaustDescriptors("storage-2")) {
       waitUntil(
           "the scrub has tried a file",
           () ->
@@ -135,8 +123,6 @@ class FileIdentityTest {
             .isEqualTo("10");
       }
       Thread.sleep(Duration.ofSeconds(2));
-    } finally {
-      CommandResult.run("prlimit", "--pid", pid, "--nofile=" + limit + ":").assertSuccess();
     }
 
     assertThat(faults.readLog("storage-2").substring(logLength)).doesNotContain("is corrupt");

@@ -58,6 +58,22 @@ record StorageFaults(TestCluster cluster) {
     cluster.startNodes(nodeIds);
   }
 
+  /** Makes the node unable to open any file or socket until the result is closed. */
+  AutoCloseable exhaustDescriptors(String nodeId) throws Exception {
+    ProcessHandle process =
+        cluster.getLocalCluster().findProcess(cluster.getLocalCluster().getNode(nodeId)).orElseThrow();
+    String pidOption = "--pid=" + process.pid();
+    String limit =
+        CommandResult.run("prlimit", pidOption, "--nofile", "--noheadings", "--output=SOFT")
+            .assertSuccess()
+            .strip();
+    CommandResult.run("prlimit", pidOption, "--nofile=3:").assertSuccess();
+    return () ->
+        assertThat(CommandResult.run("prlimit", pidOption, "--nofile=" + limit + ":").exitStatus())
+            .as("%s is still running; its log:%n%s", nodeId, readLog(nodeId))
+            .isZero();
+  }
+
   String readStorageNodeId(String nodeId) throws IOException {
     return Files.readString(cluster.getDataDirectory(nodeId).resolve("identity.properties"))
         .replaceFirst("(?s).*node_id=(\\d+).*", "$1");

@@ -1,5 +1,6 @@
 package dev.skipline.server.node;
 
+import dev.skipline.formats.NativeCodecs;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
@@ -37,6 +38,7 @@ final class HostRequirements {
     openAllJars();
     if (role != Role.CATALOG) {
       checkTemporaryDirectory(Path.of(System.getProperty("java.io.tmpdir")));
+      NativeCodecs.loadLibraries();
       checkVectorInstructions();
     }
     if (role == Role.STORAGE && Files.exists(MAPPING_LIMIT_FILE)) {
