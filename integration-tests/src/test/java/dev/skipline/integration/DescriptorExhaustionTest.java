@@ -1,21 +1,23 @@
 package dev.skipline.integration;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.postgresql.copy.CopyIn;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayInputStream;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
-/** Code that runs for the first time while no file can be opened neither ends a node nor stays broken. */
+/**
+ * Code that runs for the first time while no file can be opened neither ends a node nor stays
+ * broken.
+ */
 class DescriptorExhaustionTest {
   private static final String COPY_SQL = "COPY t FROM STDIN (FORMAT csv, DETECT true)";
   private static final List<String> QUERIES =
@@ -33,11 +35,12 @@ class DescriptorExhaustionTest {
   void nodesSurviveFirstUsesWithoutFileDescriptors() throws Exception {
     try (TestCluster cluster = TestCluster.start(3, 1);
         Connection connection = cluster.connect();
- Connection copyConnection = cluster.connect()) {
+        Connection copyConnection = cluster.connect()) {
       StorageFaults faults = new StorageFaults(cluster);
       TestCluster.executeSql(connection, "SET skipline.cache = off");
       TestCluster.executeSql(connection, "CREATE TABLE t (v bigint, at timestamptz)");
-      TestCluster.copyCsv(connection, "t", StorageFaults.generateCsv(10, row -> row + ",2026-01-01"));
+      TestCluster.copyCsv(
+          connection, "t", StorageFaults.generateCsv(10, row -> row + ",2026-01-01"));
       // Opens the broker's connections to the storage nodes.
       for (int attempt = 0; attempt < 30; attempt++) {
         TestCluster.queryRows(connection, "SELECT sum(v % 2) FROM t");
@@ -63,7 +66,12 @@ class DescriptorExhaustionTest {
         StorageFaults.waitUntil(
             "the query succeeds", () -> tryStatement(() -> TestCluster.queryRows(connection, sql)));
       }
-      assertThat(connection.unwrap(PGConnection.class).getCopyAPI().copyIn(COPY_SQL, new ByteArrayInputStream(input))).isOne();
+      assertThat(
+              connection
+                  .unwrap(PGConnection.class)
+                  .getCopyAPI()
+                  .copyIn(COPY_SQL, new ByteArrayInputStream(input)))
+          .isOne();
     }
   }
 

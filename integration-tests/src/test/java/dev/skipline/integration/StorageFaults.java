@@ -61,7 +61,10 @@ record StorageFaults(TestCluster cluster) {
   /** Makes the node unable to open any file or socket until the result is closed. */
   AutoCloseable exhaustDescriptors(String nodeId) throws Exception {
     ProcessHandle process =
-        cluster.getLocalCluster().findProcess(cluster.getLocalCluster().getNode(nodeId)).orElseThrow();
+        cluster
+            .getLocalCluster()
+            .findProcess(cluster.getLocalCluster().getNode(nodeId))
+            .orElseThrow();
     String pidOption = "--pid=" + process.pid();
     String limit =
         CommandResult.run("prlimit", pidOption, "--nofile", "--noheadings", "--output=SOFT")

@@ -11,6 +11,7 @@ import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.disk.DiskAccount;
 import dev.skipline.storage.disk.DiskScheduler;
+import dev.skipline.storage.io.Corruption;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.StoredFile;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,9 +35,8 @@ import org.slf4j.LoggerFactory;
 /** Transfers files to and from storage nodes. Uploads are idempotent and replace a damaged copy. */
 public final class FileClient {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileClient.class);
-  private static final int MIN_READ_BYTES_PER_SECOND = 4 << 20;
 
-  /** A copy yields to the queries at both ends, and can be this slow. */
+  /** A copy or verification yields to queries, and can be this slow. */
   private static final int MIN_COPY_BYTES_PER_SECOND = 512 << 10;
 
   private static final int PIECE_BYTES = 1 << 20;
@@ -134,25 +136,9 @@ public final class FileClient {
     Map<Integer, CompletableFuture<FileProtocol.CheckResult>> calls = new HashMap<>();
     filesByNode
         .asMap()
-        .forEach((node, files) -> {
-          List<StoredFile> verified =
-              files.stream().filter(file -> isVerified.test(node.id(), file)).toList();
-          long verifiedBytes = verified.stream().mapToLong(StoredFile::byteCount).sum();
-          var request =
-              new FileProtocol.CheckRequest(
-                  node.id(),
-                  files.stream().map(StoredFile::id).toList(),
-                  verified.stream().map(StoredFile::id).collect(Collectors.toSet()));
-          calls.put(
-              node.id(),
-              client
-                  .getRelayRouter()
-                  .call(
-                      node.address(),
-                      FileProtocol.CHECK,
-                      request,
-                      REQUEST_TIMEOUT.plusSeconds(verifiedBytes / MIN_READ_BYTES_PER_SECOND)));
-        });
+        .forEach((node, files) ->
+            calls.put(
+                node.id(), startCheck(node, files, file -> isVerified.test(node.id(), file))));
     Map<Integer, Map<FileId, LocalFile>> copiesByNode = new HashMap<>();
     calls.forEach((nodeId, call) -> {
       try {
@@ -162,6 +148,33 @@ public final class FileClient {
       }
     });
     return copiesByNode;
+  }
+
+  /** Fails unless {@code node} reads an intact copy of {@code file} from its disk. */
+  public CompletableFuture<Void> verifyFile(StorageNodeInfo node, StoredFile file) {
+    return startCheck(node, List.of(file), _ -> true)
+        .thenAccept(result ->
+            Corruption.check(
+                result.files().stream().anyMatch(copy -> copy.matchesRecord(file)),
+                "the node has no intact copy"));
+  }
+
+  private CompletableFuture<FileProtocol.CheckResult> startCheck(
+      StorageNodeInfo node, Collection<StoredFile> files, Predicate<StoredFile> isVerified) {
+    List<StoredFile> verified = files.stream().filter(isVerified).toList();
+    long verifiedBytes = verified.stream().mapToLong(StoredFile::byteCount).sum();
+    var request =
+        new FileProtocol.CheckRequest(
+            node.id(),
+            files.stream().map(StoredFile::id).toList(),
+            verified.stream().map(StoredFile::id).collect(Collectors.toSet()));
+    return client
+        .getRelayRouter()
+        .call(
+            node.address(),
+            FileProtocol.CHECK,
+            request,
+            REQUEST_TIMEOUT.plusSeconds(verifiedBytes / MIN_COPY_BYTES_PER_SECOND));
   }
 
   /** Returns the replicas that have a copy of {@code file} in a result of {@link #checkFiles}. */

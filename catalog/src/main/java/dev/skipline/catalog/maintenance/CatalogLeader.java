@@ -57,7 +57,7 @@ public final class CatalogLeader implements AutoCloseable {
   private final RpcClient rpc;
 
   private final LeaseTable leases = new LeaseTable();
-  private final FailureDetector detector = new FailureDetector();
+  private final FailureDetector detector;
   private final RateLimiter capacityUpdates = RateLimiter.create(0.5);
   private final FileLocator locator = new FileLocator(() -> getServedLog().state());
 
@@ -80,9 +80,11 @@ public final class CatalogLeader implements AutoCloseable {
       LeaderTerm term,
       RpcClient rpc,
       Announcements announcements,
+      DowntimeTracker downtimes,
       CatalogCommand.Initialize initialization) {
     this.term = term;
     this.rpc = rpc;
+    detector = new FailureDetector(downtimes);
 
     markerWriter = new MarkerWriter(term, rpc::call, markerExecutor);
     history = new HistoryVerifier(term, rpc::call, markerWriter, announcements, initialization);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +47,7 @@ final class CopyScheduler {
   private static final int COPIES_PER_NODE = 4;
   private static final Duration BATCH_DURATION = Duration.ofMillis(500);
 
+  /** A task without a target only verifies its source, which is then also {@code targetId}. */
   private record Copy(ReplicaTask task, int sourceId, int targetId, long plannedPosition) {}
 
   private record Completion(Copy copy, @Nullable Throwable failure) {}
@@ -130,35 +132,38 @@ final class CopyScheduler {
   private boolean tryStart(ReplicaTask task, ClusterView view) {
     CatalogState state = view.getState();
     Integer targetId = task.targetId();
-    if (targetId == null) {
-      recordChange(task, state.position());
-      return true;
-    }
-    if (runningCopies.size() >= maxRunningCount || !isFree(targetId)) {
+    if (runningCopies.size() >= maxRunningCount || (targetId != null && !isFree(targetId))) {
       return false;
     }
-    List<Integer> sourceIds = task.sourceIds().stream().filter(this::isFree).toList();
+    List<Integer> sourceIds =
+        task.sourceIds().stream()
+            .filter(id -> isFree(id) && (targetId != null || !id.equals(task.droppedId())))
+            .toList();
     if (sourceIds.isEmpty()) {
       return false;
     }
     StoredFile file = task.getFile();
     if (state.findPart(task.liveFile().tableId(), PartReference.of(task.liveFile().part())) == null
-        || view.isTombstoned(file.id(), targetId)) {
+        || (targetId != null && view.isTombstoned(file.id(), targetId))) {
       return true;
     }
     int sourceId = sourceIds.get(ThreadLocalRandom.current().nextInt(sourceIds.size()));
-    Copy copy = new Copy(task, sourceId, targetId, state.position());
-    var _ =
-        files
-            .copyFile(
+    Copy copy =
+        new Copy(task, sourceId, Objects.requireNonNullElse(targetId, sourceId), state.position());
+    // Either call leaves a replica that has just been verified, so the drop keeps the file
+    // readable.
+    CompletableFuture<?> call =
+        targetId == null
+            ? files.verifyFile(state.getNode(sourceId), file)
+            : files.copyFile(
                 state.getNode(sourceId).address(),
                 state.getNode(targetId),
                 file,
                 computeRate(
                     Math.max(
                         utilizations.getOrDefault(sourceId, 1.0),
-                        utilizations.getOrDefault(targetId, 1.0))))
-            .whenComplete((_, failure) -> completions.add(new Completion(copy, failure)));
+                        utilizations.getOrDefault(targetId, 1.0))));
+    var _ = call.whenComplete((_, failure) -> completions.add(new Completion(copy, failure)));
     runningCopies.put(file.id(), copy);
     busyNodes.addAll(List.of(sourceId, targetId));
     return true;
@@ -175,6 +180,18 @@ final class CopyScheduler {
     busyNodes.remove(copy.sourceId());
     busyNodes.remove(copy.targetId());
     Throwable failure = completion.failure();
+    if (copy.task().targetId() == null) {
+      if (failure == null) {
+        recordChange(copy.task(), copy.plannedPosition());
+      } else {
+        LOGGER.info(
+            "Cannot verify file {} on node {}: {}",
+            file.id(),
+            copy.sourceId(),
+            SqlException.from(failure).getMessage());
+      }
+      return;
+    }
     if (failure != null) {
       LOGGER.info(
           "Cannot copy file {} from node {} to node {}: {}",

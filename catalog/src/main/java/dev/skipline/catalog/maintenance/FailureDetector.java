@@ -1,5 +1,6 @@
 package dev.skipline.catalog.maintenance;
 
+import com.google.common.collect.Comparators;
 import dev.skipline.catalog.CatalogProtocol;
 import dev.skipline.catalog.CatalogProtocol.Heartbeat;
 import dev.skipline.catalog.NodeMetrics;
@@ -31,6 +32,23 @@ public final class FailureDetector {
 
   private final Map<Integer, Report> reports = new ConcurrentHashMap<>();
   private final Map<Integer, Registration> registrations = new ConcurrentHashMap<>();
+
+  private final DowntimeTracker downtimes;
+
+  FailureDetector(DowntimeTracker downtimes) {
+    this.downtimes = downtimes;
+  }
+
+  /**
+   * Like {@link #getSilence}, but includes the time under earlier leaders once the node has also
+   * missed its heartbeats to this one.
+   */
+  Duration getTotalSilence(CatalogState state, int nodeId) {
+    Duration silence = getSilence(state, nodeId);
+    return silence.compareTo(DOWN_AFTER) > 0
+        ? Comparators.max(silence, downtimes.getDowntime(nodeId))
+        : silence;
+  }
 
   void recordHeartbeat(Heartbeat heartbeat) {
     reports.put(heartbeat.nodeId(), new Report(heartbeat, System.nanoTime()));

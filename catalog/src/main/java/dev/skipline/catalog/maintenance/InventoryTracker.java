@@ -10,6 +10,7 @@ import dev.skipline.catalog.files.FileProtocol.Inventory;
 import dev.skipline.catalog.raft.LeaderTerm;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.NodeFiles;
 import dev.skipline.catalog.state.ReplicaChange;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.rpc.RpcClient;
@@ -51,7 +52,11 @@ final class InventoryTracker {
   private static final int NODES_PER_SECOND = 5;
 
   private record Check(
-      long lossPosition, int damagedFileCount, long keptFileCount, long timeNanos) {}
+      long lossPosition,
+      int damagedFileCount,
+      long keptFileCount,
+      boolean isDrained,
+      long timeNanos) {}
 
   private final LeaderTerm term;
   private final RpcClient rpc;
@@ -130,6 +135,7 @@ final class InventoryTracker {
               state.getNodeFiles(nodeId).lastLossPosition(),
               inventory.damagedFiles().size(),
               requireNonNull(keptFileCounts.get(nodeId)),
+              isDrained(state, nodeId),
               System.nanoTime()));
       List<FileId> orphans =
           inventory.files().stream()
@@ -190,8 +196,17 @@ final class InventoryTracker {
         check != null
             && check.lossPosition() == state.getNodeFiles(nodeId).lastLossPosition()
             && check.keptFileCount() == detector.getKeptFileCount(nodeId)
+            && check.isDrained() == isDrained(state, nodeId)
             && (metrics == null || metrics.damagedFileCount() == check.damagedFileCount());
     return valid ? check : null;
+  }
+
+  /** An earlier check may have skipped a kept file whose tombstone was not cleared yet. */
+  private static boolean isDrained(CatalogState state, int nodeId) {
+    NodeFiles files = state.getNodeFiles(nodeId);
+    return state.getNode(nodeId).draining()
+        && files.storedBytes() == 0
+        && files.tombstones().isEmpty();
   }
 
   private List<StorageNodeInfo> listDueNodes(CatalogState state, long fileCount) {

@@ -56,6 +56,9 @@ final class ReplicaMaintainer {
   private long planCpuNanos;
   private volatile ReplicationStatus status;
 
+  /** The state for which {@link #status} was counted. Written after it, and read before it. */
+  private volatile @Nullable CatalogState countedState;
+
   ReplicaMaintainer(LeaderTerm term, RpcClient rpc, FailureDetector detector) {
     this.term = term;
     this.detector = detector;
@@ -64,9 +67,13 @@ final class ReplicaMaintainer {
     status = new ReplicationStatus(0, 0, 0, 1, 0, 0);
   }
 
-  /** Counts a node that has just restarted as unverified even before the next step. */
+  /**
+   * Counts a node as unverified from the change that outdates the counts, not from the next step.
+   */
   ReplicationStatus getStatus() {
-    int unverifiedCount = inventories.countUnverifiedNodes(term.getState());
+    CatalogState state = term.getState();
+    int unverifiedCount =
+        Math.max(inventories.countUnverifiedNodes(state), countChangedNodes(state));
     ReplicationStatus last = status;
     return new ReplicationStatus(
         last.fileCount(),
@@ -75,6 +82,19 @@ final class ReplicaMaintainer {
         Math.max(unverifiedCount, last.unverifiedNodeCount()),
         last.runningCopyCount(),
         last.copiedBytes());
+  }
+
+  private int countChangedNodes(CatalogState state) {
+    CatalogState counted = countedState;
+    if (counted == null || counted.replicaCount() != state.replicaCount()) {
+      return state.nodes().size();
+    }
+    return (int)
+        state.nodes().values().stream()
+            .filter(node ->
+                counted.nodes().containsKey(node.id())
+                    && counted.getNode(node.id()).isLive() != node.isLive())
+            .count();
   }
 
   /** Returns when no copy is queued or running. */
@@ -90,10 +110,15 @@ final class ReplicaMaintainer {
     ClusterView view =
         new ClusterView(
             state,
-            nodeId -> detector.getSilence(state, nodeId),
+            nodeId -> detector.getTotalSilence(state, nodeId),
             inventories.getLostFilesByNode(),
             inventories.getReadOnlyFilesByNode());
-    planOutdated |= inventories.checkDueNodes(view, status.fileCount(), copies::isReceiving);
+    if (inventories.checkDueNodes(view, status.fileCount(), copies::isReceiving)) {
+      planOutdated = true;
+      countedState = null;
+    }
+    planOutdated |=
+        plannedView != null && plannedView.getState().replicaCount() != state.replicaCount();
     planOutdated |=
         hotFiles.updateCounts(
             detector.listRecentHeartbeats(), state.replicaCount(), System.nanoTime());
@@ -110,6 +135,7 @@ final class ReplicaMaintainer {
               inventories.countUnverifiedNodes(state),
               copies.getPendingCount(),
               copies.getCopiedBytes());
+      countedState = state;
       acceptNewDisks(view, plan);
     }
     copies.recordHeartbeats(detector.listRecentHeartbeats());

@@ -9,6 +9,7 @@ import dev.skipline.catalog.CatalogProtocol.ReadResponse;
 import dev.skipline.catalog.MetricsSampler;
 import dev.skipline.catalog.NodeReport;
 import dev.skipline.catalog.maintenance.CatalogLeader;
+import dev.skipline.catalog.maintenance.DowntimeTracker;
 import dev.skipline.catalog.marker.Announcements;
 import dev.skipline.catalog.marker.MarkerProtocol;
 import dev.skipline.catalog.marker.MarkerProtocol.AnnouncementReply;
@@ -50,6 +51,7 @@ public final class CatalogNode implements AutoCloseable {
   private final RpcServer server;
   private final RaftSupervisor raft;
   private final Announcements announcements = new Announcements(Ticker.systemTicker());
+  private final DowntimeTracker downtimes = new DowntimeTracker();
   private final ScheduledExecutorService leadershipPoller =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("catalog-leadership").daemon().factory());
@@ -105,7 +107,10 @@ public final class CatalogNode implements AutoCloseable {
         });
     var _ =
         leadershipPoller.scheduleWithFixedDelay(
-            FatalErrors.guardPeriodicTask(this::findLeader),
+            FatalErrors.guardPeriodicTask(() -> {
+              downtimes.recordState(raft.getMember().getAppliedLog().state());
+              findLeader();
+            }),
             0,
             LEADERSHIP_POLL_MILLIS,
             TimeUnit.MILLISECONDS);
@@ -209,7 +214,9 @@ public final class CatalogNode implements AutoCloseable {
         current.close();
       }
       current =
-          term == null ? null : new CatalogLeader(term, rpc, announcements, createInitialization());
+          term == null
+              ? null
+              : new CatalogLeader(term, rpc, announcements, downtimes, createInitialization());
       leader = current;
       if (rewrites != null) {
         rewrites.close();

@@ -1,8 +1,8 @@
 package dev.skipline.server.node;
 
-import dev.skipline.formats.NativeCodecs;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.skipline.formats.NativeCodecs;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

@@ -1,6 +1,5 @@
 package dev.skipline.server.node;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import dev.skipline.broker.Broker;
 import dev.skipline.broker.session.QueryLogArchive;
 import dev.skipline.broker.session.QueryWarmUp;
@@ -24,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.concurrent.Callable;
@@ -156,10 +156,12 @@ public final class ServerCommand implements Callable<Integer> {
   private void createDataDirectory() throws IOException {
     Files.createDirectories(options.dataDirectory);
     try {
-      Files.setPosixFilePermissions(options.dataDirectory, PosixFilePermissions.fromString("rwx------"));
+      Files.setPosixFilePermissions(
+          options.dataDirectory, PosixFilePermissions.fromString("rwx------"));
     } catch (IOException failure) {
       // A volume may belong to another user. The launcher's umask then protects each new file.
-      getLogger().warn("Cannot set the mode of {} to 0700: {}", options.dataDirectory, failure.toString());
+      getLogger()
+          .warn("Cannot set the mode of {} to 0700: {}", options.dataDirectory, failure.toString());
     }
   }
 

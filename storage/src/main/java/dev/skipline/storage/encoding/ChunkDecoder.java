@@ -46,7 +46,8 @@ public final class ChunkDecoder {
   public static ColumnChunk openChunk(
       ChecksummedFile file, int offset, int length, int rowCount, Representation representation) {
     return new GuardedChunk(
-        GuardedChunk.runDecoder(() -> decodeDescriptor(file, offset, length, rowCount, representation)));
+        GuardedChunk.runDecoder(
+            () -> decodeDescriptor(file, offset, length, rowCount, representation)));
   }
 
   private static ColumnChunk decodeDescriptor(

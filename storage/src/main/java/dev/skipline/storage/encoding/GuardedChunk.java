@@ -1,12 +1,12 @@
 package dev.skipline.storage.encoding;
 
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.synopsis.Synopses;
-import org.jspecify.annotations.Nullable;
-import dev.skipline.core.error.SqlException;
-import dev.skipline.core.error.SqlState;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports an offset or code outside its bounds as DATA_CORRUPTED, so that the read is retried on
@@ -17,7 +17,8 @@ record GuardedChunk(ColumnChunk chunk) implements ColumnChunk {
     try {
       return decoder.get();
     } catch (IndexOutOfBoundsException failure) {
-      throw new SqlException(SqlState.DATA_CORRUPTED, "column chunk has an offset or code out of range", failure);
+      throw new SqlException(
+          SqlState.DATA_CORRUPTED, "column chunk has an offset or code out of range", failure);
     }
   }
 
@@ -88,7 +89,10 @@ record GuardedChunk(ColumnChunk chunk) implements ColumnChunk {
 
   @Override
   public void readCodes(int[] rows, int count, int[] output) {
-    runDecoder(() -> { chunk.readCodes(rows, count, output); return output; });
+    runDecoder(() -> {
+      chunk.readCodes(rows, count, output);
+      return output;
+    });
   }
 
   @Override

@@ -162,7 +162,8 @@ public final class ChecksummedFile implements AutoCloseable {
     checkRange(offset, Long.BYTES);
     int start = offset & (BLOCK_BYTES - 1);
     return start <= BLOCK_BYTES - Long.BYTES
-        ? LittleEndian.getLong(VerifiedBlockCache.getBlock(this, offset, offset + Long.BYTES), start)
+        ? LittleEndian.getLong(
+            VerifiedBlockCache.getBlock(this, offset, offset + Long.BYTES), start)
         : LittleEndian.getLong(readBytes(offset, Long.BYTES), 0);
   }
 

@@ -18,7 +18,9 @@ final class VerifiedBlockCache {
 
   private VerifiedBlockCache() {}
 
-  /** Like {@link ChecksummedFile#copyBlock}, into an array that the thread's next call may reuse. */
+  /**
+   * Like {@link ChecksummedFile#copyBlock}, into an array that the thread's next call may reuse.
+   */
   static byte[] getBlock(ChecksummedFile file, int offset, int readEnd) {
     int block = offset >>> ChecksummedFile.BLOCK_SHIFT;
     VerifiedBlockCache cache = INSTANCES.get();

@@ -1,7 +1,5 @@
 package dev.skipline.storage.segment;
 
-import dev.skipline.storage.io.LittleEndian;
-import dev.skipline.storage.io.ChecksummedFileWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,7 +11,9 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.storage.RandomColumns;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.io.ChecksummedFile;
+import dev.skipline.storage.io.ChecksummedFileWriter;
 import dev.skipline.storage.io.Corruption;
+import dev.skipline.storage.io.LittleEndian;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -93,7 +93,9 @@ class SegmentCorruptionTest {
     }
   }
 
-  /** A page that is read again from a failing disk changes in the same way: with no new attributes. */
+  /**
+   * A page that is read again from a failing disk changes in the same way: with no new attributes.
+   */
   @Test
   void changeUnderTheMappingIsNeverReturned() throws IOException {
     byte[] content = new byte[4 << 20];
@@ -173,7 +175,9 @@ class SegmentCorruptionTest {
           readEverything(segment);
         } catch (SqlException failure) {
           if (failure.getState() != SqlState.DATA_CORRUPTED) {
-            assertThat(failure).hasMessageMatching("segment has format version .*|cannot read a \\w+ column chunk as \\w+");
+            assertThat(failure)
+                .hasMessageMatching(
+                    "segment has format version .*|cannot read a \\w+ column chunk as \\w+");
           }
           refusedCount++;
         }

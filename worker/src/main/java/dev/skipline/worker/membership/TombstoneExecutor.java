@@ -3,7 +3,6 @@ package dev.skipline.worker.membership;
 import dev.skipline.catalog.CatalogProtocol.FileLocations;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.files.LocalFile;
-import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.catalog.state.Tombstone;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.StoredFile;
@@ -13,7 +12,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -82,29 +80,14 @@ final class TombstoneExecutor {
     deletedPosition = lastPosition;
   }
 
-  /** Confirmation needs the replica count of copies, one of which is read whole. */
+  /** Confirmation needs the replica count of copies, each read whole from its disk. */
   private Set<FileId> findUnconfirmedFiles(int nodeId, FileLocations locations) {
-    int seed = ThreadLocalRandom.current().nextInt(1 << 30);
-    Function<StoredFile, Integer> chooseVerifier =
-        file -> {
-          List<Integer> liveIds =
-              file.replicas().stream()
-                  .map(locations::getNode)
-                  .filter(StorageNodeInfo::isLive)
-                  .map(StorageNodeInfo::id)
-                  .toList();
-          return liveIds.isEmpty()
-              ? nodeId
-              : liveIds.get(Math.floorMod(seed + file.id().index(), liveIds.size()));
-        };
     Map<Integer, Map<FileId, LocalFile>> copiesByNode =
-        peers.checkFiles(
-            locations.groupByNode(nodeId), (id, file) -> id.equals(chooseVerifier.apply(file)));
+        peers.checkFiles(locations.groupByNode(nodeId), (_, _) -> true);
     Set<FileId> unconfirmedIds = new HashSet<>();
     for (StoredFile file : locations.files()) {
       List<Integer> holderIds = FileClient.listHolders(file, copiesByNode);
       if (file.replicas().contains(nodeId)
-          || !holderIds.contains(chooseVerifier.apply(file))
           || holderIds.size() < Math.min(locations.replicaCount(), file.replicas().size())) {
         unconfirmedIds.add(file.id());
       }

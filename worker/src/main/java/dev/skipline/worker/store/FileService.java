@@ -104,7 +104,9 @@ public final class FileService {
     store.checkNodeId(request.nodeId());
     return new CheckResult(
         request.files().stream()
-            .filter(id -> !request.verifiedFiles().contains(id) || store.verifyFile(id, _ -> {}, DiskScheduler.SHARED.getMaintenanceAccount()))
+            .filter(id ->
+                !request.verifiedFiles().contains(id)
+                    || store.verifyFile(id, _ -> {}, DiskScheduler.SHARED.getMaintenanceAccount()))
             .map(store::findUndamagedFile)
             .filter(Objects::nonNull)
             .toList());

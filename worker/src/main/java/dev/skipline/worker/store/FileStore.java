@@ -1,6 +1,5 @@
 package dev.skipline.worker.store;
 
-import dev.skipline.storage.disk.DiskAccount;
 import static com.google.common.base.Preconditions.checkState;
 import static java.time.temporal.ChronoField.NANO_OF_SECOND;
 import static java.util.Objects.requireNonNull;
@@ -11,6 +10,7 @@ import dev.skipline.catalog.files.DriveReport;
 import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.storage.disk.DiskAccount;
 import dev.skipline.storage.disk.DiskScheduler;
 import dev.skipline.storage.io.Corruption;
 import dev.skipline.storage.io.DurableFiles;
@@ -337,7 +337,8 @@ public final class FileStore {
       }
       DiskAccount account = DiskScheduler.SHARED.getMaintenanceAccount();
       boolean isRedundant = verifyFile(id, throttle, account) && getDrive(id).acceptsWrites();
-      if (!isRedundant && !FileVerifier.isIntactOnDisk(duplicate.getPath(), entry.file(), throttle, account)) {
+      if (!isRedundant
+          && !FileVerifier.isIntactOnDisk(duplicate.getPath(), entry.file(), throttle, account)) {
         continue;
       }
       Lock lock = fileLocks.get(id);
@@ -465,8 +466,9 @@ public final class FileStore {
   }
 
   /**
-   * Reads a whole file from the disk in the turns of {@code account}, records whether it is damaged, and returns whether it is intact. A failure
-   * of the process, such as a lack of file descriptors, records nothing.
+   * Reads a whole file from the disk in the turns of {@code account}, records whether it is
+   * damaged, and returns whether it is intact. A failure of the process, such as a lack of file
+   * descriptors, records nothing.
    *
    * @param throttle receives the byte count of each read
    */

@@ -1,10 +1,7 @@
 package dev.skipline.worker.store;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.storage.disk.DiskAccount;
-import dev.skipline.storage.disk.DiskScheduler;
 import dev.skipline.storage.io.Fingerprints;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -16,6 +13,8 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;

@@ -95,7 +95,9 @@ public final class Scrubber implements AutoCloseable {
       }
       rateLimiter.acquire(SEEK_COST_BYTES);
       store.verifyFile(
-          file.id(), byteCount -> awaitTurn(byteCount, slowRate), DiskScheduler.SHARED.getScrubAccount());
+          file.id(),
+          byteCount -> awaitTurn(byteCount, slowRate),
+          DiskScheduler.SHARED.getScrubAccount());
       verifiedBytes.addAndGet(file.byteCount());
     }
     passProgress = 1;

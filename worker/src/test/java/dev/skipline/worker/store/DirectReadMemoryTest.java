@@ -1,10 +1,10 @@
 package dev.skipline.worker.store;
 
-import dev.skipline.storage.disk.DiskScheduler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.catalog.files.LocalFile;
+import dev.skipline.storage.disk.DiskScheduler;
 import dev.skipline.storage.part.FileId;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,7 +22,9 @@ class DirectReadMemoryTest {
     store.publishFile(Files.write(store.getTemporaryDirectory().resolve("upload"), content), file);
     long initialKibibytes = readAnonymousKibibytes();
     for (int pass = 0; pass < 100; pass++) {
-      var _ = FileVerifier.isIntactOnDisk(store.getPath(file), file, _ -> {}, DiskScheduler.SHARED.getScrubAccount());
+      var _ =
+          FileVerifier.isIntactOnDisk(
+              store.getPath(file), file, _ -> {}, DiskScheduler.SHARED.getScrubAccount());
     }
     System.out.print(readAnonymousKibibytes() - initialKibibytes);
   }

@@ -1,7 +1,5 @@
 package dev.skipline.worker.store;
 
-import java.nio.channels.FileChannel;
-import java.lang.foreign.Arena;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -10,6 +8,8 @@ import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.storage.disk.DiskScheduler;
 import dev.skipline.storage.part.FileId;
 import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -26,14 +26,16 @@ class MediumDamageTest {
   @Test
   void fileIsDamagedIfEitherTheDiskOrThePageCacheIs() throws Exception {
     assumeTrue(
-        runShell("truncate -s 32M image && mkfs.ext4 -q -O ^has_journal image && mkdir data && mount -o loop image data"),
+        runShell(
+            "truncate -s 32M image && mkfs.ext4 -q -O ^has_journal image && mkdir data && mount -o loop image data"),
         "cannot mount a loop device");
     try (RandomAccessFile image = new RandomAccessFile(directory.resolve("image").toFile(), "rw")) {
       byte[] content = new byte[100_000];
       new SplittableRandom(1).nextBytes(content);
       FileStore store = new FileStore(directory.resolve("data"));
       LocalFile file = LocalFile.of(ID, content);
-      store.publishFile(Files.write(store.getTemporaryDirectory().resolve("upload"), content), file);
+      store.publishFile(
+          Files.write(store.getTemporaryDirectory().resolve("upload"), content), file);
       int offset =
           Bytes.indexOf(Files.readAllBytes(directory.resolve("image")), Arrays.copyOf(content, 64));
       assertThat(verifyFile(store)).isTrue();
@@ -68,6 +70,7 @@ class MediumDamageTest {
   }
 
   private boolean runShell(String script) throws Exception {
-    return new ProcessBuilder("sh", "-c", script).directory(directory.toFile()).start().waitFor() == 0;
+    return new ProcessBuilder("sh", "-c", script).directory(directory.toFile()).start().waitFor()
+        == 0;
   }
 }
