@@ -25,6 +25,7 @@ import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcServer;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -118,8 +119,13 @@ public final class Broker implements Database, AutoCloseable {
   }
 
   @Override
-  public void removeLoad(TableSchema table, String loadId, QueryContext context) {
-    loads.removeLoad(table, loadId, context);
+  public Consumer<QueryContext> prepareLoadRemoval(TableSchema table, String loadId) {
+    return loads.prepareLoadRemoval(table, loadId);
+  }
+
+  @Override
+  public boolean awaitRelation(String name, QueryContext context) {
+    return loads.awaitRelation(name, context);
   }
 
   @Override

@@ -84,7 +84,9 @@ public final class CatalogConnection {
     try {
       result = callLeader(CatalogProtocol.SUBMIT, request, timeout);
     } catch (SqlException failure) {
-      if (failure.getState() != SqlState.CLUSTER_UNAVAILABLE) {
+      // A rejection arrives as a result. Any failure but that of the size check may follow the
+      // append.
+      if (failure.getState() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
         throw failure;
       }
       throw new SqlException(

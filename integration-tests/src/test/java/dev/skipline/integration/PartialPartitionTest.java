@@ -62,6 +62,28 @@ class PartialPartitionTest {
     }
   }
 
+  @Test
+  void brokerRelaysForNodeThatNoPeerReaches() throws Exception {
+    Path allHosts =
+        Files.writeString(directory.resolve("all"), "127.0.0.1 localhost hidden.test\n");
+    Path fewerHosts = Files.writeString(directory.resolve("fewer"), "127.0.0.1 localhost\n");
+    List<String> jvmOptions =
+        List.of(
+            "-Djdk.net.hosts.file=" + allHosts,
+            "storage-2:-Djdk.net.hosts.file=" + fewerHosts,
+            "storage-3:-Djdk.net.hosts.file=" + fewerHosts);
+    try (TestCluster cluster =
+        TestCluster.start(3, 1, jvmOptions, List.of("storage-1:--advertised-host=hidden.test"))) {
+      cluster.executeSql("CREATE TABLE numbers (n int)");
+      for (int index = 0; index < LOAD_COUNT; index++) {
+        cluster.copyCsv("numbers", "1\n");
+      }
+      assertThat(cluster.queryRows("SELECT sum(n) FROM numbers"))
+          .containsExactly(String.valueOf(LOAD_COUNT));
+      assertThat(new StorageFaults(cluster).readLog("broker-1")).doesNotContain("hidden.test:");
+    }
+  }
+
   /** Sends a COPY per storage node, so that every node that the broker reaches holds a run. */
   private static void loadShard(TestCluster cluster, int loadIndex, int shardIndex)
       throws Exception {

@@ -1,7 +1,10 @@
 package dev.skipline.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -11,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -52,6 +56,7 @@ public final class RelayRouter {
   }
 
   private final RpcClient client;
+  private volatile List<NodeAddress> offeredRelays = List.of();
   private final Cache<NodeAddress, NodeAddress> relaysByTarget =
       CacheBuilder.newBuilder().expireAfterWrite(RELAY_LIFETIME).build();
 
@@ -62,6 +67,21 @@ public final class RelayRouter {
   /** Makes this node a relay for the methods that {@code server} serves itself. */
   public void serveRelays(RpcServer server) {
     server.register(RELAY, request -> forwardCall(server.getMethod(request.frameType), request));
+  }
+
+  /** Makes this node, at {@code address}, a relay for {@code methods}, which it does not serve. */
+  public void serveRelays(RpcServer server, NodeAddress address, List<RpcMethod<?, ?>> methods) {
+    Map<Integer, RpcMethod<?, ?>> methodsByType =
+        Maps.uniqueIndex(methods, RpcMethod::getFrameType);
+    server.register(
+        RELAY,
+        request -> forwardCall(requireNonNull(methodsByType.get(request.frameType)), request));
+    offeredRelays = List.of(address);
+  }
+
+  /** Returns the relays that this node offers to the storage nodes whose writes it coordinates. */
+  public List<NodeAddress> getOfferedRelays() {
+    return offeredRelays;
   }
 
   private <Q, R> CompletableFuture<ByteBuffer> forwardCall(

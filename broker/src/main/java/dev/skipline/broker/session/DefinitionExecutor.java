@@ -204,11 +204,31 @@ final class DefinitionExecutor {
   private void createRelation(
       RelationName name, boolean ifNotExists, Function<RelationName, SchemaChange> binder) {
     RelationName resolved = TableDefinitions.resolveNewName(name, processor);
-    if (processor.getCatalog().findRelation(resolved) == null) {
-      setCreation(binder.apply(resolved), ifNotExists);
-    } else if (!ifNotExists) {
+    CatalogRelation existing = processor.getCatalog().findRelation(resolved);
+    if (existing != null && !ifNotExists) {
       throw SqlException.of(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists", name);
     }
+    if (!ifNotExists) {
+      setChange(binder.apply(resolved));
+    } else if (existing == null
+        || (existing.projection() != null && !existing.projection().ready())) {
+      SchemaChange change = binder.apply(resolved);
+      commit = context -> createUnlessExists(resolved.name(), change, context);
+    }
+  }
+
+  /** Waits for another statement's build of {@code name}, whose failure drops the projection. */
+  private void createUnlessExists(String name, SchemaChange change, QueryContext context) {
+    do {
+      try {
+        database.changeSchema(change, context);
+        return;
+      } catch (SqlException failure) {
+        if (failure.getState() != SqlState.DUPLICATE_TABLE) {
+          throw failure;
+        }
+      }
+    } while (!database.awaitRelation(name, context));
   }
 
   private String chooseIndexName(TableSchema table, List<String> keyColumns) {
@@ -265,7 +285,7 @@ final class DefinitionExecutor {
       case SqlStatement.DiscardLostFiles _ ->
           commit = context -> database.discardLostFiles(table, context);
       case SqlStatement.DropLoad(String loadId) ->
-          commit = context -> database.removeLoad(table, loadId, context);
+          commit = database.prepareLoadRemoval(table, loadId);
     }
   }
 
@@ -295,9 +315,7 @@ final class DefinitionExecutor {
           try {
             database.changeSchema(change, context);
           } catch (SqlException failure) {
-            if (!ifNotExists
-                || (failure.getState() != SqlState.DUPLICATE_TABLE
-                    && failure.getState() != SqlState.DUPLICATE_COLUMN)) {
+            if (!ifNotExists || failure.getState() != SqlState.DUPLICATE_COLUMN) {
               throw failure;
             }
           }

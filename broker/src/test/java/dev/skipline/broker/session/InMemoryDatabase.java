@@ -43,6 +43,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A database in this process that scans every row and records the table queries it receives. */
@@ -227,8 +228,13 @@ final class InMemoryDatabase implements Database {
   }
 
   @Override
-  public void removeLoad(TableSchema table, String loadId, QueryContext context) {
-    throw new UnsupportedOperationException("removeLoad");
+  public Consumer<QueryContext> prepareLoadRemoval(TableSchema table, String loadId) {
+    throw new UnsupportedOperationException("prepareLoadRemoval");
+  }
+
+  @Override
+  public boolean awaitRelation(String name, QueryContext context) {
+    return tables.containsKey(name);
   }
 
   @Override

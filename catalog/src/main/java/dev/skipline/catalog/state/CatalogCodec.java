@@ -42,6 +42,8 @@ public final class CatalogCodec {
           Map.entry(CatalogCommand.BeginWrite.class, "begin_write"),
           Map.entry(CatalogCommand.AbortWrite.class, "abort_write"),
           Map.entry(CatalogCommand.ReserveLoads.class, "reserve_loads"),
+          Map.entry(CatalogCommand.SetOutcomes.class, "set_outcomes"),
+          Map.entry(CatalogCommand.AbortProjection.class, "abort_projection"),
           Map.entry(CatalogCommand.StageParts.class, "stage_parts"),
           Map.entry(CatalogCommand.PublishCommit.class, "publish_commit"),
           Map.entry(CatalogCommand.AgeRemovals.class, "age_removals"),

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
 import dev.skipline.rpc.NodeAddress;
@@ -33,7 +34,9 @@ public sealed interface CatalogCommand
         CatalogCommand.RemoveNode,
         CatalogCommand.ChangeReplicas,
         CatalogCommand.TombstoneOrphans,
-        CatalogCommand.ClearTombstones {
+        CatalogCommand.ClearTombstones,
+        CatalogCommand.SetOutcomes,
+        CatalogCommand.AbortProjection {
   /** Names a new cluster and creates its first user. It has no effect on an initialized one. */
   record Initialize(String clusterId, User administrator, int replicaCount, int featureLevel)
       implements CatalogCommand {
@@ -53,6 +56,19 @@ public sealed interface CatalogCommand
   /** Announces the loads that an open write will remove; see {@link PendingWrite}. */
   record ReserveLoads(long writeId, List<Long> loadNumbers, boolean isReady)
       implements CatalogCommand {}
+
+  /**
+   * Sets the {@link PendingWrite#outcome} of those of {@code writeIds} that are open and have none.
+   * No later commit can include their rows.
+   *
+   * @param errorState null if {@code loadVersion} holds their rows
+   */
+  record SetOutcomes(
+      List<Long> writeIds, long loadVersion, @Nullable SqlState errorState, String errorMessage)
+      implements CatalogCommand {}
+
+  /** Drops a projection unless it is ready. The result's value is 1 if it is ready, else 0. */
+  record AbortProjection(long tableId, int projectionId) implements CatalogCommand {}
 
   /** Stores some parts of an open write's commit. The piece with index 0 discards earlier ones. */
   record StageParts(

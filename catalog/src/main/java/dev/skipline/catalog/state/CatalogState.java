@@ -107,6 +107,17 @@ public record CatalogState(
     return recentResults.byRequestId().get(requestId);
   }
 
+  /** Returns the {@link PendingWrite#outcome} of a write; null if it has none or is closed. */
+  public @Nullable CommandResult findOutcome(long writeId) {
+    PendingWrite write = pendingWrites.get(writeId);
+    return write == null ? null : write.outcome();
+  }
+
+  /** Returns whether a commit can still include the rows of the write. */
+  public boolean isCommittable(long writeId) {
+    return openWrites.containsKey(writeId) && findOutcome(writeId) == null;
+  }
+
   /** Returns a new set of the loads that open writes are going to remove. */
   public Set<Long> collectReservedLoads() {
     Set<Long> loadNumbers = new HashSet<>();

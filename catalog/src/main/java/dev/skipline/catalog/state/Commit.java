@@ -66,15 +66,35 @@ public record Commit(
     @Nullable Long confirmedPosition)
     implements CatalogCommand {
 
-  /** The identity of a load; see {@link LoadRecord}. */
+  /**
+   * The identity of a load; see {@link LoadRecord}.
+   *
+   * @param contentDigests the {@linkplain LoadDigests#computeContentDigest content digests} that
+   *     this release and earlier ones give its input
+   * @param memberWriteIds the other writes whose rows it includes
+   */
   public record NewLoad(
       String loadId,
       String digest,
       int lastColumnId,
       @Nullable UniqueFile uniqueFile,
-      @Nullable LoadOrigin origin) {
+      @Nullable LoadOrigin origin,
+      List<String> contentDigests,
+      List<Long> memberWriteIds) {
+    public NewLoad {
+      contentDigests = requireNonNullElse(contentDigests, List.of());
+      memberWriteIds = requireNonNullElse(memberWriteIds, List.of());
+    }
+
+    /** Returns whether the stored {@code otherDigest} identifies this load's content. */
+    public boolean matchesDigest(String otherDigest) {
+      return digest.equals(otherDigest)
+          || contentDigests.contains(LoadDigests.computeContentDigest(otherDigest));
+    }
+
     public NewLoad withOrigin(LoadOrigin newOrigin) {
-      return new NewLoad(loadId, digest, lastColumnId, uniqueFile, newOrigin);
+      return new NewLoad(
+          loadId, digest, lastColumnId, uniqueFile, newOrigin, contentDigests, memberWriteIds);
     }
   }
 
@@ -113,7 +133,7 @@ public record Commit(
   }
 
   public Commit withLoad(String loadId, String digest) {
-    return withLoad(new NewLoad(loadId, digest, 0, null, null));
+    return withLoad(new NewLoad(loadId, digest, 0, null, null, List.of(), List.of()));
   }
 
   public Commit withLoad(@Nullable NewLoad newLoad) {

@@ -53,8 +53,10 @@ final class CommitEditor {
     LoadEditor loads = new LoadEditor(editor, commit, table.schema().name());
     Long originalVersion = loads.findOriginalVersion();
     if (originalVersion != null) {
+      loads.recordOutcomes(originalVersion);
       return originalVersion;
     }
+    loads.checkOutcomes();
     checkPrecondition(
         Objects.equals(editor.previous.openWrites().get(commit.writeId()), commit.tableId()),
         "write %d has expired, aborted or already committed",
@@ -113,6 +115,7 @@ final class CommitEditor {
     List<LoadRecord> restoredLoads =
         restoration == null ? List.of() : restoration.removal().loads();
     loads.recordLoads(removedLoads, restoredLoads);
+    loads.recordOutcomes(editor.loadVersion);
     if (restoration != null) {
       removals.finishRestoration(restoration, commit.retainedParts());
     }

@@ -2,6 +2,7 @@ package dev.skipline.catalog.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.storage.part.Part;
@@ -47,9 +48,49 @@ final class LoadEditor {
     }
     return original != null
             && original.isRepeatedBy(
-                load.digest()::equals, load.lastColumnId(), commit.removedLoadIds(), loads)
+                load::matchesDigest, load.lastColumnId(), commit.removedLoadIds(), loads)
         ? original.loadVersion()
         : null;
+  }
+
+  /** Throws if the commit's write, or one whose rows it includes, has failed. */
+  void checkOutcomes() {
+    CommandResult outcome = editor.previous.findOutcome(commit.writeId());
+    if (outcome != null) {
+      var _ = outcome.getValueOrThrow();
+    }
+    Commit.NewLoad load = commit.load();
+    if (load != null && !load.memberWriteIds().stream().allMatch(editor.previous::isCommittable)) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE, "load \"%s\" failed on another connection", load.loadId());
+    }
+  }
+
+  /** Records that {@code loadVersion} holds the rows of the load's other writes. */
+  void recordOutcomes(long loadVersion) {
+    Commit.NewLoad load = commit.load();
+    if (load != null) {
+      PendingWrite.setOutcomes(
+          editor, new CatalogCommand.SetOutcomes(load.memberWriteIds(), loadVersion, null, ""));
+    }
+  }
+
+  /** Fails the writes that began to remove {@code load} before it was removed and restored. */
+  private void failDelayedRemovals(LoadRecord load) {
+    List<Long> writeIds =
+        List.copyOf(
+            Maps.filterValues(
+                    editor.pendingWrites,
+                    write -> write.reservedLoadNumbers().contains(load.loadNumber()))
+                .keySet());
+    PendingWrite.setOutcomes(
+        editor,
+        new CatalogCommand.SetOutcomes(
+            writeIds,
+            0,
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "load \"%s\" was removed and restored after this statement began"
+                .formatted(load.loadId())));
   }
 
   /** Returns whether the commit replaces an incomplete load with the same content. */
@@ -57,7 +98,7 @@ final class LoadEditor {
     Commit.NewLoad load = commit.load();
     LoadRecord original =
         load == null ? null : editor.previous.getLoads(commit.tableId()).get(load.loadId());
-    return load != null && original != null && original.isReloadedBy(load.digest());
+    return load != null && original != null && original.isReloadedBy(load);
   }
 
   static void markIncomplete(StateEditor editor, CatalogCommand.MarkIncomplete command) {
@@ -87,6 +128,7 @@ final class LoadEditor {
   void recordLoads(List<LoadRecord> removedLoads, List<LoadRecord> restoredLoads) {
     removedLoads.forEach(load -> loads = loads.plus(load.loadId(), load.markRemoved()));
     restoredLoads.forEach(this::putLoad);
+    restoredLoads.forEach(this::failDelayedRemovals);
     Commit.NewLoad load = commit.load();
     if (load != null) {
       putLoad(createRecord(load));

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param days the event days that it had rows in when it was committed; see {@link #listDays}
  * @param removed whether a later commit removed or replaced it
  * @param lastColumnId the last column of the table under which the content was read; 0 if unknown
- * @param supersededDigests the digests of the other loads that have had this ID
+ * @param supersededDigests the digests of the other loads that have had this ID; see also {@link
+ *     #qualifyDigest}
  * @param incomplete whether a file with its rows was lost; the same content then replaces it
  * @param fileDigest the digest of a load that is a {@link UniqueFile}
  * @param origin null if an earlier release committed it
@@ -61,7 +62,17 @@ public record LoadRecord(
       List<String> replacedLoadIds,
       Map<String, LoadRecord> loads) {
     boolean hasSameContent = matchesDigest.test(digest);
-    if (hasSameContent ? removed : supersededDigests.stream().anyMatch(matchesDigest)) {
+    // The same input gives other rows once the table has more of its columns. A
+    // retry that names other loads too must not remove them again.
+    boolean fillsNewColumns =
+        replacedLoadIds.equals(List.of(loadId)) && currentLastColumnId > lastColumnId;
+    boolean wasRemoved =
+        hasSameContent
+            ? removed
+                || (fillsNewColumns
+                    && supersededDigests.contains(qualifyDigest(currentLastColumnId)))
+            : supersededDigests.stream().anyMatch(matchesDigest);
+    if (wasRemoved) {
       // Success would acknowledge invisible rows, and loading again would undo the removal.
       throw SqlException.of(
           SqlState.UNIQUE_VIOLATION,
@@ -76,10 +87,7 @@ public record LoadRecord(
           "load ID \"%s\" was already used with different content",
           loadId);
     }
-    // The same input gives other rows once the table has more of its columns. A
-    // retry that names other loads too must not remove them again.
-    if (!hasSameContent
-        || (replacedLoadIds.equals(List.of(loadId)) && currentLastColumnId > lastColumnId)) {
+    if (!hasSameContent || fillsNewColumns) {
       return false;
     }
     for (String replacedId : replacedLoadIds) {
@@ -107,9 +115,9 @@ public record LoadRecord(
     return allDays;
   }
 
-  /** Returns whether a load with this record's ID and {@code newDigest} restores its lost rows. */
-  public boolean isReloadedBy(String newDigest) {
-    return incomplete && !removed && digest.equals(newDigest);
+  /** Returns whether {@code load}, which has this record's ID, restores its lost rows. */
+  public boolean isReloadedBy(Commit.NewLoad load) {
+    return incomplete && !removed && load.matchesDigest(digest);
   }
 
   LoadRecord markIncomplete() {
@@ -125,8 +133,15 @@ public record LoadRecord(
     Set<String> digests = new LinkedHashSet<>(previous.supersededDigests);
     digests.add(previous.digest);
     digests.remove(digest);
-    return copyWith(
-        false, Math.max(lastColumnId, previous.lastColumnId), List.copyOf(digests), incomplete);
+    if (previous.digest.equals(digest) && previous.lastColumnId > lastColumnId) {
+      digests.add(qualifyDigest(previous.lastColumnId));
+    }
+    return copyWith(false, lastColumnId, List.copyOf(digests), incomplete);
+  }
+
+  /** Identifies this content as read under the columns up to {@code readLastColumnId}. */
+  private String qualifyDigest(int readLastColumnId) {
+    return LoadDigests.computeContentDigest(digest) + "@" + readLastColumnId;
   }
 
   private LoadRecord copyWith(

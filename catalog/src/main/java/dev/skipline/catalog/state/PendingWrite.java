@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an open write has announced before its commit. It is dropped when the write closes.
@@ -12,11 +13,15 @@ import java.util.List;
  * @param turnPosition when it became ready to remove them, or 0. Writes whose loads share a day
  *     commit in this order.
  * @param pieces the parts of a commit that is too large for one entry
+ * @param outcome the result of the load to which it passed its rows. It is set at most once.
  */
 public record PendingWrite(
-    List<Long> reservedLoadNumbers, long turnPosition, List<CatalogCommand.StageParts> pieces) {
+    List<Long> reservedLoadNumbers,
+    long turnPosition,
+    List<CatalogCommand.StageParts> pieces,
+    @Nullable CommandResult outcome) {
 
-  private static final PendingWrite EMPTY = new PendingWrite(List.of(), 0, List.of());
+  private static final PendingWrite EMPTY = new PendingWrite(List.of(), 0, List.of(), null);
 
   static void reserveLoads(StateEditor editor, CatalogCommand.ReserveLoads command) {
     PendingWrite write = getOpenWrite(editor, command.writeId());
@@ -24,7 +29,10 @@ public record PendingWrite(
         editor.pendingWrites.plus(
             command.writeId(),
             new PendingWrite(
-                command.loadNumbers(), command.isReady() ? editor.position : 0, write.pieces));
+                command.loadNumbers(),
+                command.isReady() ? editor.position : 0,
+                write.pieces,
+                write.outcome));
   }
 
   static void stageParts(StateEditor editor, CatalogCommand.StageParts piece) {
@@ -40,7 +48,23 @@ public record PendingWrite(
                 ImmutableList.<CatalogCommand.StageParts>builder()
                     .addAll(earlier)
                     .add(piece)
-                    .build()));
+                    .build(),
+                write.outcome));
+  }
+
+  static void setOutcomes(StateEditor editor, CatalogCommand.SetOutcomes command) {
+    CommandResult outcome =
+        editor.createResult(command.loadVersion(), command.errorState(), command.errorMessage());
+    for (long writeId : command.writeIds()) {
+      PendingWrite write = editor.pendingWrites.getOrDefault(writeId, EMPTY);
+      if (write.outcome == null) {
+        editor.pendingWrites =
+            editor.pendingWrites.plus(
+                writeId,
+                new PendingWrite(
+                    write.reservedLoadNumbers, write.turnPosition, write.pieces, outcome));
+      }
+    }
   }
 
   /** Returns the commit with its staged parts. That of a closed write fails or is a repetition. */

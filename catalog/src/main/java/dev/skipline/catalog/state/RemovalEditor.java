@@ -3,6 +3,7 @@ package dev.skipline.catalog.state;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Part;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -88,12 +89,21 @@ final class RemovalEditor {
                     removal.remainingMillis()));
   }
 
-  /** Makes the successors of {@code loadNumbers} successors of what those loads replaced. */
+  /**
+   * Makes the successors of {@code loadNumbers} successors of what those loads replaced. A load
+   * that is replaced together with unrelated ones stays listed, so that a restore of them all does
+   * not make the unrelated ones successors.
+   */
   void addSuccessors(List<Long> loadNumbers, List<Long> successorNumbers) {
     for (Removal removal : editor.retained.removals().values()) {
       Set<Long> numbers = new TreeSet<>(removal.successorNumbers());
-      if (numbers.removeIf(loadNumbers::contains)) {
-        numbers.addAll(successorNumbers);
+      if (!Collections.disjoint(numbers, loadNumbers)) {
+        if (numbers.containsAll(loadNumbers)) {
+          loadNumbers.forEach(numbers::remove);
+        }
+        if (Collections.disjoint(numbers, successorNumbers)) {
+          numbers.addAll(successorNumbers);
+        }
         editor.retained =
             editor.retained.putRemoval(
                 removal.copyWith(List.copyOf(numbers), removal.parts(), removal.remainingMillis()));

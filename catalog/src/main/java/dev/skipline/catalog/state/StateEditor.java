@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.storage.part.FileId;
@@ -24,6 +25,8 @@ import org.pcollections.TreePMap;
 
 /** The working copy of a state while one entry is applied. It is discarded on rejection. */
 final class StateEditor {
+  /** Bounds the size of {@link RecentResults}, whose messages may quote a client's text. */
+  private static final int MAX_MESSAGE_LENGTH = 1280;
 
   final CatalogState previous;
   final CatalogEntry entry;
@@ -87,6 +90,8 @@ final class StateEditor {
       }
       case CatalogCommand.AbortWrite(long writeId) -> openWrites = openWrites.minus(writeId);
       case CatalogCommand.ReserveLoads command -> PendingWrite.reserveLoads(this, command);
+      case CatalogCommand.SetOutcomes command -> PendingWrite.setOutcomes(this, command);
+      case CatalogCommand.AbortProjection command -> value = abortProjection(command);
       case CatalogCommand.StageParts command -> PendingWrite.stageParts(this, command);
       case CatalogCommand.PublishCommit command ->
           value = new CommitEditor(this, PendingWrite.assembleCommit(this, command)).applyCommit();
@@ -115,6 +120,16 @@ final class StateEditor {
               updateNodeFiles(nodeId, files -> files.clearTombstones(through)));
     }
     return value;
+  }
+
+  private long abortProjection(CatalogCommand.AbortProjection command) {
+    if (getTable(command.tableId()).schema().projections().stream()
+        .anyMatch(projection -> projection.id() == command.projectionId() && projection.ready())) {
+      return 1;
+    }
+    new SchemaEditor(this)
+        .applyChange(new SchemaChange.DropProjection(command.tableId(), command.projectionId()));
+    return 0;
   }
 
   private void initializeCluster(CatalogCommand.Initialize command) {
@@ -224,13 +239,20 @@ final class StateEditor {
     tombstonedFiles.forEach((nodeId, fileIds) ->
         updateNodeFiles(
             nodeId, files -> files.addTombstone(new Tombstone(position, List.copyOf(fileIds)))));
-    return buildState(new CommandResult(entry.requestId(), position, value, null, ""));
+    return buildState(createResult(value, null, ""));
   }
 
   CatalogState buildRejected(SqlException rejection) {
-    return buildState(
-        new CommandResult(
-            entry.requestId(), position, 0, rejection.getState(), rejection.getMessage()));
+    return buildState(createResult(0, rejection.getState(), rejection.getMessage()));
+  }
+
+  CommandResult createResult(long value, @Nullable SqlState errorState, String errorMessage) {
+    String message =
+        errorMessage.codePointCount(0, errorMessage.length()) <= MAX_MESSAGE_LENGTH
+            ? errorMessage
+            : errorMessage.substring(0, errorMessage.offsetByCodePoints(0, MAX_MESSAGE_LENGTH))
+                + "...";
+    return new CommandResult(entry.requestId(), position, value, errorState, message);
   }
 
   private CatalogState buildState(CommandResult result) {

@@ -2,14 +2,16 @@ package dev.skipline.catalog.state;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import java.util.List;
 import java.util.NavigableMap;
 
 /**
  * Says that a load is one file, which no other load whose ID starts with {@code idPrefix} may hold.
  *
  * @param digest identifies the file whatever the options of its load
+ * @param loadDigests the digests that a load of this file with the same options may have
  */
-public record UniqueFile(String idPrefix, String digest) {
+public record UniqueFile(String idPrefix, String digest, List<String> loadDigests) {
   /**
    * Throws DUPLICATE_FILE if another of {@code loads} holds the rows of {@code load}, and
    * UNIQUE_VIOLATION if one held them until they were removed or lost.
@@ -26,12 +28,13 @@ public record UniqueFile(String idPrefix, String digest) {
       }
       // A load without a file digest is recognized if it had the same options.
       boolean isSameFile =
-          digest.equals(other.fileDigest()) || load.digest().equals(other.digest());
+          digest.equals(other.fileDigest()) || loadDigests.contains(other.digest());
       if (isSameFile && !other.removed() && !other.incomplete()) {
         throw SqlException.of(
             SqlState.DUPLICATE_FILE, "the content is already loaded as \"%s\"", other.loadId());
       }
-      boolean wasSameFile = isSameFile || other.supersededDigests().contains(load.digest());
+      boolean wasSameFile =
+          isSameFile || other.supersededDigests().stream().anyMatch(loadDigests::contains);
       if (wasSameFile && !other.loadId().equals(load.loadId())) {
         formerHolder = other;
       }

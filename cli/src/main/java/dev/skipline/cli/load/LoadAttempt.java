@@ -141,6 +141,14 @@ final class LoadAttempt {
           notice = notice.getNextWarning()) {
         notices.add(String.valueOf(notice.getMessage()));
       }
+      if (request.shardCount() > 1 && streamIndex == 0) {
+        // If this command dies while it waits, its files cannot join a later run of the load.
+        postgres
+            .getCopyAPI()
+            .copyIn(
+                "COPY " + quoteTable(postgres, request.table()) + " FROM STDIN WITH (AWAIT_SHARDS)")
+            .endCopy();
+      }
       statement.execute("COMMIT");
       try (ResultSet version = statement.executeQuery("SELECT load_version()")) {
         version.next();

@@ -1,12 +1,18 @@
 package dev.skipline.ingest.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 
 /** Computes the XXH3-128 digest by which the retry of a load is told from other content. */
 final class DigestingStream extends InputStream {
@@ -14,31 +20,45 @@ final class DigestingStream extends InputStream {
    * @param interpreted covers the description of how the bytes are read; the catalog stores it
    * @param raw does not cover that description
    */
-  record Digests(String interpreted, String raw) {}
+  record Digests(ContentDigest interpreted, String raw) {}
 
   private final InputStream input;
   private final HashStream128 rawHash = Hashing.xxh3_128().hashStream();
-  private final HashStream128 hash = Hashing.xxh3_128().hashStream();
+  private final String interpretation;
+  private final List<String> legacyInterpretations;
+  private final Map<String, HashStream128> legacyHashes = new HashMap<>();
 
-  /** The digest covers {@code interpretation}, a description of how the bytes are to be read. */
-  DigestingStream(InputStream input, String interpretation) {
+  /**
+   * @param interpretation a description of how the bytes are to be read
+   * @param legacyInterpretations the descriptions that earlier releases may have hashed
+   */
+  DigestingStream(InputStream input, String interpretation, List<String> legacyInterpretations) {
     this.input = input;
-    hash.putString(interpretation);
+    this.interpretation = interpretation;
+    this.legacyInterpretations = legacyInterpretations;
+    for (String legacy : legacyInterpretations) {
+      legacyHashes.put(legacy, Hashing.xxh3_128().hashStream().putString(legacy));
+    }
   }
 
-  /** Returns a digest of the inputs that does not depend on their order. */
-  static String combineDigests(List<String> digests) {
+  static String hashStrings(List<String> strings) {
     HashStream128 hash = Hashing.xxh3_128().hashStream();
-    digests.stream().sorted().forEach(hash::putString);
+    strings.forEach(hash::putString);
     return formatDigest(hash);
   }
 
-  /** Reads the rest of the input and returns its digests, which also cover {@code suffixes}. */
+  /**
+   * Reads the rest of the input and returns its digests. All but the legacy ones cover {@code
+   * suffixes}.
+   */
   Digests finishDigests(List<String> suffixes) throws IOException {
     transferTo(OutputStream.nullOutputStream());
-    suffixes.forEach(hash::putString);
     suffixes.forEach(rawHash::putString);
-    return new Digests(formatDigest(hash), formatDigest(rawHash));
+    String raw = formatDigest(rawHash);
+    List<String> variants = new ArrayList<>(List.of(hashStrings(List.of(raw, interpretation))));
+    legacyInterpretations.forEach(
+        legacy -> variants.add(formatDigest(requireNonNull(legacyHashes.get(legacy)))));
+    return new Digests(new ContentDigest(variants), raw);
   }
 
   private static String formatDigest(HashStream128 hash) {
@@ -49,7 +69,7 @@ final class DigestingStream extends InputStream {
   public int read() throws IOException {
     int value = input.read();
     if (value >= 0) {
-      hash.putByte((byte) value);
+      legacyHashes.values().forEach(hash -> hash.putByte((byte) value));
       rawHash.putByte((byte) value);
     }
     return value;
@@ -59,7 +79,7 @@ final class DigestingStream extends InputStream {
   public int read(byte[] target, int offset, int length) throws IOException {
     int count = input.read(target, offset, length);
     if (count > 0) {
-      hash.putBytes(target, offset, count);
+      legacyHashes.values().forEach(hash -> hash.putBytes(target, offset, count));
       rawHash.putBytes(target, offset, count);
     }
     return count;

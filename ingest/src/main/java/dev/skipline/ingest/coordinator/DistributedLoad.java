@@ -22,7 +22,9 @@ import dev.skipline.ingest.worker.SplitUploader;
 import dev.skipline.ingest.worker.ThreadPriority;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.ingest.worker.WriteProtocol;
+import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
+import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.rpc.NodeAddress;
@@ -55,7 +57,7 @@ final class DistributedLoad implements TableLoad {
   private final LoadCoordinator coordinator;
   private final WriteJob job;
   private final @Nullable String requestedLoadId;
-  private final List<String> replacedLoadIds;
+  private final RemovalTargets replacedLoads;
   private final Shuffle shuffle;
   private final SplitUploader uploader;
   private final LoadInputs inputs = new LoadInputs();
@@ -69,15 +71,24 @@ final class DistributedLoad implements TableLoad {
   private long reportedRowCount;
   private boolean isUsable = true;
 
+  /** What is left for COMMIT after AWAIT_SHARDS. */
+  private @Nullable CommitStep remainingStep;
+
+  /** The part of a commit that follows the arrival of all shards and streams. */
+  private interface CommitStep {
+    /** Returns the load version that first held the rows. */
+    long finishCommit(QueryContext context);
+  }
+
   DistributedLoad(
       LoadCoordinator coordinator,
       WriteJob job,
       @Nullable String requestedLoadId,
-      List<String> replacedLoadIds) {
+      RemovalTargets replacedLoads) {
     this.coordinator = coordinator;
     this.job = job;
     this.requestedLoadId = requestedLoadId;
-    this.replacedLoadIds = replacedLoadIds;
+    this.replacedLoads = replacedLoads;
     shuffle = new Shuffle(job, job.getSchema());
     uploader = shuffle.openInput(coordinator.scratchDirectory);
     job.detectStalls();
@@ -96,20 +107,44 @@ final class DistributedLoad implements TableLoad {
       Map<String, String> statementOptions,
       QueryContext context) {
     beginOperation();
-    uploadInput(clientInput, columns, statementOptions, context);
+    if (remainingStep != null) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a COPY with AWAIT_SHARDS must be the last of its transaction");
+    }
+    Map<String, String> options = new HashMap<>(statementOptions);
+    if (InputOptions.removeBoolean(options, "await_shards")) {
+      awaitShards(clientInput, context);
+    } else {
+      uploadInput(clientInput, columns, options, context);
+    }
     long rowCount = Math.max(0, shuffle.getRowCount() - reportedRowCount);
     reportedRowCount += rowCount;
     isUsable = true;
     return rowCount;
   }
 
+  private void awaitShards(InputStream clientInput, QueryContext context) {
+    try {
+      if (inputs.getDigests().isEmpty()
+          || topology.stream().index() > 0
+          || clientInput.read() >= 0) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "a COPY with AWAIT_SHARDS must follow another COPY of stream 0 and have no data");
+      }
+    } catch (IOException failure) {
+      throw SqlException.from(failure);
+    }
+    remainingStep = prepareCommit(true, context);
+  }
+
   private void uploadInput(
       InputStream clientInput,
       List<Column> columns,
-      Map<String, String> statementOptions,
+      Map<String, String> options,
       QueryContext context) {
     job.checkWritable();
-    Map<String, String> options = new HashMap<>(statementOptions);
     setTopology(LoadTopology.removeOptions(options));
     boolean isUnique = InputOptions.removeBoolean(options, "unique_file");
     uniqueIdPrefix = options.remove("unique_id_prefix");
@@ -127,9 +162,14 @@ final class DistributedLoad implements TableLoad {
     Map<String, String> contentOptions = new TreeMap<>(options);
     contentOptions.keySet().removeAll(TRANSPORT_OPTIONS);
     PermittedInput input = new PermittedInput(clientInput, coordinator.inputPermits, context);
+    String columnIds = " " + columns.stream().map(Column::id).toList();
     DigestingStream content =
         new DigestingStream(
-            input, contentOptions + " " + columns.stream().map(Column::id).toList());
+            input,
+            contentOptions + columnIds,
+            ContentDigests.listLegacyOptions(contentOptions, inputOptions.format()).stream()
+                .map(legacy -> legacy + columnIds)
+                .toList());
     try (MemoryReservation buffers = new MemoryReservation(context.getMemory())) {
       buffers.setBytes(IDLE_INPUT_BYTES);
       ThreadPriority.runAtLowPriority(
@@ -171,7 +211,7 @@ final class DistributedLoad implements TableLoad {
     } else if (statementTopology.estimateStreamCount() > 1 && requestedLoadId == null) {
       problem = "the COPY options SHARD and STREAM need skipline.load_id";
     } else if (statementTopology.shard().count() > 1
-        && replacedLoadIds.stream().anyMatch(id -> id.equals(requestedLoadId))) {
+        && replacedLoads.loadIds().stream().anyMatch(id -> id.equals(requestedLoadId))) {
       // An unchanged shard would take itself for a retry and never join the others.
       problem = "a load with several shards needs another ID than the load that it replaces";
     }
@@ -184,90 +224,140 @@ final class DistributedLoad implements TableLoad {
   @Override
   public long commit(QueryContext context) {
     beginOperation();
+    return (remainingStep != null ? remainingStep : prepareCommit(false, context))
+        .finishCommit(context);
+  }
+
+  /**
+   * Waits for the load's other transactions.
+   *
+   * @param needsConfirmation whether the client has yet to send COMMIT
+   */
+  private CommitStep prepareCommit(boolean needsConfirmation, QueryContext context) {
     shuffle.awaitSorts(context);
     inputs.finishReports(context);
-    String loadId = requestedLoadId != null ? requestedLoadId : UUID.randomUUID().toString();
-    LoadTopology.Position shard = topology.shard();
-    LoadTopology.Position stream = topology.stream();
     LoadExchange exchange =
         new LoadExchange(
             coordinator.catalog,
             coordinator.client,
             job.listRelays(),
             job.getSchema(),
-            loadId,
-            replacedLoadIds,
-            shard);
-    if (stream.count() == 1) {
-      return commitShard(
-          exchange,
-          DigestingStream.combineDigests(inputs.getDigests()),
-          inputs.getUniqueFiles(),
-          context);
+            job.getWriteId(),
+            requestedLoadId != null ? requestedLoadId : UUID.randomUUID().toString(),
+            replacedLoads.loadIds(),
+            topology.shard());
+    CommitStep step;
+    try {
+      step = gatherStreams(exchange, needsConfirmation, context);
+    } catch (RuntimeException failure) {
+      long loadVersion = resolveFailure(exchange, SqlException.from(failure));
+      return _ -> loadVersion;
     }
-    List<WriteProtocol.SortedInput> streams =
-        requireNonNull(
-            exchange.gatherInputs(
-                shard + topology.streamGroup(),
-                stream,
-                describeInput(stream, inputs.getDigests(), inputs.getUniqueFiles()),
-                _ -> false,
-                context));
-    String shardDigest = DigestingStream.combineDigests(listDigests(streams));
-    if (stream.index() > 0) {
-      return exchange.awaitCommit(streams.getFirst().writeId(), shardDigest, context);
-    }
-    streams.forEach(this::addRuns);
-    return commitShard(exchange, shardDigest, listUniqueFiles(streams), context);
+    return commitContext -> {
+      try {
+        return step.finishCommit(commitContext);
+      } catch (RuntimeException failure) {
+        return resolveFailure(exchange, SqlException.from(failure));
+      }
+    };
   }
 
-  private long commitShard(
-      LoadExchange exchange,
-      String shardDigest,
-      List<FileDigest> uniqueFiles,
-      QueryContext context) {
-    LoadRecord original = exchange.findCommittedLoad(exchange.readState(), shardDigest);
+  /**
+   * Throws, unless another transaction has committed this one's rows; then returns the load
+   * version.
+   */
+  private long resolveFailure(LoadExchange exchange, SqlException failure) {
+    exchange.reportFailure(listMemberWriteIds(), failure);
+    if (topology.shard().index() == 0 && topology.stream().index() == 0) {
+      throw failure;
+    }
+    return exchange.withdrawInput(failure);
+  }
+
+  private CommitStep gatherStreams(
+      LoadExchange exchange, boolean needsConfirmation, QueryContext context) {
+    LoadTopology.Position stream = topology.stream();
+    SortedInput input = describeInput(stream, inputs.getDigests(), inputs.getUniqueFiles(), false);
+    List<SortedInput> streams =
+        stream.count() == 1
+            ? List.of(input)
+            : requireNonNull(
+                exchange.gatherInputs(
+                    topology.shard() + topology.streamGroup(), stream, input, _ -> false, context));
+    if (stream.index() > 0) {
+      return commitContext -> exchange.awaitCommit(streams.getFirst().writeId(), commitContext);
+    }
+    streams.forEach(this::addRuns);
+    ContentDigest digest = ContentDigests.combineInputs(ContentDigests.listDigests(streams));
+    return gatherShards(
+        exchange,
+        describeInput(
+            topology.shard(), List.of(digest), listUniqueFiles(streams), needsConfirmation),
+        context);
+  }
+
+  private CommitStep gatherShards(LoadExchange exchange, SortedInput input, QueryContext context) {
+    LoadRecord original = exchange.findCommittedLoad(input, context);
     if (original != null) {
-      return original.loadVersion();
+      exchange.reportRepetition(listMemberWriteIds(), original.loadVersion());
+      return _ -> original.loadVersion();
     }
-    LoadInputs.checkDistinct(uniqueFiles);
-    String digest = shardDigest;
     LoadTopology.Position shard = topology.shard();
-    if (shard.count() > 1) {
-      List<WriteProtocol.SortedInput> shards =
-          exchange.gatherInputs(
-              "",
-              shard,
-              describeInput(shard, List.of(shardDigest), uniqueFiles),
-              state -> exchange.findCommittedLoad(state, shardDigest) != null,
-              context);
-      if (shards == null) {
-        // An earlier attempt of this shard has committed meanwhile.
-        return commitShard(exchange, shardDigest, uniqueFiles, context);
-      }
-      if (shard.index() > 0) {
-        return exchange.awaitCommit(shards.getFirst().writeId(), shardDigest, context);
-      }
-      LoadInputs.checkDistinct(listUniqueFiles(shards));
-      shards.forEach(this::addRuns);
-      digest = String.join(LoadExchange.DIGEST_SEPARATOR, listDigests(shards));
+    LoadInputs.checkDistinct(input.uniqueFiles());
+    List<SortedInput> shards =
+        shard.count() == 1
+            ? List.of(input)
+            : exchange.gatherInputs("", shard, input, exchange::isLoadIdTaken, context);
+    if (shards == null) {
+      // An earlier attempt of this shard has committed meanwhile.
+      return gatherShards(exchange, input, context);
     }
+    return commitContext -> {
+      exchange.confirmShards(shards, input, commitContext);
+      return shard.index() > 0
+          ? exchange.awaitCommit(shards.getFirst().writeId(), commitContext)
+          : commitShards(exchange, shards, commitContext);
+    };
+  }
+
+  private long commitShards(LoadExchange exchange, List<SortedInput> shards, QueryContext context) {
+    shards.forEach(this::addRuns);
+    List<FileDigest> uniqueFiles = listUniqueFiles(shards);
+    LoadInputs.checkDistinct(uniqueFiles);
+    List<ContentDigest> shardDigests = ContentDigests.listDigests(shards);
+    String digest = ContentDigests.formatLoadDigest(shardDigests);
+    List<String> contentDigests = ContentDigests.sumShards(shardDigests);
+    // The legacy digests of equal files in two partitions are equal.
     UniqueFile uniqueFile =
         uniqueIdPrefix == null || uniqueFiles.isEmpty()
             ? null
-            : new UniqueFile(uniqueIdPrefix, uniqueFiles.getFirst().digest());
+            : new UniqueFile(
+                uniqueIdPrefix,
+                uniqueFiles.getFirst().digest(),
+                inputs.hasPartitionValues() ? List.of(digest) : contentDigests);
     Commit.NewLoad load =
         new Commit.NewLoad(
-            exchange.loadId(), digest, job.getSchema().lastColumnId(), uniqueFile, null);
+            exchange.loadId(),
+            digest,
+            job.getSchema().lastColumnId(),
+            uniqueFile,
+            null,
+            contentDigests,
+            listMemberWriteIds());
     if (uniqueFile != null) {
       // The commit checks this too, but only after the parts are built.
       uniqueFile.checkNotLoaded(load, exchange.readState().getLoads(job.getSchema().id()));
     }
     List<Part> parts = shuffle.buildParts((_, _) -> List.of(job.getWriteId()), true, context);
     new LoadIsolator(coordinator.catalog, coordinator.client, job)
-        .isolateLoads(replacedLoadIds, context);
+        .isolateLoads(replacedLoads, context);
     return new LoadCommitter(coordinator.catalog, job, context)
-        .commitLoad(load.withOrigin(describeOrigin(parts, context)), parts, replacedLoadIds);
+        .commitLoad(load.withOrigin(describeOrigin(parts, context)), parts, replacedLoads);
+  }
+
+  /** Returns the other writes whose runs this transaction has received. */
+  private List<Long> listMemberWriteIds() {
+    return brokersByWriteId.keySet().stream().filter(id -> id != job.getWriteId()).toList();
   }
 
   private LoadOrigin describeOrigin(List<Part> parts, QueryContext context) {
@@ -290,10 +380,13 @@ final class DistributedLoad implements TableLoad {
         fileNames);
   }
 
-  private WriteProtocol.SortedInput describeInput(
-      LoadTopology.Position position, List<String> digests, List<FileDigest> uniqueFiles) {
+  private SortedInput describeInput(
+      LoadTopology.Position position,
+      List<ContentDigest> digests,
+      List<FileDigest> uniqueFiles,
+      boolean needsConfirmation) {
     TableSchema schema = job.getSchema();
-    return new WriteProtocol.SortedInput(
+    return new SortedInput(
         job.getWriteId(),
         List.of(
             schema.columns().stream().map(Column::id).toList(),
@@ -302,20 +395,17 @@ final class DistributedLoad implements TableLoad {
         uniqueFiles,
         position.index() == 0 ? List.of() : shuffle.listRuns(),
         Map.copyOf(brokersByWriteId),
-        position.index() == 0 ? List.of() : List.copyOf(fileNames));
+        position.index() == 0 ? List.of() : List.copyOf(fileNames),
+        needsConfirmation);
   }
 
-  private void addRuns(WriteProtocol.SortedInput input) {
+  private void addRuns(SortedInput input) {
     shuffle.addRuns(input.runs());
     brokersByWriteId.putAll(input.brokersByWriteId());
     fileNames.addAll(input.fileNames());
   }
 
-  private static List<String> listDigests(List<WriteProtocol.SortedInput> inputs) {
-    return inputs.stream().flatMap(input -> input.digests().stream()).toList();
-  }
-
-  private static List<FileDigest> listUniqueFiles(List<WriteProtocol.SortedInput> inputs) {
+  private static List<FileDigest> listUniqueFiles(List<SortedInput> inputs) {
     return inputs.stream().flatMap(input -> input.uniqueFiles().stream()).toList();
   }
 

@@ -2,6 +2,8 @@ package dev.skipline.ingest.coordinator;
 
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
+import dev.skipline.catalog.files.FileClient;
+import dev.skipline.catalog.files.MissingFile;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadRecord;
@@ -15,6 +17,7 @@ import dev.skipline.ingest.rewrite.RewritePlan;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,21 +52,49 @@ final class LoadCommitter {
    *
    * @param loadParts the new load's parts, under the schema with which {@code job} began
    */
-  long commitLoad(Commit.NewLoad load, List<Part> loadParts, List<String> replacedLoadIds) {
-    return commitWithRetries(state -> {
-      List<Part> parts = adaptToSchema(state, loadParts);
-      LoadRecord original = state.getLoads(job.getSchema().id()).get(load.loadId());
-      List<String> removedIds = new ArrayList<>(replacedLoadIds);
-      if (original == null || original.removed()) {
-        // A load that overwrites its own ID may be the first with it.
-        removedIds.remove(load.loadId());
+  long commitLoad(Commit.NewLoad load, List<Part> loadParts, RemovalTargets replacedLoads) {
+    try {
+      return commitWithRetries(state -> prepareLoad(state, load, loadParts, replacedLoads));
+    } catch (SqlException failure) {
+      boolean isRefusal =
+          failure.getState() == SqlState.UNIQUE_VIOLATION
+              || failure.getState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
+      if (isRefusal && replacedLoads.loadIds().equals(List.of(load.loadId()))) {
+        // Among loads that overwrite one ID the last wins, so a client that is still there may
+        // repeat its own.
+        try (CatalogLease lease = catalog.readState()) {
+          replacedLoads.checkTargets(
+              lease.getState(), replacedLoads.loadIds(), SqlState.SERIALIZATION_FAILURE);
+        }
       }
-      Commit commit =
-          original != null && original.isReloadedBy(load.digest())
-              ? prepareRemoval(state, List.of(load.loadId()), parts, false)
-              : prepareRemoval(state, removedIds, parts);
-      return commit.withLoad(load);
-    });
+      throw failure;
+    }
+  }
+
+  private Commit prepareLoad(
+      CatalogState state, Commit.NewLoad load, List<Part> loadParts, RemovalTargets replacedLoads) {
+    List<Part> parts = adaptToSchema(state, loadParts);
+    LoadRecord original = state.getLoads(job.getSchema().id()).get(load.loadId());
+    List<String> removedIds = new ArrayList<>(replacedLoads.loadIds());
+    if (original == null || original.removed()) {
+      // A load that overwrites its own ID may be the first with it.
+      removedIds.remove(load.loadId());
+    }
+    // The repetition of a live load removes no other content.
+    if (original == null || original.removed() || !load.matchesDigest(original.digest())) {
+      replacedLoads.checkTargets(state, removedIds);
+    }
+    if (original != null && original.isReloadedBy(load)) {
+      // This refuses a reload that replaces loads which the original did not.
+      var _ =
+          original.isRepeatedBy(
+              load::matchesDigest,
+              load.lastColumnId(),
+              replacedLoads.loadIds(),
+              state.getLoads(job.getSchema().id()));
+      return prepareRemoval(state, List.of(load.loadId()), parts, false).withLoad(load);
+    }
+    return prepareRemoval(state, removedIds, parts).withLoad(load);
   }
 
   /** Commits the plan that {@code planDiscard} makes for a state. */
@@ -79,13 +110,19 @@ final class LoadCommitter {
     });
   }
 
-  void removeLoad(String loadId) {
-    commitWithRetries(state -> prepareRemoval(state, List.of(loadId), List.of()));
+  void removeLoads(RemovalTargets targets) {
+    commitWithRetries(state -> {
+      targets.checkTargets(state, targets.loadIds());
+      return prepareRemoval(state, targets.loadIds(), List.of());
+    });
   }
 
-  void restoreRemoval(long removalId) {
-    commitWithRetries(state ->
-        prepareRestoration(state, Restoration.of(state, removalId)).withRestoredRemoval(removalId));
+  void restoreRemoval(long removalId, RemovalTargets successors) {
+    commitWithRetries(state -> {
+      Commit commit = prepareRestoration(state, Restoration.of(state, removalId));
+      successors.checkTargets(state, commit.removedLoadIds());
+      return commit.withRestoredRemoval(removalId);
+    });
   }
 
   private long commitWithRetries(Function<CatalogState, Commit> prepareCommit) {
@@ -136,7 +173,18 @@ final class LoadCommitter {
             .toList();
     RewritePlan removal = RewritePlan.planRemoval(table, loads);
     List<Part> addedParts = new ArrayList<>(newParts);
-    addedParts.addAll(removal.buildParts(job, state, builtParts, context));
+    try {
+      addedParts.addAll(removal.buildParts(job, state, builtParts, context));
+    } catch (SqlException failure) {
+      context.checkCancellation();
+      List<Part> unreadableParts = findUnreadableBaseParts(state, removal.getRemovedParts());
+      if (unreadableParts.isEmpty()) {
+        throw failure;
+      }
+      addedParts.addAll(
+          RewritePlan.planRemoval(table, loads, unreadableParts)
+              .buildParts(job, state, builtParts, context));
+    }
     Commit commit =
         Commit.of(job.getWriteId(), table.schema(), removal.getRemovedParts(), addedParts)
             .withRemovedLoads(loadIds);
@@ -146,6 +194,21 @@ final class LoadCommitter {
     Set<Long> loadNumbers = loads.stream().map(LoadRecord::loadNumber).collect(Collectors.toSet());
     return commit.withRetainedParts(
         extractLoads(state, removal.getRemovedParts(), loadNumbers::contains));
+  }
+
+  /** Returns the base parts with a lost file on the days of {@code parts}. */
+  private List<Part> findUnreadableBaseParts(CatalogState state, List<Part> parts) {
+    PartSet base = getTable(state).getParts(Projection.BASE_ID);
+    List<Part> dayParts =
+        parts.stream()
+            .map(Part::day)
+            .distinct()
+            .flatMap(day -> base.getDayParts(day).stream())
+            .toList();
+    return MissingFile.findMissingFiles(new FileClient(job.getClient()), state, dayParts).stream()
+        .filter(file -> file.isLost() && file.holdsBaseRows())
+        .map(MissingFile::part)
+        .toList();
   }
 
   private Commit prepareRestoration(CatalogState state, Restoration restoration) {

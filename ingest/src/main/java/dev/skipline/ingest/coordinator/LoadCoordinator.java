@@ -5,6 +5,8 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
+import dev.skipline.catalog.files.FileProtocol;
+import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.Removal;
@@ -12,6 +14,7 @@ import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.ingest.rewrite.Backfill;
@@ -22,8 +25,10 @@ import dev.skipline.ingest.worker.WriteProtocol;
 import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableLoad;
+import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcMethod;
 import dev.skipline.rpc.RpcServer;
 import dev.skipline.storage.part.Table;
 import java.io.IOException;
@@ -33,15 +38,16 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A broker's entry point for everything that writes rows. Thread-safe. */
 public final class LoadCoordinator {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LoadCoordinator.class);
 
   /** An input's buffers take about 8 MiB, so inputs together take at most a quarter of the heap. */
   private static final int MAX_CONCURRENT_INPUTS =
@@ -49,6 +55,7 @@ public final class LoadCoordinator {
 
   private static final Duration RELOCATION_TIMEOUT = Duration.ofMinutes(30);
   private static final int MAX_LOAD_ID_LENGTH = 1024;
+  private static final long BUILD_POLL_MILLIS = 100;
 
   final CatalogClient catalog;
   final RpcClient client;
@@ -75,6 +82,11 @@ public final class LoadCoordinator {
     this.client = client;
     this.address = address;
     server.registerBlocking(WriteProtocol.RELOCATE, this::relocateLocalRuns);
+    // A storage node that reaches none of its peers has no other relay.
+    client
+        .getRelayRouter()
+        .serveRelays(
+            server, address, List.of(RpcMethod.PING, WriteProtocol.FETCH, FileProtocol.WRITE));
     this.scratchDirectory = Files.createDirectories(scratchDirectory);
     MoreFiles.deleteDirectoryContents(scratchDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
   }
@@ -82,23 +94,30 @@ public final class LoadCoordinator {
   /** See {@link Database#beginLoad}. */
   public TableLoad beginLoad(
       TableSchema table, @Nullable String loadId, List<String> replacedLoadIds) {
-    if (loadId != null && loadId.length() > MAX_LOAD_ID_LENGTH) {
+    replacedLoadIds.forEach(LoadCoordinator::checkLoadId);
+    RemovalTargets replacedLoads =
+        RemovalTargets.resolveIds(catalog.getCachedState(), table.id(), replacedLoadIds);
+    if (loadId != null) {
+      checkLoadId(loadId);
+      new LossRecovery(catalog, client, table.id()).prepareResend(loadId);
+    }
+    WriteJob job = new WriteJob(catalog, client, table.id(), false);
+    try {
+      new LoadIsolator(catalog, client, job).reserveLoads(replacedLoads, false);
+    } catch (SqlException failure) {
+      job.close();
+      throw failure;
+    }
+    return new DistributedLoad(this, job, loadId, replacedLoads);
+  }
+
+  private static void checkLoadId(String loadId) {
+    if (loadId.length() > MAX_LOAD_ID_LENGTH) {
       throw SqlException.of(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a load ID may have at most %d characters",
           MAX_LOAD_ID_LENGTH);
     }
-    if (loadId != null) {
-      new LossRecovery(catalog, client, table.id()).prepareResend(loadId);
-    }
-    WriteJob job = new WriteJob(catalog, client, table.id(), false);
-    try {
-      new LoadIsolator(catalog, client, job).reserveLoads(replacedLoadIds, false);
-    } catch (SqlException failure) {
-      job.close();
-      throw failure;
-    }
-    return new DistributedLoad(this, job, loadId, replacedLoadIds);
   }
 
   List<WriteProtocol.RunLocation> relocateRuns(
@@ -128,12 +147,17 @@ public final class LoadCoordinator {
     return new WriteProtocol.Relocation(uploader.relocateRuns(node, context));
   }
 
-  /** See {@link Database#removeLoad}. */
-  public void removeLoad(TableSchema table, String loadId, QueryContext context) {
-    try (WriteJob job = new WriteJob(catalog, client, table.id(), false)) {
-      new LoadIsolator(catalog, client, job).isolateLoads(List.of(loadId), context);
-      new LoadCommitter(catalog, job, context).removeLoad(loadId);
-    }
+  /** See {@link Database#prepareLoadRemoval}. */
+  public Consumer<QueryContext> prepareLoadRemoval(TableSchema table, String loadId) {
+    checkLoadId(loadId);
+    RemovalTargets targets =
+        RemovalTargets.resolveIds(catalog.getCachedState(), table.id(), List.of(loadId));
+    return context -> {
+      try (WriteJob job = new WriteJob(catalog, client, table.id(), false)) {
+        new LoadIsolator(catalog, client, job).isolateLoads(targets, context);
+        new LoadCommitter(catalog, job, context).removeLoads(targets);
+      }
+    };
   }
 
   /** See {@link Database#discardLostFiles}. */
@@ -144,19 +168,23 @@ public final class LoadCoordinator {
   /** See {@link Database#restoreRemoval}. */
   public void restoreRemoval(long removalId, QueryContext context) {
     Removal removal;
-    List<String> successorIds;
+    RemovalTargets successors;
     try (CatalogLease lease = catalog.readState()) {
       removal = lease.getState().retained().getRemoval(removalId);
       checkRestorable(removal, lease.getState());
-      successorIds = Lists.transform(removal.listSuccessors(lease.getState()), LoadRecord::loadId);
+      successors =
+          RemovalTargets.resolveIds(
+              lease.getState(),
+              removal.schema().id(),
+              Lists.transform(removal.listSuccessors(lease.getState()), LoadRecord::loadId));
     }
     if (removal.kind() == Removal.Kind.DROP_TABLE) {
       catalog.changeSchema(new SchemaChange.RestoreTable(removalId));
       return;
     }
     try (WriteJob job = new WriteJob(catalog, client, removal.schema().id(), false)) {
-      new LoadIsolator(catalog, client, job).isolateLoads(successorIds, context);
-      new LoadCommitter(catalog, job, context).restoreRemoval(removalId);
+      new LoadIsolator(catalog, client, job).isolateLoads(successors, context);
+      new LoadCommitter(catalog, job, context).restoreRemoval(removalId, successors);
     }
   }
 
@@ -184,27 +212,67 @@ public final class LoadCoordinator {
     }
   }
 
-  /** Builds a new projection over the table's rows. If that fails, it drops the projection. */
+  /**
+   * Builds a new projection over the table's rows. It throws only if the projection is dropped, or
+   * with STATEMENT_COMPLETION_UNKNOWN.
+   */
   public void awaitProjection(long tableId, String projectionName, QueryContext context) {
-    int projectionId;
+    CatalogState state;
     try (CatalogLease lease = catalog.readState()) {
-      projectionId =
-          lease.getState().getTable(tableId).schema().projections().stream()
-              .filter(projection -> projection.name().equals(projectionName))
-              .findFirst()
-              .orElseThrow(() ->
-                  SqlException.of(SqlState.UNDEFINED_OBJECT, "\"%s\" was dropped", projectionName))
-              .id();
+      state = lease.getState();
+    } catch (SqlException failure) {
+      throw createUnknownOutcomeError(projectionName, failure);
     }
+    int projectionId =
+        state.getTable(tableId).schema().projections().stream()
+            .filter(projection -> projection.name().equals(projectionName))
+            .findFirst()
+            .orElseThrow(() ->
+                SqlException.of(SqlState.UNDEFINED_OBJECT, "\"%s\" was dropped", projectionName))
+            .id();
     try {
       Backfill.buildProjection(catalog, client, tableId, projectionId, true, context);
-    } catch (SqlException failure) {
+    } catch (RuntimeException failure) {
       try {
-        catalog.changeSchema(new SchemaChange.DropProjection(tableId, projectionId));
-      } catch (SqlException dropFailure) {
-        LOGGER.info("Cannot drop the incomplete {}: {}", projectionName, dropFailure.getMessage());
+        if (catalog.submitCommand(new CatalogCommand.AbortProjection(tableId, projectionId)) == 1) {
+          // It is ready, so other statements may have reported that it exists.
+          return;
+        }
+      } catch (SqlException abortFailure) {
+        if (abortFailure.getState() != SqlState.UNDEFINED_OBJECT
+            && abortFailure.getState() != SqlState.UNDEFINED_TABLE) {
+          throw createUnknownOutcomeError(projectionName, SqlException.from(failure));
+        }
       }
       throw failure;
+    }
+  }
+
+  private static SqlException createUnknownOutcomeError(String projectionName, SqlException cause) {
+    return new SqlException(
+        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+        "\"%s\" may or may not be completed in the background: %s"
+            .formatted(projectionName, cause.getMessage()),
+        cause);
+  }
+
+  /** See {@link Database#awaitRelation}. */
+  public boolean awaitRelation(String name, QueryContext context) {
+    while (true) {
+      try (CatalogLease lease = catalog.readState()) {
+        Map<String, Table> tables = lease.getState().tables();
+        Optional<Projection> projection =
+            tables.values().stream()
+                .flatMap(table -> table.schema().projections().stream())
+                .filter(candidate -> candidate.name().equals(name))
+                .findFirst();
+        if (projection.isEmpty() || projection.get().ready()) {
+          return projection.isPresent() || tables.containsKey(name);
+        }
+      }
+      context.awaitResult(
+          new CompletableFuture<Empty>()
+              .completeOnTimeout(Empty.INSTANCE, BUILD_POLL_MILLIS, TimeUnit.MILLISECONDS));
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.formats.InputReport;
 import dev.skipline.formats.PartitionValue;
+import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import dev.skipline.planner.database.QueryContext;
 import java.io.IOException;
@@ -20,9 +21,11 @@ final class LoadInputs {
    */
   private record PendingInput(InputReport report, @Nullable FileDigest file) {}
 
-  private final List<String> digests = new ArrayList<>();
+  private final List<ContentDigest> digests = new ArrayList<>();
   private final List<FileDigest> uniqueFiles = new ArrayList<>();
   private final List<PendingInput> pendingInputs = new ArrayList<>();
+
+  private boolean hasPartitionValues;
 
   /** Reads the rest of {@code content}, whose splits may still be decoding. */
   void addInput(DigestingStream content, String fileName, InputReport report, boolean isUnique)
@@ -32,6 +35,7 @@ final class LoadInputs {
     for (PartitionValue value : report.getPartitionValues()) {
       partition.add(value.column().id() + "=" + value.text());
     }
+    hasPartitionValues |= !partition.isEmpty();
     DigestingStream.Digests result = content.finishDigests(partition);
     digests.add(result.interpreted());
     pendingInputs.add(
@@ -49,7 +53,11 @@ final class LoadInputs {
     pendingInputs.clear();
   }
 
-  List<String> getDigests() {
+  boolean hasPartitionValues() {
+    return hasPartitionValues;
+  }
+
+  List<ContentDigest> getDigests() {
     return digests;
   }
 

@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -58,31 +57,17 @@ final class LoadIsolator {
     tableId = job.getSchema().id();
   }
 
-  /** Returns the live loads among {@code loadIds}, which are now reserved. */
-  List<LoadRecord> reserveLoads(List<String> loadIds, boolean isReady) {
-    if (loadIds.isEmpty()) {
-      return List.of();
-    }
-    List<LoadRecord> loads;
-    try (CatalogLease lease = catalog.readState()) {
-      loads =
-          loadIds.stream()
-              .map(lease.getState().getLoads(tableId)::get)
-              .filter(Objects::nonNull)
-              .filter(load -> !load.removed())
-              .toList();
-    }
-    if (!loads.isEmpty()) {
+  void reserveLoads(RemovalTargets targets, boolean isReady) {
+    if (!targets.loads().isEmpty()) {
       catalog.prepareWrite(
-          new CatalogCommand.ReserveLoads(
-              job.getWriteId(), loads.stream().map(LoadRecord::loadNumber).toList(), isReady));
+          new CatalogCommand.ReserveLoads(job.getWriteId(), targets.listLoadNumbers(), isReady));
     }
-    return loads;
   }
 
   /** Returns when it is the write's turn, and little is left for its commit to rewrite. */
-  void isolateLoads(List<String> loadIds, QueryContext context) {
-    List<LoadRecord> loads = reserveLoads(loadIds, true);
+  void isolateLoads(RemovalTargets targets, QueryContext context) {
+    reserveLoads(targets, true);
+    List<LoadRecord> loads = targets.loads();
     long pollMillis = MIN_POLL_MILLIS;
     int conflictCount = 0;
     boolean hasBegun = false;
@@ -103,7 +88,7 @@ final class LoadIsolator {
         context.checkCancellation();
         if (failure.getState() != SqlState.SERIALIZATION_FAILURE) {
           // The removal may still succeed, for example if only the removed rows are unreadable.
-          LOGGER.info("Cannot isolate loads {}: {}", loadIds, failure.getMessage());
+          LOGGER.info("Cannot isolate loads {}: {}", targets.loadIds(), failure.getMessage());
           return;
         }
         conflictCount++;

@@ -9,6 +9,7 @@ import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.ingest.rewrite.Retention;
 import dev.skipline.ingest.rewrite.RewritePlan;
 import dev.skipline.ingest.worker.PartFiles;
 import dev.skipline.ingest.worker.WriteJob;
@@ -25,8 +26,9 @@ import java.util.stream.Collectors;
 /** Discards the lost files of one table, or prepares the loads that replace them. */
 record LossRecovery(CatalogClient catalog, RpcClient client, long tableId) {
   /**
-   * Marks the load {@code loadId} as incomplete if one of its files is lost, so that resending it
-   * loads it again. Throws if a resend could neither confirm nor replace its rows.
+   * Marks the load {@code loadId} as incomplete if one of its files is lost, or a shorter retention
+   * removed some of its rows, so that resending it loads it again. Throws if a resend could neither
+   * confirm nor replace its rows.
    */
   void prepareResend(String loadId) {
     try (CatalogLease lease = catalog.readState()) {
@@ -51,7 +53,7 @@ record LossRecovery(CatalogClient catalog, RpcClient client, long tableId) {
             loadId,
             table.schema().name());
       }
-      if (!missingFiles.isEmpty() && !load.incomplete()) {
+      if ((!missingFiles.isEmpty() || Retention.lacksKeptRows(table, load)) && !load.incomplete()) {
         markIncomplete(Set.of(load.loadNumber()));
       }
     }
@@ -68,9 +70,19 @@ record LossRecovery(CatalogClient catalog, RpcClient client, long tableId) {
               state.getTable(tableId).streamDeclaredParts().flatMap(PartSet::streamParts).toList());
     }
     checkReachable(missingFiles);
+    boolean hasCommitted = false;
     for (int day : missingFiles.stream().map(file -> file.part().day()).distinct().toList()) {
       try (WriteJob job = new WriteJob(catalog, client, tableId, false)) {
         new LoadCommitter(catalog, job, context).discardLostRows(state -> planDiscard(state, day));
+        hasCommitted = true;
+      } catch (SqlException failure) {
+        throw hasCommitted
+            ? new SqlException(
+                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                "the lost files of some days were discarded; repeat the statement: "
+                    + failure.getMessage(),
+                failure)
+            : failure;
       }
     }
   }

@@ -7,6 +7,7 @@ import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.Timestamps;
@@ -16,6 +17,7 @@ import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -46,6 +49,33 @@ public final class Retention {
         && (part.isStray()
             ? part.maxTime() < findFirstKeptTime(schema)
             : part.day() != Part.NO_DAY && part.day() < findFirstKeptDay(schema));
+  }
+
+  /** Returns whether {@code table} lacks rows of {@code load} on a day that its retention keeps. */
+  public static boolean lacksKeptRows(Table table, LoadRecord load) {
+    TableSchema schema = table.schema();
+    PartSet base = table.getParts(Projection.BASE_ID);
+    Predicate<Part> holdsLoad = part -> part.loadNumbers().contains(load.loadNumber());
+    long firstKeptDay = schema.retentionDays() == 0 ? Long.MIN_VALUE : findFirstKeptDay(schema);
+    if (load.days().stream()
+        .anyMatch(day ->
+            day >= firstKeptDay
+                && !Part.isStrayDay(day)
+                && base.getDayParts(day).stream().noneMatch(holdsLoad))) {
+      return true;
+    }
+    // The record does not list the days of stray rows, but retention removes the oldest row first.
+    Long firstTime = load.origin() == null ? null : load.origin().firstTime();
+    if (firstTime == null || Math.floorDiv(firstTime, Timestamps.MICROS_PER_DAY) < firstKeptDay) {
+      return false;
+    }
+    TypeKind kind = schema.getColumn(requireNonNull(schema.timeColumnId())).type().kind();
+    long firstValue = kind == TypeKind.DATE ? firstTime / Timestamps.MICROS_PER_DAY : firstTime;
+    return load.days().contains(Part.STRAY_DAY)
+        && load.listDays(table).stream()
+            .filter(day -> day != Part.NO_DAY)
+            .flatMap(day -> base.getDayParts(day).stream())
+            .noneMatch(holdsLoad.and(part -> part.minTime() <= firstValue));
   }
 
   void removeExpiredRows(Table table) {

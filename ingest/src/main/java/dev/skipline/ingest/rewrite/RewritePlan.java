@@ -56,13 +56,32 @@ public final class RewritePlan {
    * Returns the plan that removes the rows of {@code loads} from the base layout and projections.
    */
   public static RewritePlan planRemoval(Table table, List<LoadRecord> loads) {
+    return planRemoval(table, loads, List.of());
+  }
+
+  /** Does the same without deriving projections from {@code unreadableBaseParts}. */
+  public static RewritePlan planRemoval(
+      Table table, List<LoadRecord> loads, List<Part> unreadableBaseParts) {
     RewritePlan plan = new RewritePlan();
     Set<Long> removedLoads = loads.stream().map(LoadRecord::loadNumber).collect(Collectors.toSet());
     for (int day :
         loads.stream().flatMap(load -> load.listDays(table).stream()).distinct().toList()) {
+      Set<Long> unreadableLoads =
+          collectLoadNumbers(
+              unreadableBaseParts.stream().filter(part -> part.day() == day).toList());
       for (int projectionId : table.schema().collectProjectionIds()) {
-        plan.rewriteWithout(
-            table, selectParts(listParts(table, projectionId, day), removedLoads), removedLoads);
+        List<Part> parts = selectParts(listParts(table, projectionId, day), removedLoads);
+        Set<Long> keptLoads = Sets.difference(collectLoadNumbers(parts), removedLoads);
+        if (projectionId == Projection.BASE_ID
+            || Collections.disjoint(keptLoads, unreadableLoads)) {
+          plan.rewriteWithout(table, parts, removedLoads);
+        } else if (isRollup(table, projectionId)) {
+          // Queries read the base layout for the loads that a rollup does not cover.
+          plan.rewriteWithout(table, parts, Sets.union(removedLoads, unreadableLoads));
+        } else {
+          plan.removeParts(parts);
+          plan.derivePart(projectionId, parts, keptLoads);
+        }
       }
     }
     return plan;
@@ -211,10 +230,7 @@ public final class RewritePlan {
   /** Returns the next step of building a projection; it is the last unless it {@link #isFull}. */
   static RewritePlan planBackfill(Table table, int projectionId, int nodeCount) {
     RewritePlan plan = new RewritePlan();
-    boolean isRollup =
-        table.schema().projections().stream()
-            .anyMatch(projection ->
-                projection.id() == projectionId && projection instanceof Projection.Rollup);
+    boolean isRollup = isRollup(table, projectionId);
     table
         .getParts(Projection.BASE_ID)
         .getPartsByDay()
@@ -351,5 +367,11 @@ public final class RewritePlan {
     return parts.stream()
         .filter(part -> part.loadNumbers().stream().anyMatch(loadNumbers::contains))
         .toList();
+  }
+
+  private static boolean isRollup(Table table, int projectionId) {
+    return table.schema().projections().stream()
+        .anyMatch(projection ->
+            projection.id() == projectionId && projection instanceof Projection.Rollup);
   }
 }

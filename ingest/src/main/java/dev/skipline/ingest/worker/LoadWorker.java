@@ -2,9 +2,11 @@ package dev.skipline.ingest.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.files.LocalFile;
+import dev.skipline.catalog.maintenance.DrainProtocol;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
@@ -44,7 +46,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** A storage node's side of {@link WriteProtocol}, for loads and rewrites. */
 public final class LoadWorker implements AutoCloseable {
@@ -92,6 +93,9 @@ public final class LoadWorker implements AutoCloseable {
     client.getRelayRouter().serveRelays(server);
     server.registerBlocking(WriteProtocol.RENEW, this::renewSession);
     server.registerBlocking(WriteProtocol.CLOSE, session -> closeSession(session.writeId()));
+    server.registerBlocking(
+        DrainProtocol.LIST_SESSIONS,
+        _ -> new DrainProtocol.SessionList(List.copyOf(sessions.keySet())));
     server.registerBlocking(WriteProtocol.UPLOAD, this::storeUpload);
     server.register(
         WriteProtocol.SORT,
@@ -309,7 +313,8 @@ public final class LoadWorker implements AutoCloseable {
 
   /** Returns the other nodes that {@code request} names, which can relay calls to each other. */
   private List<NodeAddress> listPeers(BuildRequest request) {
-    return Stream.concat(
+    return Streams.concat(
+            request.brokerRelays().stream(),
             request.runIdsByNode().keySet().stream(),
             request.replicas().stream().map(StorageNodeInfo::address))
         .filter(peer -> !peer.equals(address))
@@ -354,14 +359,18 @@ public final class LoadWorker implements AutoCloseable {
         result.lostSource());
   }
 
-  /** Refuses new writes and gives open ones time to end. Call it before closing the RPC server. */
-  @Override
-  public void close() {
+  /** Refuses new writes and gives open ones time to end. */
+  public void drainWrites() {
     isStopping = true;
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
     while (!sessions.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
       Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
     }
+  }
+
+  /** Close the RPC server first, so that no caller receives the error of an interrupted task. */
+  @Override
+  public void close() {
     cleaner.shutdownNow();
     workers.close();
     fetchers.close();

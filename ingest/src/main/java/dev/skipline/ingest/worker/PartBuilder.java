@@ -220,7 +220,8 @@ final class PartBuilder {
                     selection.lowKey(),
                     selection.highKey()),
                 job.allocateFileIndexes(group.days().size()),
-                replicas);
+                replicas,
+                job.getClient().getRelayRouter().getOfferedRelays());
         List<NodeAddress> dependencies =
             new ArrayList<>(recovery.selectReplaceable(request.runIdsByNode().keySet()));
         replicas.forEach(replica -> dependencies.add(replica.address()));

@@ -152,7 +152,7 @@ public final class WriteJob implements AutoCloseable {
     return Math.clamp(32L * nodes.writable.size(), 1, 2048);
   }
 
-  RpcClient getClient() {
+  public RpcClient getClient() {
     return client;
   }
 

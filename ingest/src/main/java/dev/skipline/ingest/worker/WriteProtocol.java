@@ -47,7 +47,7 @@ public final class WriteProtocol {
       new RpcMethod<>("write.gather", GatherRequest.class, GatherResult.class).asBulk();
   static final RpcMethod<BuildRequest, BuildResult> BUILD =
       new RpcMethod<>("write.build", BuildRequest.class, BuildResult.class).asBulk();
-  static final RpcMethod<FetchRequest, FetchResult> FETCH =
+  public static final RpcMethod<FetchRequest, FetchResult> FETCH =
       new RpcMethod<>("write.fetch", FetchRequest.class, FetchResult.class).asTransfer();
   static final RpcMethod<FetchRequest, SliceChecksum> CHECKSUM =
       new RpcMethod<>("write.checksum", FetchRequest.class, SliceChecksum.class).asBulk();
@@ -189,22 +189,39 @@ public final class WriteProtocol {
    *
    * @param writeId the write that stays open until the load has committed or failed
    * @param schemaIds the column IDs and the projection IDs with which the runs were written
+   * @param digests of each input of a stream, or of a whole shard
    * @param uniqueFiles the inputs that no other input of the load may equal
    * @param brokersByWriteId the brokers that keep the input of the runs
+   * @param needsConfirmation whether its client has yet to send COMMIT
    */
   public record SortedInput(
       long writeId,
       List<List<Integer>> schemaIds,
-      List<String> digests,
+      List<ContentDigest> digests,
       List<FileDigest> uniqueFiles,
       List<RunSummary> runs,
       Map<Long, NodeAddress> brokersByWriteId,
-      List<String> fileNames) {
-    SortedInput withoutRuns() {
+      List<String> fileNames,
+      boolean needsConfirmation) {
+    public SortedInput withoutRuns() {
       return new SortedInput(
-          writeId, schemaIds, digests, List.of(), List.of(), Map.of(), List.of());
+          writeId,
+          schemaIds,
+          digests,
+          List.of(),
+          List.of(),
+          Map.of(),
+          List.of(),
+          needsConfirmation);
     }
   }
+
+  /**
+   * Identifies inputs and the options with which they are read.
+   *
+   * @param variants this release's digest, then those that earlier releases may have stored
+   */
+  public record ContentDigest(List<String> variants) {}
 
   /** Identifies the bytes and the partition of an input, whatever the options of its load. */
   public record FileDigest(String name, String digest) {}
@@ -247,7 +264,8 @@ public final class WriteProtocol {
       @Nullable Integer strayDay,
       Map<NodeAddress, List<RunId>> runIdsByNode,
       int firstFileIndex,
-      List<StorageNodeInfo> replicas) {}
+      List<StorageNodeInfo> replicas,
+      List<NodeAddress> brokerRelays) {}
 
   /**
    * The segments, which are durable on every replica if {@code failures} is empty.

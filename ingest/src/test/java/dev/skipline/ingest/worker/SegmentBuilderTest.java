@@ -102,6 +102,7 @@ class SegmentBuilderTest {
             null,
             Map.of(),
             0,
+            List.of(),
             List.of());
     try (WorkerSession session = new WorkerSession(directory, request.writeId())) {
       assertThat(

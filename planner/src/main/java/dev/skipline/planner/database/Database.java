@@ -4,6 +4,7 @@ import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.WorkloadSettings;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What SQL sessions need from the cluster. Methods block and throw {@code SqlException}. */
@@ -25,8 +26,14 @@ public interface Database {
    */
   TableLoad beginLoad(TableSchema table, @Nullable String loadId, List<String> replacedLoadIds);
 
-  /** Removes the rows of a committed load as a new version. */
-  void removeLoad(TableSchema table, String loadId, QueryContext context);
+  /** Returns the action that removes, as a new version, the load that has {@code loadId} now. */
+  Consumer<QueryContext> prepareLoadRemoval(TableSchema table, String loadId);
+
+  /**
+   * Waits while a projection called {@code name} is built, and returns whether a relation has that
+   * name.
+   */
+  boolean awaitRelation(String name, QueryContext context);
 
   /** Gives up the table's files that have no copy left, and marks their loads as incomplete. */
   void discardLostFiles(TableSchema table, QueryContext context);

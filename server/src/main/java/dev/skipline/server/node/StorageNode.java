@@ -91,9 +91,10 @@ public final class StorageNode implements AutoCloseable {
 
   @Override
   public void close() {
-    loadWorker.close();
+    loadWorker.drainWrites();
     membership.close();
     server.close();
+    loadWorker.close();
 
     reads.close();
     warmUp.close();

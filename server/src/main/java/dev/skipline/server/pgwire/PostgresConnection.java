@@ -273,8 +273,10 @@ final class PostgresConnection implements Runnable {
   }
 
   private void serveRequests(Session opened, QueryProtocol protocol) throws IOException {
+    KeepAliveTuner keepAlive = new KeepAliveTuner(socket);
     while (true) {
       protocol.sendReadyForQuery();
+      keepAlive.setShortTimeout(protocol.hasUncommittedLoad());
       boolean isIdle = opened.getTransactionStatus() == Session.TransactionStatus.IDLE;
       phase = isIdle ? Phase.IDLE : Phase.IDLE_IN_TRANSACTION;
       int type = reader.readHeader();

@@ -116,6 +116,10 @@ final class QueryProtocol implements AutoCloseable {
     return endsRequest;
   }
 
+  boolean hasUncommittedLoad() {
+    return hasUncommittedLoad;
+  }
+
   void sendReadyForQuery() throws IOException {
     Session.TransactionStatus status = session.getTransactionStatus();
     if (status == Session.TransactionStatus.IDLE) {

@@ -1,0 +1,88 @@
+package dev.skipline.ingest.coordinator;
+
+import dev.skipline.catalog.state.LoadDigests;
+import dev.skipline.core.type.TimeZones;
+import dev.skipline.core.type.ZoneOffsets;
+import dev.skipline.formats.InputOptions;
+import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
+import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Derives the digests of shards and loads. The legacy variants reproduce the digests of earlier
+ * releases, so that their loads are recognized. None of them equals a digest of this release.
+ */
+final class ContentDigests {
+  /** Earlier {@code load} commands sent these for CSV only. */
+  private static final Set<String> LEGACY_CSV_OPTIONS =
+      Set.of("null", "date_order", "decimal_separator");
+
+  private static final Set<String> LEGACY_REGIONS = ZoneId.getAvailableZoneIds();
+
+  private ContentDigests() {}
+
+  /**
+   * Returns the options that an earlier release hashed for the same command: if the statement named
+   * the time zone, and if the session supplied it.
+   */
+  static List<Map<String, String>> listLegacyOptions(
+      Map<String, String> options, InputOptions.Format format) {
+    Map<String, String> withNamedZone = new TreeMap<>(options);
+    if (format == InputOptions.Format.PARQUET) {
+      withNamedZone.keySet().removeAll(LEGACY_CSV_OPTIONS);
+    }
+    Map<String, String> withSessionZone = new TreeMap<>(withNamedZone);
+    withSessionZone.computeIfPresent("timezone", (_, name) -> formatLegacyZone(name));
+    return List.of(withNamedZone, withSessionZone);
+  }
+
+  private static String formatLegacyZone(String name) {
+    ZoneOffsets zone = TimeZones.parseLoadOption(name);
+    return LEGACY_REGIONS.contains(name) || !zone.isFixed()
+        ? name
+        : ZoneOffset.ofTotalSeconds((int) TimeUnit.MICROSECONDS.toSeconds(zone.getOffset(0)))
+            .getId();
+  }
+
+  /** Returns the digest of a shard, which does not depend on the order of its {@code inputs}. */
+  static ContentDigest combineInputs(List<ContentDigest> inputs) {
+    return new ContentDigest(
+        IntStream.range(0, inputs.getFirst().variants().size())
+            .mapToObj(index ->
+                index == 0
+                    ? LoadDigests.sumDigests(selectVariant(inputs, index))
+                    : hashLegacyDigests(selectVariant(inputs, index)))
+            .toList());
+  }
+
+  private static String hashLegacyDigests(List<String> digests) {
+    return DigestingStream.hashStrings(digests.stream().sorted().toList());
+  }
+
+  /** Returns the digest to store for a load of {@code shards}. */
+  static String formatLoadDigest(List<ContentDigest> shards) {
+    return LoadDigests.joinShards(selectVariant(shards, 0));
+  }
+
+  /** Returns each variant of the content digest of a load of {@code shards}. */
+  static List<String> sumShards(List<ContentDigest> shards) {
+    return IntStream.range(0, shards.getFirst().variants().size())
+        .mapToObj(index -> LoadDigests.sumDigests(selectVariant(shards, index)))
+        .toList();
+  }
+
+  static List<ContentDigest> listDigests(List<SortedInput> inputs) {
+    return inputs.stream().flatMap(input -> input.digests().stream()).toList();
+  }
+
+  private static List<String> selectVariant(List<ContentDigest> digests, int index) {
+    return digests.stream().map(digest -> digest.variants().get(index)).toList();
+  }
+}
