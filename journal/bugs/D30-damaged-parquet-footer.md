@@ -13,5 +13,6 @@ Without the fix, only the case was seen to fail. It passes now.
 
 **Cost.** A file whose writer stored a wrong total is refused.
 
-**Remaining.** Parquet has no footer checksum. Damage that leaves a consistent footer, such as another decimal scale, is
-not detected.
+**Remaining.** Parquet has no footer checksum. Damage that leaves a consistent footer, such as another unit in a type
+that is stored only once, is not detected. Of all single-bit flips in 56 files from pyarrow, two bits remain: each
+turns the annotations of an unsigned column into unknown fields, so that it reads as signed.

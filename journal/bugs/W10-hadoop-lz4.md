@@ -2,8 +2,7 @@
 
 **Found by** a model, as a tester. Of 425 valid files, 56 loaded with wrong values and 168 were called corrupt.
 
-**Cause.** These pages went through Hardwood's own LZ4 decompressor. An earlier change had already replaced it with
-lz4-java, so the case `parquet_hadoop_lz4_loads_wrong_values` passed before the change below, as it does after.
+**Cause.** The release left these pages to Hardwood, whose fault was not traced. An earlier change already used lz4-java, so the case `parquet_hadoop_lz4_loads_wrong_values` passed before the change below, as it does after.
 
 **Fix.** Reading the code showed that it expected one block per frame, while Hadoop writes several if a page exceeds its
 buffer. `Decompression.readHadoopLz4` now reads blocks until the frame is full.

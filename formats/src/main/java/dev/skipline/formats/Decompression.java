@@ -83,7 +83,7 @@ final class Decompression {
         switch (size <= 0 ? CompressionCodec.UNCOMPRESSED : codec) {
           case UNCOMPRESSED -> {
             body.get(0, target, offset, size);
-            yield size;
+            yield size == 0 ? 0 : body.limit();
           }
           case ZSTD ->
               ZSTD_CONTEXTS

@@ -2,8 +2,6 @@ package dev.skipline.formats;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import dev.hardwood.internal.thrift.FileMetaDataReader;
-import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.FileMetaData;
 import dev.hardwood.metadata.LogicalType;
@@ -15,15 +13,12 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.formats.ParquetField.Kind;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +30,6 @@ record ParquetFooter(
     List<ParquetField> fields, List<Integer> leafIndexes, List<RowGroup> rowGroups, String writer) {
   private static final int MAX_LENGTH = 64 << 20;
   private static final int MAX_SCALE = 1000;
-
-  /** The Thrift IDs of num_rows and row_groups, whose absence Hardwood takes for an empty file. */
-  private static final Set<Integer> ROW_FIELD_IDS = Set.of(3, 4);
 
   static void checkLength(String fileName, int footerLength) {
     if (footerLength > MAX_LENGTH) {
@@ -55,7 +47,7 @@ record ParquetFooter(
     Map<String, ValueOptions.Unit> durationUnits;
     Map<String, ColumnSchema> leavesByName = new LinkedHashMap<>();
     try {
-      metadata = readMetadata(footer);
+      metadata = ParquetMetadataReader.readMetadata(footer);
       durationUnits = ArrowDurations.findUnits(metadata.keyValueMetadata());
       List<ColumnSchema> leaves = FileSchema.fromSchemaElements(metadata.schema()).getColumns();
       for (ColumnSchema leaf : leaves) {
@@ -105,6 +97,10 @@ record ParquetFooter(
     }
     FieldLayout layout =
         FieldLayout.matchByName(List.copyOf(leavesByName.keySet()), columns, options, report);
+    if (!layout.unnamedFields().isEmpty()) {
+      throw InputErrors.createFileError(
+          options.fileName(), "a column has no name; use --ignore-extra-columns to skip it");
+    }
     String writer = String.valueOf(metadata.createdBy());
     List<ParquetField> fields = new ArrayList<>();
     List<Integer> leafIndexes = new ArrayList<>();
@@ -121,19 +117,6 @@ record ParquetFooter(
       leafIndexes.add(leaf.columnIndex());
     }
     return new ParquetFooter(fields, leafIndexes, metadata.rowGroups(), writer);
-  }
-
-  private static FileMetaData readMetadata(byte[] footer) {
-    ThriftCompactReader fieldReader = new ThriftCompactReader(ByteBuffer.wrap(footer));
-    Set<Integer> fieldIds = new HashSet<>();
-    for (int header = fieldReader.readFieldHeader();
-        header != ThriftCompactReader.STOP_FIELD;
-        header = fieldReader.readFieldHeader()) {
-      fieldIds.add((int) ThriftCompactReader.fieldId(header));
-      fieldReader.skipField(ThriftCompactReader.fieldType(header));
-    }
-    checkArgument(fieldIds.containsAll(ROW_FIELD_IDS), "num_rows or row_groups is missing");
-    return FileMetaDataReader.read(new ThriftCompactReader(ByteBuffer.wrap(footer)));
   }
 
   /** Before 1.2.9, parquet-mr left the header of the dictionary page out of a chunk's size. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.PhysicalType;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,6 +18,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -31,6 +33,26 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Parquet files that must give their exact rows or an error. */
 class ParquetDamageTest {
+  /** No rows of an integer column a. */
+  private static final String EMPTY_FASTPARQUET_FILE =
+      """
+      UEFSMRUCGSxIBnNjaGVtYRUCABUEFYABFQIYAWEAFgAZABkAGC5mYXN0cGFycXVldC1weXRob24g
+      dmVyc2lvbiAyMDI1LjEyLjAgKGJ1aWxkIDApAFEAAABQQVIx
+      """;
+
+  /** One row from pyarrow, in required columns: a timestamp, decimal, uint32 and Boolean. */
+  private static final String ANNOTATED_ARROW_FILE =
+      """
+      UEFSMRUAFRAVFCwVAhUAFQYVBhwAAAAIHABYmPKiAQAAFQAVChUOLBUCFQAVBhUGHAAAAAUQAAAA
+      AH0VABUIFQwsFQIVABUGFQYcAAAABAz+////FQAVAhUGLBUCFQAVBhUGHAAAAAEAABUEGVw1ABgG
+      c2NoZW1hFQgAFQQlABgBYSUSTIwRHBwAAAAAABUOFQoVABgBYiUKFQQVFCxcFQQVFAAAABUCJQAY
+      AWMlGkysEyASAAAAFQAlABgBZAAWAhkcGUwmABwVBBklBgAZGAFhFQIWAhY2FjomCEkcFQAVABUC
+      AAAAJgAcFQ4ZJQYAGRgBYhUCFgIWMBY0JkJJHBUAFQAVAgAAACYAHBUCGSUGABkYAWMVAhYCFi4W
+      MiZ2SRwVABUAFQIAAAAmABwVABklBgAZGAFkFQIWAhYoFiwmqAFJHBUAFQAVAgAAABa8ARYCJggW
+      zAEAKCBwYXJxdWV0LWNwcC1hcnJvdyB2ZXJzaW9uIDI1LjAuMBlMHAAAHAAAHAAAHAAAACABAABQ
+      QVIx
+      """;
+
   /** Hardwood warns about thousands of the damaged files. */
   private static final Logger HARDWOOD_LOGGER = Logger.getLogger("dev.hardwood");
 
@@ -92,6 +114,29 @@ class ParquetDamageTest {
     }
   }
 
+  /** Changes the time unit, the decimal scale, the sign, a field header, a name and a codec. */
+  @ParameterizedTest
+  @CsvSource({
+    "136, 32, conflicting types",
+    "160, 2, conflicting types",
+    "179, 3, conflicting types",
+    "173, 2, Thrift type",
+    "129, 65, has no name",
+    "313, 2, bytes instead of"
+  })
+  void refusesContradictoryFooter(int offset, byte mask, String expectedMessage)
+      throws IOException {
+    byte[] file = Base64.getMimeDecoder().decode(ANNOTATED_ARROW_FILE);
+    List<Column> columns =
+        createColumns(
+            DataType.TIMESTAMPTZ, DataType.ofDecimal(12, 2), DataType.BIGINT, DataType.BOOLEAN);
+    assertThat(decodeRows(file, columns, "format=parquet"))
+        .containsExactly("2027-01-08 00:00:00+00|1.25|4294967294|f");
+    file[offset] ^= mask;
+    assertThatThrownBy(() -> decodeRows(file, columns, "format=parquet"))
+        .hasMessageContaining(expectedMessage);
+  }
+
   @Test
   void acceptsPagePaddingOnlyFromFastparquet() throws IOException {
     assertThat(decodeAsText(buildPaddedFile("fastparquet-python version 2024.2.0")))
@@ -105,6 +150,11 @@ class ParquetDamageTest {
     return new ParquetFileBuilder(PhysicalType.INT32, writer)
         .addPage(1, ParquetFileBuilder.RLE, ParquetFileBuilder.PLAIN, body)
         .buildFile();
+  }
+
+  @Test
+  void readsEmptyFileOfFastparquet() throws IOException {
+    assertThat(decodeAsText(Base64.getMimeDecoder().decode(EMPTY_FASTPARQUET_FILE))).isEmpty();
   }
 
   @Test
