@@ -1,4 +1,9 @@
 package dev.skipline.engine.aggregate;
+import dev.skipline.core.type.Representation;
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.Expression;
+import java.util.stream.Stream;
+import dev.skipline.core.vector.BatchCursor;
 
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryReservation;
@@ -19,7 +24,10 @@ public final class PartialMerger implements AutoCloseable {
   /** The group count above which partitioning is cheaper than the cache misses of one table. */
   public static final int MAX_UNPARTITIONED_GROUPS = 1 << 16;
 
-  private final Supplier<Aggregator> aggregatorFactory;
+  /** The charge for a NUMERIC of up to 38 digits. */
+private static final long OBJECT_VALUE_BYTES = 144;
+
+private final Supplier<Aggregator> aggregatorFactory;
   private final ScanOutput.Groups output;
   private final MemoryBudget budget;
   private final MemoryReservation resultMemory;
@@ -120,6 +128,28 @@ public final class PartialMerger implements AutoCloseable {
         },
         checkCancellation);
     return results;
+  }
+
+  /**
+   * If the result of {@link #buildFinalBatches} may exceed {@code maxBytes}, returns a cursor that
+   * builds it one partition at a time and outlives this merger. Otherwise returns null.
+   */
+  public @Nullable BatchCursor openLargeResult(GroupSelection selection, long maxBytes) {
+    PartitionedPartials partials = partitions;
+    if (partials == null || selection.limit() <= MAX_UNPARTITIONED_GROUPS) {
+      return null;
+    }
+    partials.drainAggregator(aggregator);
+    long groupBytes =
+        Stream.concat(output.keys().stream().map(Expression::type), output.aggregates().stream().map(AggregateCall::type))
+            .mapToLong(type -> type.getRepresentation() == Representation.OBJECT ? OBJECT_VALUE_BYTES : Long.BYTES)
+            .sum();
+    if (groupBytes * partials.getRowCount() + Batch.sumBytes(partials.getBatches()) <= maxBytes) {
+      return null;
+    }
+    partitions = null;
+    GroupFilter filter = new GroupFilter(selection.conjuncts());
+    return partials.openCursor(merged -> filter.selectGroups(merged.buildFinalBatches()));
   }
 
   private void forEachPartition(Consumer<Aggregator> consumer, Runnable checkCancellation) {

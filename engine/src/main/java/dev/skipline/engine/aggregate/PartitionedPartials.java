@@ -1,4 +1,9 @@
 package dev.skipline.engine.aggregate;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.Iterator;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.vector.BatchCursor;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.memory.MemoryBudget;
@@ -104,6 +109,31 @@ public final class PartitionedPartials implements AutoCloseable {
                 ? CompletableFuture.runAsync(worker)
                 : CompletableFuture.runAsync(worker, Runnable::run));
     SqlException.joinFuture(CompletableFuture.allOf(workers));
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns what {@code builder} makes of each merged partition. Closing the cursor closes this. */
+  BatchCursor openCursor(Function<Aggregator, List<Batch>> builder) {
+    Iterator<List<PackedRows>> partitions = listPartitions().iterator();
+    Queue<Batch> results = new ArrayDeque<>();
+    return new BatchCursor() {
+      @Override
+      public @Nullable Batch readBatch() {
+        while (results.isEmpty() && partitions.hasNext()) {
+          Cancellation.checkCurrent();
+          mergeEach(new ArrayDeque<>(List.of(partitions.next())), merged -> results.addAll(builder.apply(merged)));
+        }
+        return results.poll();
+      }
+
+      @Override
+      public void close() {
+        PartitionedPartials.this.close();
+      }
+    };
   }
 
   private void mergeEach(Queue<List<PackedRows>> partitions, Consumer<Aggregator> consumer) {

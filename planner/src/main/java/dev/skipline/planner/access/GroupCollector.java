@@ -1,4 +1,5 @@
 package dev.skipline.planner.access;
+import dev.skipline.core.vector.BatchCursor;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -83,6 +84,11 @@ final class GroupCollector implements AutoCloseable {
   /** Requires that no partials stayed on storage nodes. */
   List<Batch> buildFinalBatches(GroupQuery query) {
     return query.buildFinalBatches(merger, context);
+  }
+
+  /** Like {@link #buildFinalBatches}, as a stream; null if the groups fit {@code maxBytes}. */
+  @Nullable BatchCursor openLargeResult(GroupQuery query, long maxBytes) {
+    return merger.openLargeResult(query.selection(), maxBytes);
   }
 
   @Override

@@ -31,10 +31,10 @@ public final class TableReader {
 
   private boolean keepsPartials;
 
-  /** Larger groups from a merge on the storage nodes are streamed, as {@link #keptPartials}. */
+  /** Larger groups are streamed, as {@link #keptPartials}. */
   private long maxCollectedBytes;
 
-  private @Nullable RemotePartials keptPartials;
+  private @Nullable BatchCursor keptPartials;
 
   public TableReader(
       TableQuery query, PartStorage storage, ResultCache cache, QueryContext context) {
@@ -140,7 +140,8 @@ public final class TableReader {
       collector.addReads(reads, groups);
       RemotePartials remote = collector.takeRemotePartials(groupQuery);
       if (remote == null) {
-        return collector.buildFinalBatches(groupQuery);
+        keptPartials = collector.openLargeResult(groupQuery, maxCollectedBytes);
+return keptPartials == null ? collector.buildFinalBatches(groupQuery) : List.of();
       }
       Optional<List<Batch>> merged =
           keepsPartials ? Optional.empty() : remote.collectGroups(maxCollectedBytes);
@@ -169,6 +170,7 @@ public final class TableReader {
     TableQuery changed =
         new TableQuery(query.table(), query.predicate(), other.groups(), other.selection());
     TableReader reader = new TableReader(changed, pruner.storage(), cache, context);
+reader.maxCollectedBytes = Long.MAX_VALUE;
     return reader.readGroups(
         pruner.selectParts(Projection.BASE_ID, filter), context.isPruningEnabled());
   }
