@@ -19,7 +19,6 @@ A large grouping also failed with `58000` if no node reached another and the par
 broker now merges them task by task and spills (`ReadFailureTest.brokerMergesOneTaskAtATimeIfNoNodeReachesAnother`).
 
 All five tests failed without the fixes. The case `query_hangs_on_silent_replicas` passes.
+A hung task of a later stage is repeated in the same way (`repeatsHungStageTaskOnAnotherNode`, written with that fix).
 
 **Cost.** The error for replicas that are down and silent takes up to 1 s. A scan that is merely very slow can run twice.
-
-**Not covered.** A task of a later stage whose spill disk hangs is not repeated; it ends with the statement's timeout.

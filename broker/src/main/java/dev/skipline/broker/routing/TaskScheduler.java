@@ -76,7 +76,11 @@ final class TaskScheduler implements AutoCloseable {
   }
 
   private record Attempt(
-      Task task, RoutedNode node, CompletableFuture<ReadProtocol.Reply> reply, long requestBytes) {}
+      Task task,
+      RoutedNode node,
+      CompletableFuture<ReadProtocol.Reply> reply,
+      long requestBytes,
+      long startNanos) {}
 
   private final Router router;
   private final QueryContext context;
@@ -97,6 +101,7 @@ final class TaskScheduler implements AutoCloseable {
   private final long nodeOrderSeed = ThreadLocalRandom.current().nextLong();
   private final int maxNodeCount;
   private int remainingCount;
+  private long slowestAcceptedNanos;
 
   /** Chosen once, so that a short pause of a node adds no other one with its connections. */
   private @Nullable List<RoutedNode> chosenConsumers;
@@ -154,13 +159,22 @@ final class TaskScheduler implements AutoCloseable {
 
   private void requeueStalledTasks() {
     for (Attempt attempt : running) {
-      if (router.getClient().getSilenceNanos(attempt.node.address) > MAX_NODE_SILENCE_NANOS
+      if ((router.getClient().getSilenceNanos(attempt.node.address) > MAX_NODE_SILENCE_NANOS
+              || tryHedgeHungAttempt(attempt))
           && stalled.add(attempt)) {
         context.getStatistics().addCount(Counter.HEDGES, 1);
         attempt.task.failedNodeIds.add(attempt.node.id);
         waiting.addFirst(attempt.task);
       }
     }
+  }
+
+  /** Only a first attempt counts, so that a task that is merely long runs at most twice. */
+  private boolean tryHedgeHungAttempt(Attempt attempt) {
+    long nowNanos = System.nanoTime();
+    return attempt.task.failedNodeIds.isEmpty()
+        && nowNanos - attempt.startNanos > RoutingPolicy.MIN_STALL_NANOS + 2 * slowestAcceptedNanos
+        && attempt.node.tryAcquireStallHedge(nowNanos);
   }
 
   private void startTasks() {
@@ -254,7 +268,8 @@ final class TaskScheduler implements AutoCloseable {
                 .getClient()
                 .callTask(
                     node.address, request, context.createTaskContext(), Dispatcher.REQUEST_TIMEOUT),
-            request.ownBytes());
+            request.ownBytes(),
+            System.nanoTime());
     running.add(attempt);
     runningByNodeId.add(node.id);
     startedByNodeId.add(node.id);
@@ -301,7 +316,11 @@ final class TaskScheduler implements AutoCloseable {
     }
     remainingCount--;
     waiting.remove(task);
-    running.stream().filter(other -> other.task.equals(task)).toList().forEach(this::cancelAttempt);
+    slowestAcceptedNanos = Math.max(slowestAcceptedNanos, System.nanoTime() - attempt.startNanos);
+    for (Attempt other : running.stream().filter(each -> each.task.equals(task)).toList()) {
+      other.node.allowStallHedge();
+      cancelAttempt(other);
+    }
     return work.acceptResult(task.index, attempt.node, body);
   }
 

@@ -25,9 +25,11 @@ import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcServer;
+import dev.skipline.rpc.TaskRequest;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
+import dev.skipline.worker.read.ExchangeProtocol;
 import dev.skipline.worker.read.ReadProtocol;
 import dev.skipline.worker.read.ReadProtocol.Reply;
 import java.io.IOException;
@@ -37,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -285,6 +288,48 @@ class DistributedScanTest {
     behaviors.put(0, Behavior.HUNG);
     preferFirstNode();
     assertEachChunkIsReadOnce(List.of(List.of(0, 1)));
+  }
+
+  @Test
+  @Timeout(60)
+  void repeatsHungStageTaskOnAnotherNode() {
+    for (int index = 0; index < SERVER_COUNT; index++) {
+      boolean isHung = index == 0;
+      servers
+          .get(index)
+          .registerTask(
+              ExchangeProtocol.COMBINE,
+              (_, _) ->
+                  isHung
+                      ? new CompletableFuture<>()
+                      : CompletableFuture.completedFuture(
+                          createReply(
+                              new ReadProtocol.Scanned(
+                                  new ScanResult(List.of(), 0, ScanStatistics.ZERO)))));
+    }
+    preferFirstNode();
+    TaskScheduler.Work work =
+        new TaskScheduler.Work() {
+          @Override
+          public TaskRequest<Reply> createRequest(int task) {
+            return TaskRequest.encode(
+                ExchangeProtocol.COMBINE, new ExchangeProtocol.CombineTask(OUTPUT, List.of()));
+          }
+
+          @Override
+          public List<Integer> listPreferredNodeIds(int task) {
+            return List.of(0);
+          }
+
+          @Override
+          public boolean acceptResult(int task, RoutedNode node, ReadProtocol.Body body) {
+            return true;
+          }
+        };
+    try (var scheduler =
+        new TaskScheduler(router, context, work, List.of(0), List.of(), new HashSet<>())) {
+      assertThat(scheduler.runTasks()).isTrue();
+    }
   }
 
   private void preferFirstNode() {

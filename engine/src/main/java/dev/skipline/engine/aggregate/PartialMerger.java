@@ -1,19 +1,19 @@
 package dev.skipline.engine.aggregate;
-import dev.skipline.core.type.Representation;
+
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
-import java.util.stream.Stream;
-import dev.skipline.core.vector.BatchCursor;
-
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +25,9 @@ public final class PartialMerger implements AutoCloseable {
   public static final int MAX_UNPARTITIONED_GROUPS = 1 << 16;
 
   /** The charge for a NUMERIC of up to 38 digits. */
-private static final long OBJECT_VALUE_BYTES = 144;
+  private static final long OBJECT_VALUE_BYTES = 144;
 
-private final Supplier<Aggregator> aggregatorFactory;
+  private final Supplier<Aggregator> aggregatorFactory;
   private final ScanOutput.Groups output;
   private final MemoryBudget budget;
   private final MemoryReservation resultMemory;
@@ -141,8 +141,11 @@ private final Supplier<Aggregator> aggregatorFactory;
     }
     partials.drainAggregator(aggregator);
     long groupBytes =
-        Stream.concat(output.keys().stream().map(Expression::type), output.aggregates().stream().map(AggregateCall::type))
-            .mapToLong(type -> type.getRepresentation() == Representation.OBJECT ? OBJECT_VALUE_BYTES : Long.BYTES)
+        Stream.concat(
+                output.keys().stream().map(Expression::type),
+                output.aggregates().stream().map(AggregateCall::type))
+            .mapToLong(type ->
+                type.getRepresentation() == Representation.OBJECT ? OBJECT_VALUE_BYTES : Long.BYTES)
             .sum();
     if (groupBytes * partials.getRowCount() + Batch.sumBytes(partials.getBatches()) <= maxBytes) {
       return null;

@@ -1,14 +1,11 @@
 package dev.skipline.engine.aggregate;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import java.util.Iterator;
-import dev.skipline.core.task.Cancellation;
-import dev.skipline.core.vector.BatchCursor;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.partition.RowPacker;
 import dev.skipline.engine.partition.RowUnpacker;
@@ -16,14 +13,17 @@ import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Packed partial batches, which are merged one partition at a time within the CPU cache. Several
@@ -115,7 +115,9 @@ public final class PartitionedPartials implements AutoCloseable {
     return rowCount;
   }
 
-  /** Returns what {@code builder} makes of each merged partition. Closing the cursor closes this. */
+  /**
+   * Returns what {@code builder} makes of each merged partition. Closing the cursor closes this.
+   */
   BatchCursor openCursor(Function<Aggregator, List<Batch>> builder) {
     Iterator<List<PackedRows>> partitions = listPartitions().iterator();
     Queue<Batch> results = new ArrayDeque<>();
@@ -124,7 +126,9 @@ public final class PartitionedPartials implements AutoCloseable {
       public @Nullable Batch readBatch() {
         while (results.isEmpty() && partitions.hasNext()) {
           Cancellation.checkCurrent();
-          mergeEach(new ArrayDeque<>(List.of(partitions.next())), merged -> results.addAll(builder.apply(merged)));
+          mergeEach(
+              new ArrayDeque<>(List.of(partitions.next())),
+              merged -> results.addAll(builder.apply(merged)));
         }
         return results.poll();
       }

@@ -133,7 +133,10 @@ class RetainedMemoryTest {
   /** The partials take a few bytes per group, and so they come to the broker. */
   @Test
   void groupsThatGrowWhenDecodedAreStreamed() throws Exception {
-    assertThat(cluster.nodes.queryRows("SELECT count(*), sum(c), max(k) = 249999.5 FROM (SELECT id / 2.0 k, (id * 0) / 2.0, (id * 0) / 4.0, count(*) c FROM numbers GROUP BY 1, 2, 3 HAVING count(*) > 0) t")).containsExactly("500000|500000|t");
+    assertThat(
+            cluster.nodes.queryRows(
+                "SELECT count(*), sum(c), max(k) = 249999.5 FROM (SELECT id / 2.0 k, (id * 0) / 2.0, (id * 0) / 4.0, count(*) c FROM numbers GROUP BY 1, 2, 3 HAVING count(*) > 0) t"))
+        .containsExactly("500000|500000|t");
   }
 
   @Test

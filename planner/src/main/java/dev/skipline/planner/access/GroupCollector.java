@@ -1,9 +1,9 @@
 package dev.skipline.planner.access;
-import dev.skipline.core.vector.BatchCursor;
 
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.QueryContext;

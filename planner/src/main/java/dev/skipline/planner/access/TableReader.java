@@ -141,7 +141,7 @@ public final class TableReader {
       RemotePartials remote = collector.takeRemotePartials(groupQuery);
       if (remote == null) {
         keptPartials = collector.openLargeResult(groupQuery, maxCollectedBytes);
-return keptPartials == null ? collector.buildFinalBatches(groupQuery) : List.of();
+        return keptPartials == null ? collector.buildFinalBatches(groupQuery) : List.of();
       }
       Optional<List<Batch>> merged =
           keepsPartials ? Optional.empty() : remote.collectGroups(maxCollectedBytes);
@@ -170,7 +170,7 @@ return keptPartials == null ? collector.buildFinalBatches(groupQuery) : List.of(
     TableQuery changed =
         new TableQuery(query.table(), query.predicate(), other.groups(), other.selection());
     TableReader reader = new TableReader(changed, pruner.storage(), cache, context);
-reader.maxCollectedBytes = Long.MAX_VALUE;
+    reader.maxCollectedBytes = Long.MAX_VALUE;
     return reader.readGroups(
         pruner.selectParts(Projection.BASE_ID, filter), context.isPruningEnabled());
   }
