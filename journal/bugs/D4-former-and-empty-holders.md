@@ -11,4 +11,8 @@ only marked states. See [the protocol's design](../catalog-protocol.md).
 **Tests.** `formerHoldersDoNotSufficeAndAnOldBackupDoes`, `emptyNodesNeitherVoteNorDefeatTheGuard` and `commitIsInvisibleUntilItIsMarked` of
 `CatalogRestoreTest`. `CatalogSimulationTest` fails with each old rule. Durability cases 04, 05 and 06 pass.
 
+**One more form**, found by reading and shown in the simulation. Five of six holders were replaced while down, so only the sixth knew their
+successors. With its disk emptied and the successors down, a restore succeeded without the later changes. A restore with any emptied
+holder now needs nearly all nodes. `RestoreHistoryTest.emptiedHolderDoesNotHideTheSuccessorsOfItsSet` failed without that.
+
 **Cost.** A restore needs an answer from every holder instead of a majority, and a change becomes visible only after its marker.

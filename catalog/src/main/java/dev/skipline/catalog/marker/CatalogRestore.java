@@ -218,8 +218,8 @@ record CatalogRestore(
 
   /**
    * Requires every holder, since one alone may know of its set's successor; nearly all nodes for a
-   * set so small or so emptied that none may know; and a majority of the nodes that are not empty,
-   * so that the few nodes of a trial restore cannot pass for the cluster.
+   * small set, or if an emptied holder may have been that one; and a majority of the nodes that are
+   * not empty, so that the few nodes of a trial restore cannot pass for the cluster.
    */
   private @Nullable String findMissingNodes(CatalogState state, List<Reply> replies) {
     Set<Integer> answeredIds = MarkerReader.collectNodeIds(replies, false);
@@ -246,7 +246,7 @@ record CatalogRestore(
       List<Integer> empty = holders.stream().filter(id -> !intactIds.contains(id)).toList();
       if ((holders.size() < MarkerHolders.COPY_COUNT
               && !MarkerHolders.areNearlyAllPresent(state, answeredIds::contains))
-          || (holders.size() - empty.size() < MarkerHolders.getReadQuorum(holders)
+          || (!empty.isEmpty()
               && MarkerHolders.canHideEntry(state, holders, answeredIds, intactIds))) {
         return "start the other storage nodes, which may have replaced the marker holders %s"
             .formatted(describeNodes(state, holders));

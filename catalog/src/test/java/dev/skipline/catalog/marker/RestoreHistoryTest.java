@@ -11,8 +11,10 @@ import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.rpc.NodeAddress;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +154,28 @@ class RestoreHistoryTest {
   }
 
   @Test
+  void emptiedHolderDoesNotHideTheSuccessorsOfItsSet() {
+    List<SimulatedStorageNode> successors = List.of(createNode(7), createNode(8));
+    IntStream.rangeClosed(4, 6).mapToObj(RestoreHistoryTest::createNode).forEach(nodes::add);
+    List<SimulatedStorageNode> holders = List.copyOf(nodes);
+    startNodes(holders);
+    nodes.addAll(successors);
+    startNodes(successors);
+    holders.subList(1, 6).forEach(SimulatedStorageNode::stop);
+    runSteps();
+    assertThat(createTable("second")).isTrue();
+
+    holders.getFirst().replaceDisk(new SimulatedStorageNode.Disk());
+    loseCatalog(holders);
+    assertThatThrownBy(() -> restoreCatalog(null, false))
+        .hasMessageContaining("start the other storage nodes");
+
+    startNodes(successors);
+    restoreCatalog(null, false);
+    assertThat(getServedState().tables()).containsOnlyKeys("first", "second");
+  }
+
+  @Test
   void emptyCatalogServesOnceTheForeignNodesAreEmptied() {
     loseCatalog(nodes);
     nodes.forEach(node -> node.replaceDisk(new SimulatedStorageNode.Disk()));
@@ -180,6 +204,10 @@ class RestoreHistoryTest {
     loseCatalog(nodes);
     restoreCatalog(null, false);
     assertThat(getServedState().tables()).containsOnlyKeys("first");
+  }
+
+  private static SimulatedStorageNode createNode(int port) {
+    return new SimulatedStorageNode(new NodeAddress("node.invalid", port), "zone-" + port % 3);
   }
 
   private void runSteps() {
