@@ -25,3 +25,5 @@ SELECT code = 'a '::text, code = ANY ('{"ab  ",NULL}'), code <> ALL ('{"a "}'::v
 SELECT a.starts, b.starts FROM shifts a JOIN shifts b ON a.code = concat(b.code)::varchar(9)
 SELECT code IN (SELECT concat(code)::varchar(9) FROM shifts), (code, starts) IN (SELECT concat(code)::varchar(9), starts FROM shifts), concat(code)::varchar(9) IN (SELECT code FROM shifts) FROM shifts
 SELECT code IN (SELECT concat(code)::varchar(9) FROM shifts b WHERE b.starts <= a.starts) FROM shifts a
+SELECT nullif(code, (code || ' ')::varchar(9)) IS NULL, nullif((code || ' ')::varchar(9), code) IS NULL FROM shifts
+SELECT 'a'::char(4) >= ALL ('{"a "}'), 'a'::char(4) < ANY ('{"a "}')

@@ -1,6 +1,5 @@
 package dev.skipline.benchmark.fault;
 
-import dev.skipline.benchmark.history.HistoryRecorder;
 import dev.skipline.server.node.Role;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -14,7 +13,6 @@ import java.util.SplittableRandom;
 /** Injects the faults of one episode, lists them, and lifts them again. */
 final class FaultInjector {
   private final VirtualCluster cluster;
-  private final HistoryRecorder recorder;
   private final SplittableRandom random;
   private final VirtualHost leader;
   private final List<String> faults = new ArrayList<>();
@@ -26,10 +24,8 @@ final class FaultInjector {
     void run() throws IOException;
   }
 
-  FaultInjector(VirtualCluster cluster, HistoryRecorder recorder, SplittableRandom random)
-      throws SQLException {
+  FaultInjector(VirtualCluster cluster, SplittableRandom random) throws SQLException {
     this.cluster = cluster;
-    this.recorder = recorder;
     this.random = random;
     leader = cluster.findLeader();
   }

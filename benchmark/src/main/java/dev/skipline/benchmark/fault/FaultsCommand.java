@@ -125,7 +125,7 @@ public final class FaultsCommand implements Callable<Integer> {
       cluster.backUpCatalog();
       Collections.shuffle(scenarios, random);
       for (Scenario scenario : scenarios) {
-        FaultInjector injector = new FaultInjector(cluster, recorder, random.split());
+        FaultInjector injector = new FaultInjector(cluster, random.split());
         try {
           runEpisode(scenario, injector, history);
         } catch (TimeoutException failure) {

@@ -69,8 +69,10 @@ final class Hedger<T> {
    * Keeps the failures of unreachable nodes, or silent replicas would be tried in turn for ever.
    */
   private void forgetRefusals(DispatchedTask<T> task) {
-    task.failedNodeIds.removeIf(
-        (int nodeId) -> router.findNode(nodeId) instanceof RoutedNode node && node.isReachable());
+    task.failedNodeIds.removeIf((int nodeId) -> {
+      RoutedNode node = router.findNode(nodeId);
+      return node != null && node.isReachable();
+    });
   }
 
   /** A node whose read does not return still answers pings, and reports a busy disk. */

@@ -144,6 +144,9 @@ final class OperatorBinder {
         break;
       }
     }
+    if (operands.isEmpty()) {
+      return unified.getFirst();
+    }
     return operands.size() == 1
         ? operands.getFirst()
         : foldCall("coalesce", operands, unified.getFirst().type());
@@ -151,8 +154,16 @@ final class OperatorBinder {
 
   /** The result has the first operand's own type or scale, unless that is compared as a float. */
   Expression createNullIf(List<Expression> arguments) {
-    List<Expression> operands = coerceComparisonOperands("=", arguments);
-    DataType declaredType = arguments.getFirst().type();
+    Expression value = arguments.getFirst();
+    DataType declaredType = value.type();
+    if (declaredType.isVarcharBesideChar(arguments.getLast().type())) {
+      // Its trailing spaces count in the result, but not in the comparison.
+      return createCase(
+          List.of(createComparison("=", arguments), new Constant(null, declaredType), value));
+    }
+    List<Expression> operands =
+        coerceComparisonOperands(
+            "=", List.of(value, trimVarchar(arguments.getLast(), declaredType)));
     boolean isDateTime = declaredType.kind().isDateTime();
     if (isDateTime
         && declaredType.kind() != TIMESTAMPTZ

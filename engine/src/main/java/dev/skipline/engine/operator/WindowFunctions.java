@@ -104,18 +104,23 @@ final class WindowFunctions {
     return new DoubleVector(values.length, values, null);
   }
 
+  /** As in PostgreSQL, tiles begin at a partition's first row whose argument is not NULL. */
   private Vector computeTiles(WindowCall call) {
+    Vector arguments = evaluateExpressions(call.arguments()).getColumn(0);
     int[] starts = new int[rows.rowCount()];
-    Arrays.setAll(starts, partitions::getStart);
-    var tileCounts =
-        (LongVector)
-            evaluateExpressions(call.arguments()).getColumn(0).selectRows(starts, starts.length);
+    for (int row = 0; row < starts.length; row++) {
+      starts[row] =
+          row == partitions.getStart(row) || arguments.isNull(starts[row - 1])
+              ? row
+              : starts[row - 1];
+    }
+    var tileCounts = (LongVector) arguments.selectRows(starts, starts.length);
     LongVector tiles =
         computeLongs(row ->
             tileCounts.isNull(row)
                 ? 0
                 : findTile(
-                    countRowsBefore(row, row),
+                    slice.precedingRows + row - starts[row],
                     countPartitionRows(row),
                     checkPositive(tileCounts.values()[row], call)));
     return new LongVector(tiles.size(), tiles.values(), tileCounts.nulls());

@@ -79,3 +79,20 @@ SELECT regr_count(y, x) FROM (VALUES (1e308::float8, -1e308::float8), (1e308, 1e
 SELECT sensor, regr_count(shifted * 1e299, level), regr_count(level, level), regr_count(level, NULL::float8) FROM levels GROUP BY 1
 SELECT shifted, regr_count(shifted * 1e299, negative_zero) OVER (ORDER BY shifted) FROM levels
 SELECT regr_count(total / samples, price) FILTER (WHERE samples <> 0), regr_count(1, 2), regr_count(total, 1e300) FROM readings
+SELECT coalesce(NULL::integer, NULL), coalesce(NULL::date, NULL), coalesce(NULL::numeric, NULL)
+SELECT count(*) FROM (SELECT 16777217 EXCEPT SELECT 16777216 EXCEPT SELECT 1::real) s
+SELECT count(*) FROM (SELECT 16777217 INTERSECT SELECT 16777216 INTERSECT SELECT 16777216::real) s
+SELECT max(x)::bigint FROM (SELECT 16777217 UNION ALL SELECT 1::real UNION ALL SELECT 1::float8) s(x)
+SELECT i, ntile(x) OVER (PARTITION BY i / 10 ORDER BY i) FROM (VALUES (1, NULL), (2, NULL), (3, 3), (4, NULL), (5, 1), (6, 9), (11, 2), (12, NULL)) v(i, x)
+SELECT x::text, count(*) OVER (ORDER BY x ASC RANGE BETWEEN 'inf' PRECEDING AND 'inf' FOLLOWING) FROM (VALUES ('inf'::real), ('-inf'), ('nan'), ('5'), (NULL)) v(x)
+SELECT x::text, count(*) OVER (ORDER BY x ASC RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING) FROM (VALUES ('inf'::real), ('-inf'), ('nan'), ('5'), (NULL)) v(x)
+SELECT x::text, count(*) OVER (ORDER BY x ASC RANGE BETWEEN 'inf' FOLLOWING AND 'inf' FOLLOWING) FROM (VALUES ('inf'::real), ('-inf'), ('nan'), ('5'), (NULL)) v(x)
+SELECT x::text, count(*) OVER (ORDER BY x DESC RANGE BETWEEN 'inf' PRECEDING AND 'inf' FOLLOWING) FROM (VALUES ('inf'::real), ('-inf'), ('nan'), ('5'), (NULL)) v(x)
+SELECT x::text, count(*) OVER (ORDER BY x DESC RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING) FROM (VALUES ('inf'::real), ('-inf'), ('nan'), ('5'), (NULL)) v(x)
+SELECT x::text, count(*) OVER (ORDER BY x DESC RANGE BETWEEN 'inf' FOLLOWING AND 'inf' FOLLOWING) FROM (VALUES ('inf'::real), ('-inf'), ('nan'), ('5'), (NULL)) v(x)
+SELECT x::text, count(*) OVER (ORDER BY x ASC RANGE BETWEEN 'inf' PRECEDING AND 'inf' FOLLOWING) FROM (VALUES ('inf'::float8), ('-inf'), ('nan'), ('5'), (NULL)) v(x)
+SELECT x::text, count(*) OVER (ORDER BY x ASC RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING) FROM (VALUES ('inf'::float8), ('-inf'), ('nan'), ('5'), (NULL)) v(x)
+SELECT x::text, count(*) OVER (ORDER BY x ASC RANGE BETWEEN 'inf' FOLLOWING AND 'inf' FOLLOWING) FROM (VALUES ('inf'::float8), ('-inf'), ('nan'), ('5'), (NULL)) v(x)
+SELECT x::text, count(*) OVER (ORDER BY x DESC RANGE BETWEEN 'inf' PRECEDING AND 'inf' FOLLOWING) FROM (VALUES ('inf'::float8), ('-inf'), ('nan'), ('5'), (NULL)) v(x)
+SELECT x::text, count(*) OVER (ORDER BY x DESC RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING) FROM (VALUES ('inf'::float8), ('-inf'), ('nan'), ('5'), (NULL)) v(x)
+SELECT x::text, count(*) OVER (ORDER BY x DESC RANGE BETWEEN 'inf' FOLLOWING AND 'inf' FOLLOWING) FROM (VALUES ('inf'::float8), ('-inf'), ('nan'), ('5'), (NULL)) v(x)

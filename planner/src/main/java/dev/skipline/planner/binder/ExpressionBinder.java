@@ -391,7 +391,13 @@ final class ExpressionBinder {
     }
     if (array.type().equals(DataType.UNKNOWN)) {
       left = context.resolveUnknownType(left);
-      array = context.createCast(array, DataType.ofArray(Parameters.removeModifiers(left.type())));
+      array =
+          context.createCast(
+              array,
+              DataType.ofArray(
+                  left.type().hasBlankPadding()
+                      ? DataType.UNLIMITED_VARCHAR
+                      : Parameters.removeModifiers(left.type())));
     }
     DataType elementType = array.type().elementType();
     if (elementType == null) {

@@ -1,5 +1,6 @@
 package dev.skipline.planner.binder;
 
+import com.google.common.collect.Iterables;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
@@ -7,6 +8,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
@@ -121,15 +123,45 @@ final class QueryBinder {
   }
 
   private BoundQuery bindSetOperation(QueryBody.SetOperation operation, EnclosingScope enclosing) {
-    QueryBody.SetOperator operator = operation.operator();
+
     List<BoundQuery> operands = new ArrayList<>();
     for (Query operand : operation.operands()) {
       operands.add(bindQuery(operand, enclosing));
     }
+    return combineOperands(operation.operator(), operands);
+  }
+
+  /** Counts the leading operands that a later one converts to a type in which values can merge. */
+  private static int countOperandsBeforeLossyCast(List<BoundQuery> operands, List<DataType> types) {
+    List<List<Expression>> rows = operands.stream().map(QueryBinder::listOutputValues).toList();
+    return IntStream.range(0, types.size())
+        .map(column -> {
+          TypeKind kind = types.get(column).kind();
+          int index = Iterables.indexOf(rows, row -> row.get(column).type().kind() == kind);
+          return (kind.isFloatingPoint() || kind == TypeKind.TIMESTAMPTZ)
+                  && index
+                      > Iterables.indexOf(
+                          rows, row -> !row.get(column).type().equals(DataType.UNKNOWN))
+              ? index
+              : 0;
+        })
+        .max()
+        .orElseThrow();
+  }
+
+  private BoundQuery combineOperands(QueryBody.SetOperator operator, List<BoundQuery> operands) {
     List<DataType> types =
         findColumnTypes(
             operands.stream().map(QueryBinder::listOutputValues).toList(),
             "each query of a set operation must have the same number of columns");
+    int leadingCount = countOperandsBeforeLossyCast(operands, types);
+    if (leadingCount > 1) {
+      return combineOperands(
+          operator,
+          PlanExpressions.concatenate(
+              List.of(combineOperands(operator, operands.subList(0, leadingCount))),
+              operands.subList(leadingCount, operands.size())));
+    }
     boolean comparesOperands =
         operator != QueryBody.SetOperator.UNION && operator != QueryBody.SetOperator.UNION_ALL;
     List<Plan> branches = new ArrayList<>();

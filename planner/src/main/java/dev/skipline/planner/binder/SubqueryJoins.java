@@ -3,6 +3,8 @@ package dev.skipline.planner.binder;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.function.FunctionProperties;
+import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.JoinKind;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.sql.Node;
@@ -53,13 +55,40 @@ final class SubqueryJoins {
     List<Node> conjuncts = new ArrayList<>();
     collectConjuncts(predicate, conjuncts, 0);
     Node rest = predicate;
-    if (binder.context.executing
-        && conjuncts.removeIf(conjunct -> bindFilter(conjunct, false, binder))) {
+    SubqueryResults results = binder.context.getSubqueryResults();
+    boolean hasFilterJoin =
+        binder.context.executing
+            && results.allowsReordering()
+            && conjuncts.removeIf(conjunct -> bindFilter(conjunct, false, binder));
+    if (hasFilterJoin) {
       conjuncts.add(new Node.Literal(Expression.TRUE));
       rest = conjuncts.size() == 1 ? conjuncts.getFirst() : new Node.Operation("and", conjuncts);
     }
     List<Expression> bound = Expressions.splitConjuncts(binder.bindPredicate(rest));
+    List<Expression> movable = new ArrayList<>();
+    List<Expression> ordered = new ArrayList<>();
+    for (Expression conjunct : bound) {
+      boolean isGuarded =
+          (hasFilterJoin || !ordered.isEmpty()) && FunctionProperties.canFail(conjunct);
+      (isGuarded || runsAfterScan(conjunct) ? ordered : movable).add(conjunct);
+    }
+    if (!ordered.stream().allMatch(this::runsAfterScan)) {
+      if (results.allowsReordering()) {
+        results.recordReordering();
+      } else {
+        // The optimizer does not divide a coalesce.
+        movable.add(
+            binder.context.createCall(
+                "coalesce", List.of(Expressions.combineConjuncts(ordered), Expression.FALSE)));
+        bound = movable;
+      }
+    }
     return new Plan.Selection(joinInput(input), bound);
+  }
+
+  private boolean runsAfterScan(Expression conjunct) {
+    return BrokerExpressions.requiresBroker(conjunct)
+        || Expressions.collectColumns(conjunct).stream().anyMatch(this::producesColumn);
   }
 
   private static void collectConjuncts(Node predicate, List<Node> conjuncts, int depth) {

@@ -23,6 +23,8 @@ public final class SubqueryResults {
 
   private boolean allowsSpeculation = true;
   private boolean hasSpeculated;
+  private boolean allowsReordering = true;
+  private boolean hasReordered;
 
   /**
    * A subquery whose result is not yet known.
@@ -45,10 +47,22 @@ public final class SubqueryResults {
    * If so, an error caused by a value counts only once it recurs after {@link #forbidSpeculation}.
    */
   public boolean hasSpeculated() {
-    return hasSpeculated;
+    return hasSpeculated || hasReordered;
   }
 
+  /** Notes that a conjunct that can fail may run before a subquery that guards it. */
+  void recordReordering() {
+    hasReordered = true;
+  }
+
+  boolean allowsReordering() {
+    return allowsReordering;
+  }
+
+  /** Forbids the speculative joins if there were any, and otherwise the reordering too. */
   public void forbidSpeculation() {
+    allowsReordering &= hasSpeculated;
+    hasReordered = false;
     allowsSpeculation = false;
     hasSpeculated = false;
   }

@@ -78,8 +78,8 @@ final class WindowBinder {
         orderKeys,
         order,
         frame.unit(),
-        bindBound(frame.start(), frame.unit(), orderKeys, order),
-        bindBound(frame.end(), frame.unit(), orderKeys, order));
+        bindBound(frame.start(), true, frame.unit(), orderKeys, order),
+        bindBound(frame.end(), false, frame.unit(), orderKeys, order));
   }
 
   private List<Expression> bindArguments(Node.FunctionCall call, WindowCall.Kind kind) {
@@ -120,6 +120,7 @@ final class WindowBinder {
 
   private WindowCall.Bound bindBound(
       WindowDefinition.FrameBound bound,
+      boolean isStart,
       WindowCall.FrameUnit unit,
       List<Expression> orderKeys,
       List<SortKey> order) {
@@ -166,11 +167,27 @@ final class WindowBinder {
           context.createCall("date_trunc", List.of(new Constant("day", DataType.TEXT), offset));
       offset = context.createCall("-", List.of(offset, days));
     }
-    Expression limit =
-        context.createCall(
-            preceding == order.getFirst().descending() ? "+" : "-", List.of(key, offset));
+    boolean isDescending = order.getFirst().descending();
+    boolean subtracts = preceding != isDescending;
+    Expression limit = context.createCall(subtracts ? "-" : "+", List.of(key, offset));
+    if (limit.type().kind().isFloatingPoint()
+        && context.createCast(offset, limit.type()).equals(createInfinity(true, limit.type()))) {
+      // Infinity minus infinity is NaN. PostgreSQL makes such a bound admit every number.
+      limit =
+          context.createCall(
+              "case",
+              List.of(
+                  context.createCall("=", List.of(key, createInfinity(subtracts, limit.type()))),
+                  createInfinity(isStart == isDescending, limit.type()),
+                  limit));
+    }
     return new WindowCall.Bound(
         bound.kind(), 0, List.of(context.createCast(key, limit.type()), limit));
+  }
+
+  private Expression createInfinity(boolean isPositive, DataType type) {
+    return context.createCast(
+        new Constant(isPositive ? "Infinity" : "-Infinity", DataType.UNKNOWN), type);
   }
 
   private static SqlException createOffsetError() {

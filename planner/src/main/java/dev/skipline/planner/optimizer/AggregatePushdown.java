@@ -163,12 +163,13 @@ final class AggregatePushdown {
    */
   private static boolean hasNearlyUniqueKey(
       Plan table, Set<Expression> keys, RowEstimates estimates) {
-    return keys.stream()
-        .anyMatch(key ->
-            key instanceof ColumnReference
-                && key.type().kind().isInteger()
-                && 2 * estimates.estimateGroups(table, List.of(key))
-                    > estimates.estimateRows(table));
+    return estimates.estimateRows(table) >= OptimizerPolicy.MIN_DEFERRED_JOIN_ROWS
+        && keys.stream()
+            .anyMatch(key ->
+                key instanceof ColumnReference
+                    && key.type().kind().isInteger()
+                    && 2 * estimates.estimateGroups(table, List.of(key))
+                        > estimates.estimateRows(table));
   }
 
   /**

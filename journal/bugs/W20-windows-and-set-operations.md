@@ -1,0 +1,15 @@
+# W20: infinite RANGE offsets, `ntile` with NULL, and chains of set operations
+
+Found by a model, as a tester, by comparing with PostgreSQL 15.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| An infinite key with an infinite `RANGE` offset had an empty frame. | The bound was infinity minus infinity. | That bound admits every number. |
+| `16777217 EXCEPT 16777216 EXCEPT 1::real` was empty. | A chain was one node with one type. | The operands before the first floating-point or `timestamptz` one are combined first. |
+| `ntile(x)` was NULL in a partition whose first `x` is NULL. | The argument was read from the first row only. | Tiles begin at the first row that has one. |
+
+The queries are in rewrites.sql (`RewriteDifferentialTest`), with both float types, both directions, `INTERSECT` and `UNION ALL`.
+Only the case script was seen to fail before the fix. There is no measurable cost.
+
+**Open:** `SELECT (SELECT x + 1) … GROUP BY (SELECT x + 1)` is refused with 42803, because each occurrence of a subquery binds
+to a function of its own. `GROUP BY 1` works. No fix was attempted, so the case script still exits with 1.
