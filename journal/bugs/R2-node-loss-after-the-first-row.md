@@ -21,3 +21,4 @@ neither memory nor disk. `killWhileReadingAnOutputThatExceedsMemoryLosesNoRow` c
 **Cost.** The first row of such a result waits for the copy, which takes broker disk. Not measured.
 
 **Remaining.** A result that exceeds half of the broker's free spill quota is still streamed, and can fail with `58000`.
+`ResultFailoverTest` shows both sides of that limit on real processes.
