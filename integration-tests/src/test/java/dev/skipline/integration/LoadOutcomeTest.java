@@ -45,7 +45,8 @@ class LoadOutcomeTest {
   void cancelledShardIsNotCommitted() throws Exception {
     cluster.executeSql("CREATE TABLE cancelled (n int)");
     Connection first = openShard("cancelled", 0, 2, "1");
-    Connection second = openShard("cancelled", 1, 2, "2");
+    // Without rows, shard 1 has no runs whose deletion would fail shard 0 too.
+    Connection second = openShard("cancelled", 1, 2, "\\.");
     executeSql(first, "SET statement_timeout = '20s'");
     executeSql(second, "SET statement_timeout = '4s'");
     CompletableFuture<String> firstState = startStatement(first, "COMMIT");

@@ -80,7 +80,8 @@ class PartialPartitionTest {
       }
       assertThat(cluster.queryRows("SELECT sum(n) FROM numbers"))
           .containsExactly(String.valueOf(LOAD_COUNT));
-      assertThat(new StorageFaults(cluster).readLog("broker-1")).doesNotContain("hidden.test:");
+      StorageFaults faults = new StorageFaults(cluster);
+      assertThat(faults.readLog("storage-2") + faults.readLog("storage-3")).contains("does not answer directly");
     }
   }
 
