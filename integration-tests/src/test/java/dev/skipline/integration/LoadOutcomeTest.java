@@ -275,6 +275,42 @@ class LoadOutcomeTest {
     }
   }
 
+  @Test
+  void idleLoadDoesNotKeepUnusedNodeFromDraining() throws Exception {
+    try (TestCluster isolated = TestCluster.start(4, 1);
+        Connection connection = isolated.connect()) {
+      executeSql(connection, "CREATE TABLE t (n int)");
+      executeSql(connection, "BEGIN");
+      TestCluster.copyCsv(connection, "t", "");
+      StorageFaults faults = new StorageFaults(isolated);
+      faults.runAdmin("drain", faults.readStorageNodeId("storage-4"));
+      isolated.waitUntilResult("SELECT count(*) FROM system.nodes WHERE role = 'storage'", "3");
+
+      // The load still lists the removed node.
+      for (int index = 0; index < 4; index++) {
+        TestCluster.copyCsv(connection, "t", "1\n");
+      }
+      executeSql(connection, "COMMIT");
+      assertThat(isolated.queryRows("SELECT sum(n) FROM t")).containsExactly("4");
+    }
+  }
+
+  @Test
+  void concurrentOverwritesOfAnUnusedIdSucceedOrMayBeRepeated() throws Exception {
+    cluster.executeSql("CREATE TABLE overwritten (n int)");
+    for (int round = 0; round < 10; round++) {
+      String loadId = "load-" + round;
+      List<Connection> loads =
+          List.of(
+              openLoad("overwritten", loadId, loadId, "1"),
+              openLoad("overwritten", loadId, loadId, "2"));
+      assertThat(loads.stream().map(load -> startStatement(load, "COMMIT")).toList())
+          .map(CompletableFuture::join)
+          .contains(SUCCESS)
+          .isSubsetOf(SUCCESS, "40001");
+    }
+  }
+
   /** Restores the latest removal of {@code loadId}. */
   private static void restoreRemoval(String table, String loadId) throws Exception {
     cluster.executeSql(

@@ -75,13 +75,16 @@ class PartialPartitionTest {
     try (TestCluster cluster =
         TestCluster.start(3, 1, jvmOptions, List.of("storage-1:--advertised-host=hidden.test"))) {
       cluster.executeSql("CREATE TABLE numbers (n int)");
-      for (int index = 0; index < LOAD_COUNT; index++) {
+      // Nodes are chosen at random, and only some loads need the relay.
+      int loadCount = 48;
+      for (int index = 0; index < loadCount; index++) {
         cluster.copyCsv("numbers", "1\n");
       }
       assertThat(cluster.queryRows("SELECT sum(n) FROM numbers"))
-          .containsExactly(String.valueOf(LOAD_COUNT));
+          .containsExactly(String.valueOf(loadCount));
       StorageFaults faults = new StorageFaults(cluster);
-      assertThat(faults.readLog("storage-2") + faults.readLog("storage-3")).contains("does not answer directly");
+      assertThat(faults.readLog("storage-2") + faults.readLog("storage-3"))
+          .contains("does not answer directly");
     }
   }
 

@@ -1,14 +1,18 @@
 package dev.skipline.catalog.maintenance;
 
 import dev.skipline.catalog.ReplicationStatus;
+import dev.skipline.catalog.files.FileProtocol;
 import dev.skipline.catalog.raft.LeaderTerm;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.NodeFiles;
 import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.RpcClient;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +39,10 @@ final class ReplicaMaintainer {
   private static final int NODES_PER_REBALANCE_COPY = 10;
   private static final int MIN_REBALANCE_COPIES = 4;
 
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
+
   private final LeaderTerm term;
+  private final RpcClient rpc;
   private final FailureDetector detector;
   private final InventoryTracker inventories;
   private final CopyScheduler copies;
@@ -61,6 +68,7 @@ final class ReplicaMaintainer {
 
   ReplicaMaintainer(LeaderTerm term, RpcClient rpc, FailureDetector detector) {
     this.term = term;
+    this.rpc = rpc;
     this.detector = detector;
     inventories = new InventoryTracker(term, rpc, detector);
     copies = new CopyScheduler(term, rpc, inventories);
@@ -223,12 +231,33 @@ final class ReplicaMaintainer {
         long drainWriteId = drainWriteIds.computeIfAbsent(node.id(), _ -> state.nextId());
         if (files.storedBytes() == 0
             && (!node.isLive()
-                || (files.tombstones().isEmpty() && inventories.isVerified(state, node.id())))
-            && state.openWrites().lowerKey(drainWriteId) == null) {
+                || (files.tombstones().isEmpty()
+                    && inventories.isVerified(state, node.id())
+                    && (state.openWrites().lowerKey(drainWriteId) == null
+                        || isUnusedByWrites(state, node))))) {
           LOGGER.info("Removing drained storage node {}", node.id());
           term.commitCommand(new CatalogCommand.RemoveNode(node.id()));
         }
       }
+    }
+  }
+
+  /** Returns whether {@code node} reports neither a session nor a file of an open write. */
+  private boolean isUnusedByWrites(CatalogState state, StorageNodeInfo node) {
+    try {
+      return rpc
+              .callBlocking(
+                  node.address(), DrainProtocol.LIST_SESSIONS, Empty.INSTANCE, CALL_TIMEOUT)
+              .writeIds()
+              .stream()
+              .noneMatch(state.openWrites()::containsKey)
+          && rpc
+              .callBlocking(node.address(), FileProtocol.GET_INVENTORY, node.id(), CALL_TIMEOUT)
+              .files()
+              .stream()
+              .noneMatch(file -> state.openWrites().containsKey(file.writeId()));
+    } catch (SqlException _) {
+      return false;
     }
   }
 }
