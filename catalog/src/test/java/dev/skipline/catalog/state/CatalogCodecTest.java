@@ -14,6 +14,7 @@ import dev.skipline.core.type.Interval;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +65,19 @@ class CatalogCodecTest {
     assertThat(
             CatalogCodec.decodeRecord(Projection.Rollup.class, CatalogCodec.encodeRecord(rollup)))
         .isEqualTo(rollup);
+  }
+
+  @Test
+  void encodesDeepExpressionsAndLongMapKeys() {
+    record Document(Map<String, Expression> expressionsByName) {}
+    Expression expression = Expression.TRUE;
+    for (int depth = 0; depth < 300; depth++) {
+      expression = new Expression.Call("not", List.of(expression), DataType.BOOLEAN);
+    }
+    Document document = new Document(Map.of("k".repeat(100_000), expression));
+
+    assertThat(CatalogCodec.decodeRecord(Document.class, CatalogCodec.encodeRecord(document)))
+        .isEqualTo(document);
   }
 
   @Test
