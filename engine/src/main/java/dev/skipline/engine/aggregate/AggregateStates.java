@@ -1,6 +1,7 @@
 package dev.skipline.engine.aggregate;
 
 import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.type.DataType;
@@ -8,8 +9,10 @@ import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.vector.Vectors;
+import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -69,10 +72,27 @@ public final class AggregateStates {
     return isStorable(call) && !StateType.of(call).isUnbounded();
   }
 
+  /** Returns the number of aggregates whose state takes kilobytes even for a single row. */
+  public static long countSketches(List<AggregateCall> aggregates) {
+    return aggregates.stream()
+        .filter(call ->
+            call.function() == AggregateFunction.APPROX_COUNT_DISTINCT
+                || call.function() == AggregateFunction.APPROX_PERCENTILE)
+        .count();
+  }
+
+  /** Whether {@code call} tells equal values apart, as the sum of 0.0 and -0.0 does. */
+  public static boolean requiresExactValues(AggregateCall call) {
+    StateType type = StateType.of(call);
+    return (type.kind() == StateType.Kind.SUM || type.kind() == StateType.Kind.VARIANCE)
+        && type.valueType().hasDistinctEqualValues()
+        && (call.function() == AggregateFunction.SUM || !type.valueType().kind().isFloatingPoint());
+  }
+
   /**
    * Returns expressions for a rollup scan that give the states of {@code call} over {@code
    * rowCount} rows whose arguments are {@code values}, which may be NULL; null if there are none.
-   * For a set or histogram they are not its states but the input of its accumulator.
+   * Where no expression gives the states, they are {@code values} and, except for a set, {@code rowCount}.
    */
   public static @Nullable List<Expression> deriveStates(
       AggregateCall call, List<Expression> values, Expression rowCount) {
@@ -81,7 +101,7 @@ public final class AggregateStates {
     }
     Expression value = values.getFirst();
     ExpressionFactory factory = new ExpressionFactory(ZoneOffset.UTC, 0);
-    Expression zero = new Expression.Constant(0L, DataType.BIGINT);
+    Expression.Constant zero = new Expression.Constant(0L, DataType.BIGINT);
     UnaryOperator<Expression> zeroIfNull =
         state ->
             factory.createCall(
@@ -89,15 +109,27 @@ public final class AggregateStates {
     return switch (StateType.of(call).kind()) {
       case COUNT -> List.of(zeroIfNull.apply(rowCount));
       case MIN, MAX, DISTINCT_VALUES, ARG_MIN, ARG_MAX -> values;
-      case HISTOGRAM -> List.of(value, rowCount);
-      case SUM ->
-          value.type().kind() == TypeKind.SMALLINT || value.type().kind() == TypeKind.INTEGER
-              ? List.of(
-                  zeroIfNull.apply(rowCount),
-                  zeroIfNull.apply(factory.createCall("*", List.of(value, rowCount))),
-                  zero)
-              : null;
-      default -> null;
+      case SUM -> {
+        if (value.type().kind() == TypeKind.SMALLINT || value.type().kind() == TypeKind.INTEGER) {
+          yield List.of(
+              zeroIfNull.apply(rowCount),
+              zeroIfNull.apply(factory.createCall("*", List.of(value, rowCount))),
+              zero);
+        }
+        // A CASE can select between these states and stored ones.
+        Expression.Constant sum =
+            value.type().kind().isFloatingPoint()
+                ? new Expression.Constant(0.0, DataType.DOUBLE)
+                : zero;
+        yield isStorable(call)
+                && value instanceof Expression.Constant constant
+                && (constant.value() == null || Objects.equals(constant.value(), sum.value()) || (constant.value() instanceof BigDecimal decimal && decimal.signum() == 0))
+            ? List.of(zeroIfNull.apply(rowCount), sum, sum)
+            : List.of(value, rowCount);
+      }
+      case HISTOGRAM, VARIANCE, DISTINCT_SKETCH, QUANTILE_SKETCH -> List.of(value, rowCount);
+      case REGRESSION -> List.of(value, values.getLast(), rowCount);
+      case VALUES -> null;
     };
   }
 

@@ -30,14 +30,18 @@ public final class Aggregator implements AutoCloseable {
   /** {@code firstColumn} is the index of the first state column in a partial batch. */
   private record State(
       StateType type, AggregateInput input, Accumulator accumulator, int firstColumn) {
-    /** Whether a rollup supplies a set or histogram with values from its keys, not with states. */
+    /** Whether a rollup supplies values from its keys instead of states. */
     boolean takesDerivedValues() {
-      return type.isUnbounded() && !Vectors.getTypes(input.values()).equals(type.getColumnTypes());
+      return switch (type.kind()) {
+        case COUNT, MIN, MAX, ARG_MIN, ARG_MAX -> false;
+        default -> !Vectors.getTypes(input.values()).equals(type.getColumnTypes());
+      };
     }
   }
 
   private final List<Expression> keys;
   private final boolean mergesInput;
+  private final MemoryBudget budget;
   private final MemoryReservation memory;
   private final List<DataType> partialTypes;
   private final GroupTable groups;
@@ -66,6 +70,7 @@ public final class Aggregator implements AutoCloseable {
   private Aggregator(List<Expression> keys, boolean mergesInput, MemoryBudget budget) {
     this.keys = keys;
     this.mergesInput = mergesInput;
+    this.budget = budget;
     memory = new MemoryReservation(budget);
     partialTypes = Vectors.getTypes(keys);
     groups = new GroupTable(partialTypes, budget);
@@ -289,8 +294,10 @@ public final class Aggregator implements AutoCloseable {
   /** Adds each row of {@code values}, which is not retained, to its group. */
   public void addRows(int input, int[] groupIds, Batch values) {
     State state = states.get(input);
-    if (!mergesInput || state.takesDerivedValues()) {
+    if (!mergesInput || (state.type.isUnbounded() && state.takesDerivedValues())) {
       state.accumulator.addValues(groupIds, values);
+    } else if (state.takesDerivedValues()) {
+      RepeatedValues.addRows(state.accumulator, state.type, groupIds, values, budget);
     } else if (state.type.kind() == StateType.Kind.DISTINCT_VALUES) {
       // A set retains the bytes that it merges.
       state.accumulator.mergeStates(

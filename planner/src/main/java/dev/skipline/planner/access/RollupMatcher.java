@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,28 +177,115 @@ public final class RollupMatcher {
     AggregateInput input = AggregateInput.of(aggregate);
     Expression filter = rewriteExpression(input.filter());
     if (filter == null) {
-      return null;
+      return rewriteNotNullFilter(aggregate, input);
     }
-    columns =
-        findStateColumns(
-            new AggregateCall(
-                aggregate.function(),
-                input.values(),
-                aggregate.distinct(),
-                Expression.TRUE,
-                aggregate.type()));
+    columns = findStateColumns(replaceInput(aggregate, input.values()));
     if (columns != null) {
       return new ScanOutput.StoredState(aggregate, columns, filter);
     }
 
-    // A value that depends on the keys alone occurs once per counted row.
-    List<Expression> values = rewriteExpressions(input.values(), false);
-    List<Expression> rowCount = findStateColumns(AggregateCall.COUNT_ROWS);
-    columns =
-        values == null || rowCount == null
-            ? null
-            : AggregateStates.deriveStates(aggregate, values, rowCount.getFirst());
+    columns = deriveStates(aggregate, input, findStateColumns(AggregateCall.COUNT_ROWS));
+    if (columns == null) {
+      columns = selectBranchStates(aggregate, input.values());
+    }
     return columns == null ? null : new ScanOutput.StoredState(aggregate, columns, filter);
+  }
+
+  /** A value that depends on the keys alone occurs once per counted row. */
+  private @Nullable List<Expression> deriveStates(
+      AggregateCall aggregate, AggregateInput input, @Nullable List<Expression> countColumns) {
+    List<Expression> values =
+        rewriteExpressions(input.values(), AggregateStates.requiresExactValues(aggregate));
+    return values == null || countColumns == null
+        ? null
+        : AggregateStates.deriveStates(aggregate, values, countColumns.getFirst());
+  }
+
+  /**
+   * Rewrites an aggregate of keys whose filter tests the keys and one {@code x IS NOT NULL}, if the
+   * rollup has {@code count(x)}. The scale of a numeric sum of a CASE has this form.
+   */
+  private ScanOutput.@Nullable StoredState rewriteNotNullFilter(
+      AggregateCall aggregate, AggregateInput input) {
+    List<Expression> conjuncts = new ArrayList<>();
+    List<Expression> countColumns = null;
+    for (Expression conjunct : Expressions.splitConjuncts(input.filter())) {
+      Expression rewritten = rewriteExpression(conjunct);
+      if (rewritten == null && countColumns == null) {
+        countColumns = findNotNullCount(conjunct);
+        if (countColumns != null) {
+          Expression zero = new Expression.Constant(0L, DataType.BIGINT);
+          rewritten =
+              new Expression.Call(">", List.of(countColumns.getFirst(), zero), DataType.BOOLEAN);
+        }
+      }
+      if (rewritten == null) {
+        return null;
+      }
+      conjuncts.add(rewritten);
+    }
+    List<Expression> columns = deriveStates(aggregate, input, countColumns);
+    return columns == null
+        ? null
+        : new ScanOutput.StoredState(aggregate, columns, Expressions.combineConjuncts(conjuncts));
+  }
+
+  /** Returns the stored {@code count(x)} if {@code predicate} is {@code x IS NOT NULL}. */
+  private @Nullable List<Expression> findNotNullCount(Expression predicate) {
+    return predicate instanceof Expression.Call negation
+            && negation.function().equals("not")
+            && negation.arguments().getFirst() instanceof Expression.Call test
+            && test.function().equals("is_null")
+        ? findStateColumns(replaceInput(AggregateCall.COUNT_ROWS, test.arguments()))
+        : null;
+  }
+
+  /**
+   * Returns the states of {@code aggregate} if its one value is a CASE with conditions on the keys,
+   * which select one branch for a whole stored row; null if the rollup lacks a branch's states.
+   */
+  private @Nullable List<Expression> selectBranchStates(
+      AggregateCall aggregate, List<Expression> values) {
+    if (values.size() != 1
+        || !AggregateStates.isCompact(aggregate)
+        || !(values.getFirst() instanceof Expression.Call call && call.function().equals("case"))) {
+      return null;
+    }
+    List<DataType> stateTypes = AggregateStates.getStateTypes(aggregate);
+    List<List<Expression>> columnsByArgument = new ArrayList<>();
+    for (int index = 0; index < call.arguments().size(); index++) {
+      Expression argument = call.arguments().get(index);
+      if (index % 2 == 0 && index + 1 < call.arguments().size()) {
+        Expression condition = rewriteExpression(argument);
+        if (condition == null) {
+          return null;
+        }
+        columnsByArgument.add(Collections.nCopies(stateTypes.size(), condition));
+        continue;
+      }
+      ScanOutput.StoredState branch =
+          rewriteAggregate(replaceInput(aggregate, List.of(argument)));
+      if (branch == null
+          || !argument.type().equals(call.type())
+          || !branch.filter().equals(Expression.TRUE)
+          || !branch.columns().stream().map(Expression::type).toList().equals(stateTypes)) {
+        return null;
+      }
+      columnsByArgument.add(branch.columns());
+    }
+    return IntStream.range(0, stateTypes.size())
+        .<Expression>mapToObj(column ->
+            new Expression.Call(
+                "case",
+                columnsByArgument.stream().map(columns -> columns.get(column)).toList(),
+                stateTypes.get(column)))
+        .toList();
+  }
+
+  /** Returns {@code aggregate} over {@code values}, without its filter. */
+  private static AggregateCall replaceInput(AggregateCall aggregate, List<Expression> values) {
+    return new AggregateCall(
+        aggregate.function(), values, aggregate.distinct(), Expression.TRUE, aggregate.type());
   }
 
   private @Nullable List<Expression> findStateColumns(AggregateCall aggregate) {
