@@ -10,6 +10,7 @@ import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.Restoration;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.ingest.worker.Shuffle;
 import dev.skipline.ingest.worker.WriteJob;
@@ -350,6 +351,8 @@ public final class RewritePlan {
             .filter(projection ->
                 projection.id() == target.projectionId && projection instanceof Projection.Rollup)
             .map(Projection.Rollup.class::cast)
+            // The kernels create the groups of a whole chunk at once.
+            .filter(rollup -> AggregateStates.countSketches(rollup.aggregates()) == 0)
             .findFirst()
             .orElse(null);
   }

@@ -222,7 +222,7 @@ public final class LoadWorker implements AutoCloseable {
         workers
             .submitTask(
                 request.isNewLoad() ? Duration.ZERO : REWRITE_DELAY,
-                2 * request.weight(),
+                SegmentBuilder.estimateMemoryBytes(request),
                 bindTask(
                     request.writeId(), session -> buildSegments(session, request, cancellation)))
             .thenApplyAsync(result -> replicateSegments(request, result), transfers);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
@@ -15,22 +16,44 @@ import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.group.ValueHashes;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.vector.Vectors;
 import dev.skipline.formats.CodedColumn;
 import dev.skipline.formats.ColumnSource;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /** Computes a rollup's groups per day, as the run columns of its {@link ProjectionLayout}. */
 final class RollupAggregation {
-  private static final long MAX_EXPRESSION_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  /**
+   * The size at which a hash table is emitted. It must not depend on the node, because {@link
+   * RunRecovery} requires another node to compute the same runs.
+   */
+  private static final long MAX_GROUP_BYTES = 8 << 20;
 
-  /** An expression of the rollup has raised an error. The rows themselves are valid. */
+  /** What a task reserves for a hash table, its batches and their packed copies. */
+  static final long MEMORY_BYTES = 6 * MAX_GROUP_BYTES;
+
+  /** Bounds the text that expressions compute, and the states that one block enlarges. */
+  private static final long MEMORY_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  private static final long MAX_BLOCK_BYTES = 1 << 20;
+  private static final int MAX_BLOCK_ROW_COUNT = 8192;
+  private static final int SKETCH_BYTES = 4096;
+
+  /** An expression or aggregate of the rollup has raised an error. The rows themselves are valid. */
   static final class EvaluationException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
@@ -46,14 +69,43 @@ final class RollupAggregation {
     }
   }
 
-  private RollupAggregation() {}
+  private final ScanOutput.Groups output;
+  private final Batch input;
+  private final BiFunction<Batch, Integer, Vector> keyReader;
+  private final BiConsumer<Aggregator, Batch> blockAggregator;
+  private final int maxBlockRowCount;
+  private int[] rowOrder;
+  private int nextRowIndex;
 
   /**
-   * Aggregates table rows whose slot is their day's. Coded text keys are grouped by their codes, so
-   * a key may occur in several groups until {@link #mergeGroups}.
+   * @param keyReader gives the values of the key with an index, for a block of {@code input}
    */
-  static ColumnSource aggregateRows(
-      ProjectionLayout layout, TableSchema schema, CachingSource source) {
+  private RollupAggregation(
+      ProjectionLayout layout,
+      List<Expression> keys,
+      Batch input,
+      BiFunction<Batch, Integer, Vector> keyReader,
+      BiConsumer<Aggregator, Batch> blockAggregator) {
+    this.input = input;
+    this.keyReader = keyReader;
+    this.blockAggregator = blockAggregator;
+    output = new ScanOutput.Groups(keys, requireNonNull(layout.rollup()).aggregates());
+    long groupBytes =
+        AggregateStates.countSketches(output.aggregates()) * SKETCH_BYTES
+            + (long) layout.listRunColumns().size() * Long.BYTES;
+    maxBlockRowCount = Math.clamp(MAX_BLOCK_BYTES / groupBytes, 1, MAX_BLOCK_ROW_COUNT);
+    rowOrder = Vectors.createSequence(0, input.rowCount());
+  }
+
+  /**
+   * Aggregates table rows whose slot is their day's, and passes the groups of each run to {@code
+   * runWriter}. A key may occur in several groups, also because coded text is grouped by its codes.
+   */
+  static void aggregateRows(
+      ProjectionLayout layout,
+      TableSchema schema,
+      CachingSource source,
+      Consumer<ColumnSource> runWriter) {
     List<Expression> keys = listKeys(layout);
     Map<Integer, CodedColumn> codesByKey = new HashMap<>();
     Map<Integer, Vector> columns = new HashMap<>();
@@ -78,40 +130,57 @@ final class RollupAggregation {
         .forEach(column ->
             columns.computeIfAbsent(
                 column.column(), id -> source.copyColumn(schema.getColumn(id))));
-    return collectGroups(
-        layout,
-        keys,
-        aggregator -> {
-          try {
-            aggregator.addInput(id -> requireNonNull(columns.get(id)), source.getRowCount());
-          } catch (SqlException failure) {
-            throw failure.getState() == SqlState.QUERY_CANCELED
-                ? failure
-                : new EvaluationException(failure);
-          }
-        },
-        groups -> {
-          List<Vector> vectors = new ArrayList<>(groups.columns());
-          codesByKey.forEach(
-              (key, codes) -> vectors.set(key, codes.decodeValues((LongVector) vectors.get(key))));
-          return new Batch(groups.rowCount(), vectors);
-        });
+    List<Integer> columnIds = List.copyOf(columns.keySet());
+    Function<Batch, IntFunction<Vector>> bindColumns =
+        block -> id -> block.getColumn(columnIds.indexOf(id));
+    ColumnPacker packer = new ColumnPacker();
+    new RollupAggregation(
+            layout,
+            keys,
+            new Batch(source.getRowCount(), List.copyOf(columns.values())),
+            (block, key) ->
+                ExpressionEvaluator.evaluate(
+                    keys.get(key), bindColumns.apply(block), block.rowCount()),
+            (aggregator, block) -> aggregator.addInput(bindColumns.apply(block), block.rowCount()))
+        .emitGroups(batches ->
+            runWriter.accept(
+                new PackedSource(
+                    layout.listRunColumns(),
+                    batches.stream()
+                        .map(groups -> packer.packBatch(decodeKeys(groups, codesByKey)))
+                        .toList())));
   }
 
-  /** Merges the groups of {@code slices} that have the same day and key. */
+  private static Batch decodeKeys(Batch groups, Map<Integer, CodedColumn> codesByKey) {
+    List<Vector> vectors = new ArrayList<>(groups.columns());
+    codesByKey.forEach(
+        (key, codes) -> vectors.set(key, codes.decodeValues((LongVector) vectors.get(key))));
+    return new Batch(groups.rowCount(), vectors);
+  }
+
+  /**
+   * Merges groups of {@code slices} that have the same day and key. If that raises an error, such
+   * as an overflow, it returns them unmerged, and only a query that merges them raises the error.
+   */
   static ColumnSource mergeGroups(ProjectionLayout layout, List<ShuffledRows> slices) {
     List<Column> columns = layout.listRunColumns();
-    return collectGroups(
-        layout,
-        listKeys(layout),
-        aggregator -> {
-          for (ShuffledRows slice : slices) {
-            PackedSource groups = new PackedSource(columns, List.of(slice));
-            aggregator.mergePartial(
-                new Batch(slice.rowCount(), columns.stream().map(groups::copyColumn).toList()));
-          }
-        },
-        UnaryOperator.identity());
+    PackedSource unmerged = new PackedSource(columns, slices);
+    Batch input =
+        new Batch(unmerged.getRowCount(), columns.stream().map(unmerged::copyColumn).toList());
+    ColumnPacker packer = new ColumnPacker();
+    List<ShuffledRows> merged = new ArrayList<>();
+    try {
+      new RollupAggregation(
+              layout,
+              listKeys(layout),
+              input,
+              Batch::getColumn,
+              (aggregator, block) -> aggregator.mergePartial(Vectors.compactText(block)))
+          .emitGroups(batches -> batches.forEach(groups -> merged.add(packer.packBatch(groups))));
+    } catch (EvaluationException _) {
+      return unmerged;
+    }
+    return new PackedSource(columns, merged);
   }
 
   private static List<Expression> listKeys(ProjectionLayout layout) {
@@ -120,34 +189,73 @@ final class RollupAggregation {
     return keys;
   }
 
-  private static ColumnSource collectGroups(
-      ProjectionLayout layout,
-      List<Expression> keys,
-      Consumer<Aggregator> inputProvider,
-      UnaryOperator<Batch> keyDecoder) {
-    // The row count of a split or segment bounds the memory, which its task has reserved.
-    // It does not bound the text that expressions compute.
-    try (MemoryBudget memory = new MemoryBudget("materialized view", Long.MAX_VALUE, null);
-        MemoryBudget expressionMemory =
-            new MemoryBudget("materialized view", MAX_EXPRESSION_BYTES, null);
-        Aggregator aggregator =
-            new Aggregator(
-                new ScanOutput.Groups(keys, requireNonNull(layout.rollup()).aggregates()),
-                memory)) {
-      var _ =
-          TaskMemory.callBound(
-              expressionMemory,
-              () -> {
-                inputProvider.accept(aggregator);
-                return aggregator;
-              });
-      ColumnPacker packer = new ColumnPacker();
-      return new PackedSource(
-          layout.listRunColumns(),
-          aggregator.buildPartialBatches().stream()
-              .map(keyDecoder)
-              .map(packer::packBatch)
-              .toList());
+  /** Passes all groups to {@code consumer}, about {@link #MAX_GROUP_BYTES} per call. */
+  private void emitGroups(Consumer<List<Batch>> consumer) {
+    List<Batch> batches = aggregateNextRows();
+    if (nextRowIndex < rowOrder.length) {
+      // In input order, each call could repeat every key, up to one state per input row.
+      rowOrder = callWithBudget(_ -> sortRowsByKeyHash());
+      nextRowIndex = 0;
+      batches = aggregateNextRows();
+    }
+    consumer.accept(batches);
+    while (nextRowIndex < rowOrder.length) {
+      consumer.accept(aggregateNextRows());
+    }
+  }
+
+  private List<Batch> aggregateNextRows() {
+    return callWithBudget(memory -> {
+      try (Aggregator aggregator = new Aggregator(output, memory)) {
+        do {
+          Batch block = selectBlock(nextRowIndex);
+          blockAggregator.accept(aggregator, block);
+          nextRowIndex += block.rowCount();
+        } while (nextRowIndex < rowOrder.length && aggregator.estimateBytes() < MAX_GROUP_BYTES);
+        return aggregator.buildPartialBatches();
+      }
+    });
+  }
+
+  private int[] sortRowsByKeyHash() {
+    long[] entries = new long[rowOrder.length];
+    for (int start = 0; start < entries.length; ) {
+      Batch block = selectBlock(start);
+      for (int key = 0; key < output.keys().size(); key++) {
+        long[] hashes = hashKeys(block, key);
+        for (int row = 0; row < block.rowCount(); row++) {
+          entries[start + row] = HashCommon.mix(entries[start + row] + hashes[row]);
+        }
+      }
+      start += block.rowCount();
+    }
+    Arrays.setAll(entries, index -> (entries[index] << Integer.SIZE) | rowOrder[index]);
+    Arrays.sort(entries);
+    return Arrays.stream(entries).mapToInt(entry -> (int) entry).toArray();
+  }
+
+  private long[] hashKeys(Batch block, int key) {
+    return TaskMemory.callScoped(
+        () -> ValueHashes.hashValues(keyReader.apply(block, key), block.rowCount()));
+  }
+
+  /** Returns at least one row, from index {@code start} of {@link #rowOrder}. */
+  private Batch selectBlock(int start) {
+    int count = Math.min(maxBlockRowCount, rowOrder.length - start);
+    Batch block = input.selectRows(Arrays.copyOfRange(rowOrder, start, start + count), count);
+    while (count > 1 && block.estimateCopyBytes(0, count) > MAX_BLOCK_BYTES) {
+      count /= 2;
+    }
+    return count == block.rowCount() ? block : block.sliceRows(0, count);
+  }
+
+  private static <T> T callWithBudget(Function<MemoryBudget, T> work) {
+    try (MemoryBudget memory = new MemoryBudget("materialized view", MEMORY_LIMIT_BYTES, null)) {
+      return TaskMemory.callBound(memory, () -> work.apply(memory));
+    } catch (SqlException failure) {
+      throw failure.getState() == SqlState.QUERY_CANCELED
+          ? failure
+          : new EvaluationException(failure);
     }
   }
 }

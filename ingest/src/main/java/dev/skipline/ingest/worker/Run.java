@@ -41,6 +41,7 @@ final class Run {
 
   private final long id;
   private final int rowCount;
+  private final int minRowWeight;
   private final MemorySegment file;
   private final long[] columnOffsets;
   private final RunColumn slots;
@@ -58,6 +59,9 @@ final class Run {
     this.rowCount = rowCount;
     this.file = file;
     this.columnOffsets = columnOffsets;
+    // A rollup's columns are decoded all at once; see SegmentBuilder.estimateMemoryBytes.
+    minRowWeight =
+        Math.max(MIN_ROW_WEIGHT, layout.rollup() == null ? 0 : columnOffsets.length * Long.BYTES / 2);
     keys = layout.listRunKeys();
     largeColumns =
         LongStream.of(columnOffsets)
@@ -116,7 +120,7 @@ final class Run {
    * Returns evenly spaced rows from a random start, which makes estimates over many runs unbiased.
    */
   List<Sample> takeSamples() {
-    long weight = Math.max(file.byteSize(), (long) rowCount * MIN_ROW_WEIGHT);
+    long weight = Math.max(file.byteSize(), (long) rowCount * minRowWeight);
     int count = (int) Math.min(rowCount, Math.max(MIN_SAMPLE_COUNT, weight / SAMPLE_WEIGHT));
     int start = ThreadLocalRandom.current().nextInt(rowCount);
     LongUnaryOperator sumTextBytes = end -> countLargeTextBefore((int) (end * rowCount / count));

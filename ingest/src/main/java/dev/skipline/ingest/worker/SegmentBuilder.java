@@ -63,6 +63,13 @@ final class SegmentBuilder {
             : RollupAggregation.mergeGroups(layout, slices);
   }
 
+  /** A rollup's rows are held as fetched, decoded at up to twice that weight, and merged. */
+  static long estimateMemoryBytes(BuildRequest request) {
+    return ProjectionLayout.of(request.schema(), request.projectionId()).rollup() == null
+        ? 2 * request.weight()
+        : 4 * request.weight() + RollupAggregation.MEMORY_BYTES;
+  }
+
   List<BuiltSegment> buildSegments() throws IOException {
     if (request.strayDay() != null && layout.rollup() != null) {
       return List.of();

@@ -86,6 +86,13 @@ final class SplitSorter {
   }
 
   static long estimateMemoryBytes(SortRequest request) {
+    boolean hasRollup =
+        request.projectionIds().stream()
+            .anyMatch(id -> ProjectionLayout.of(request.schema(), id).rollup() != null);
+    return estimateSourceBytes(request) + (hasRollup ? RollupAggregation.MEMORY_BYTES : 0);
+  }
+
+  private static long estimateSourceBytes(SortRequest request) {
     return switch (request.source()) {
       case InputRows rows -> rows.split().estimateMemoryBytes(BYTES_PER_ROW);
       case WriteProtocol.AggregatedRows _ -> RollupScan.MEMORY_BYTES;
@@ -240,12 +247,12 @@ final class SplitSorter {
             KeyHash.hashRows(source.copyColumn(layout.keys().getFirst())));
       }
       try {
-        writeRun(
-            layout,
-            layout.rollup() == null
-                ? source
-                : RollupAggregation.aggregateRows(layout, schema, source),
-            days);
+        if (layout.rollup() == null) {
+          writeRun(layout, source, days);
+        } else {
+          RollupAggregation.aggregateRows(
+              layout, schema, source, groups -> writeRun(layout, groups, days));
+        }
       } catch (RollupAggregation.EvaluationException failure) {
         addError(projectionId, failure.getError());
       }
