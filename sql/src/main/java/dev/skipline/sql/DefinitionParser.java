@@ -175,14 +175,25 @@ final class DefinitionParser {
   private SqlStatement parseCreateMaterializedView() {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     RelationName name = tokens.readRelationName();
-    if (tokens.isAt("(") || tokens.isAt("with")) {
-      throw SqlErrors.createUnsupportedError("a column or option list of a materialized view");
+    if (tokens.isAt("(")) {
+      throw SqlErrors.createUnsupportedError("a column list of a materialized view");
+    }
+    Map<String, String> options =
+        tokens.accept("with") ? OptionParser.parseOptions(tokens) : Map.of();
+    for (String option : options.keySet()) {
+      if (!option.equals("timezone")) {
+        throw SqlErrors.createUnsupportedError("materialized view option " + option);
+      }
     }
     tokens.expect("as");
     Token first = tokens.peekToken(0);
     SqlStatement statement =
         new SqlStatement.CreateMaterializedView(
-            name, ifNotExists, queries.parseQuery(), tokens.getTextFrom(first));
+            name,
+            ifNotExists,
+            options.get("timezone"),
+            queries.parseQuery(),
+            tokens.getTextFrom(first));
     // pg_dump writes WITH NO DATA, but a view here always reflects its table.
     if (!tokens.accept("with", "no", "data")) {
       tokens.accept("with", "data");

@@ -50,7 +50,11 @@ public sealed interface SqlStatement
       implements Definition {}
 
   record CreateMaterializedView(
-      RelationName name, boolean ifNotExists, Query query, String queryText)
+      RelationName name,
+      boolean ifNotExists,
+      @Nullable String timeZone,
+      Query query,
+      String queryText)
       implements Definition {}
 
   record DropRelations(RelationKind kind, boolean ifExists, List<RelationName> names)

@@ -77,6 +77,9 @@ public record CatalogRelation(
 
   /** Returns {@code reloptions}. */
   @Nullable List<String> listOptions() {
+    if (projection instanceof Projection.Rollup rollup && rollup.timeZone() != null) {
+      return List.of("timezone=" + rollup.timeZone());
+    }
     if (kind != RelationKind.TABLE) {
       return null;
     }

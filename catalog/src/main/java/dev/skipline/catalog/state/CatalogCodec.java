@@ -149,7 +149,8 @@ public final class CatalogCodec {
 
   /**
    * Returns a factory without Jackson's limits. Snapshots and markers nest a command's values
-   * deeper and use some as map keys, so any limit could reject them after the command has committed.
+   * deeper and use some as map keys, so any limit could reject them after the command has
+   * committed.
    */
   private static SmileFactory createFactory() {
     return SmileFactory.builder()

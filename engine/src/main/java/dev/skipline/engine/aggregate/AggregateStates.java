@@ -92,7 +92,8 @@ public final class AggregateStates {
   /**
    * Returns expressions for a rollup scan that give the states of {@code call} over {@code
    * rowCount} rows whose arguments are {@code values}, which may be NULL; null if there are none.
-   * Where no expression gives the states, they are {@code values} and, except for a set, {@code rowCount}.
+   * Where no expression gives the states, they are {@code values} and, except for a set, {@code
+   * rowCount}.
    */
   public static @Nullable List<Expression> deriveStates(
       AggregateCall call, List<Expression> values, Expression rowCount) {
@@ -123,7 +124,9 @@ public final class AggregateStates {
                 : zero;
         yield isStorable(call)
                 && value instanceof Expression.Constant constant
-                && (constant.value() == null || Objects.equals(constant.value(), sum.value()) || (constant.value() instanceof BigDecimal decimal && decimal.signum() == 0))
+                && (constant.value() == null
+                    || Objects.equals(constant.value(), sum.value())
+                    || (constant.value() instanceof BigDecimal decimal && decimal.signum() == 0))
             ? List.of(zeroIfNull.apply(rowCount), sum, sum)
             : List.of(value, rowCount);
       }

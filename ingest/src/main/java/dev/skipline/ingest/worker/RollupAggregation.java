@@ -53,7 +53,9 @@ final class RollupAggregation {
   private static final int MAX_BLOCK_ROW_COUNT = 8192;
   private static final int SKETCH_BYTES = 4096;
 
-  /** An expression or aggregate of the rollup has raised an error. The rows themselves are valid. */
+  /**
+   * An expression or aggregate of the rollup has raised an error. The rows themselves are valid.
+   */
   static final class EvaluationException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

@@ -61,7 +61,8 @@ final class Run {
     this.columnOffsets = columnOffsets;
     // A rollup's columns are decoded all at once; see SegmentBuilder.estimateMemoryBytes.
     minRowWeight =
-        Math.max(MIN_ROW_WEIGHT, layout.rollup() == null ? 0 : columnOffsets.length * Long.BYTES / 2);
+        Math.max(
+            MIN_ROW_WEIGHT, layout.rollup() == null ? 0 : columnOffsets.length * Long.BYTES / 2);
     keys = layout.listRunKeys();
     largeColumns =
         LongStream.of(columnOffsets)

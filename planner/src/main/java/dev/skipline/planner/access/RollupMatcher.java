@@ -263,8 +263,7 @@ public final class RollupMatcher {
         columnsByArgument.add(Collections.nCopies(stateTypes.size(), condition));
         continue;
       }
-      ScanOutput.StoredState branch =
-          rewriteAggregate(replaceInput(aggregate, List.of(argument)));
+      ScanOutput.StoredState branch = rewriteAggregate(replaceInput(aggregate, List.of(argument)));
       if (branch == null
           || !argument.type().equals(call.type())
           || !branch.filter().equals(Expression.TRUE)

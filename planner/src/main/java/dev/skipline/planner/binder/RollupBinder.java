@@ -30,6 +30,7 @@ import dev.skipline.sql.FromItem;
 import dev.skipline.sql.QueryBody;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlErrors;
+import dev.skipline.sql.SqlLimits;
 import dev.skipline.sql.SqlParser;
 import dev.skipline.sql.SqlStatement;
 import dev.skipline.storage.part.Table;
@@ -48,7 +49,10 @@ public final class RollupBinder {
   public static SchemaChange bindDefinition(
       SqlStatement.CreateMaterializedView view, BindingEnvironment environment) {
     BindContext context = new BindContext(environment, Parameters.ofTypes(List.of(), 0));
-    BoundQuery query = context.bindQuery(view.query());
+    if (view.timeZone() != null) {
+      context = context.withZone(TimeZones.parseName(view.timeZone()));
+    }
+    BoundQuery query = new QueryBinder(context).bindQuery(view.query(), EnclosingScope.NONE);
     if (!(query.plan() instanceof Plan.Project project
         && project.input() instanceof Plan.Aggregate aggregate
         && aggregate.input() instanceof Plan.Scan scan
@@ -70,6 +74,7 @@ public final class RollupBinder {
     ScanOutput.Groups groups =
         new FixedPointGrouping(shiftColumnIds(aggregate.groups(), -scan.idOffset()), context.plans)
             .getGroups();
+    groups.streamExpressions().forEach(expression -> checkStoredDepth(expression, 1));
     for (AggregateCall call : groups.aggregates()) {
       if (!AggregateStates.isStorable(call)) {
         throw SqlErrors.createUnsupportedError(
@@ -102,6 +107,14 @@ public final class RollupBinder {
           failure);
     }
     return new SchemaChange.CreateProjection(table.schema().id(), rollup);
+  }
+
+  /** Every node decodes the catalog recursively, with a smaller stack than a session has. */
+  private static void checkStoredDepth(Expression expression, int depth) {
+    SqlLimits.checkDepth(depth);
+    if (expression instanceof Call call) {
+      call.arguments().forEach(argument -> checkStoredDepth(argument, depth + 1));
+    }
   }
 
   /**
