@@ -219,6 +219,19 @@ class LoadOutcomeTest {
   }
 
   @Test
+  void removalWithLostFileDoesNotReplaceIntactLoad() throws Exception {
+    StorageFaults faults = new StorageFaults(cluster);
+    cluster.executeSql("CREATE TABLE intact (n int)");
+    faults.loadRows("intact", "a", "1\n");
+    String segment =
+        faults.queryUncached("SELECT segment_id FROM system.segments WHERE table_name = 'intact'");
+    assertThat(commitLoad("intact", "b", "a", "2")).isEqualTo(SUCCESS);
+    faults.deleteAllCopies(segment);
+    assertThatThrownBy(() -> restoreRemoval("intact", "a")).hasMessageContaining("lost file");
+    assertThat(cluster.queryRows("TABLE intact")).containsExactly("2");
+  }
+
+  @Test
   void refusesLongIdsOfRemovedLoads() throws Exception {
     cluster.executeSql("CREATE TABLE long_ids (n int)");
     String loadId = "x".repeat(1025);

@@ -119,7 +119,12 @@ final class LoadCommitter {
 
   void restoreRemoval(long removalId, RemovalTargets successors) {
     commitWithRetries(state -> {
-      Commit commit = prepareRestoration(state, Restoration.of(state, removalId));
+      Restoration restoration = Restoration.of(state, removalId);
+      if (!successors.loads().isEmpty()) {
+        new LossRecovery(catalog, job.getClient(), successors.tableId())
+            .checkRetainedRows(state, restoration.removal());
+      }
+      Commit commit = prepareRestoration(state, restoration);
       successors.checkTargets(state, commit.removedLoadIds());
       return commit.withRestoredRemoval(removalId);
     });

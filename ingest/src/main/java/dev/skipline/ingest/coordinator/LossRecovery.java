@@ -7,6 +7,7 @@ import dev.skipline.catalog.files.MissingFile;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.Removal;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.ingest.rewrite.Retention;
@@ -56,6 +57,18 @@ record LossRecovery(CatalogClient catalog, RpcClient client, long tableId) {
       if ((!missingFiles.isEmpty() || Retention.lacksKeptRows(table, load)) && !load.incomplete()) {
         markIncomplete(Set.of(load.loadNumber()));
       }
+    }
+  }
+
+  /** Throws if {@code removal} lacks rows, so that it must not take the place of intact loads. */
+  void checkRetainedRows(CatalogState state, Removal removal) {
+    List<MissingFile> missingFiles = findMissingFiles(state, state.retained().listParts(removal));
+    checkReachable(missingFiles);
+    if (missingFiles.stream().anyMatch(MissingFile::holdsBaseRows)) {
+      throw SqlException.of(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "removal %d has a lost file (see system.missing_files); to restore it anyway, drop the loads in its replaced_by first",
+          removal.id());
     }
   }
 

@@ -1,0 +1,19 @@
+# D25: a removed load returned with another division among shards
+
+**Found by** a model, as a tester. Two shards exchanged their files. The live load refused them with 23505, and after
+`DROP LOAD` they were loaded again.
+
+**Cause.** A load's digest was the list of its shards' digests.
+
+**Fix.** A shard's digest is the sum of its files' digests, and loads are compared by the total (`LoadDigests`).
+Shards that repeat a live load with another division exchange their digests first. Accepting any subset of the load's
+files was rejected: a rerun that omits a file would have succeeded.
+
+**Test.** `LoadOutcomeTest.divisionAmongShardsIsNotPartOfTheContent` failed without the fix. The case passes.
+
+**Cost.** New digests; see [N1](N1-digests-after-upgrade.md). A lone shard with other content waits 20 s for its
+23505.
+
+**Remaining.** A live load that is repeated with another division gets 23505 if the shards finish over 20 s apart;
+nothing changes. A sharded load of an earlier release is recognized only if each shard's set of files is the same, in
+any order of shards, because its stored digest cannot be divided.
