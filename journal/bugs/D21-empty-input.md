@@ -12,3 +12,6 @@ unset shell variable: an empty file argument of `load` meant the working directo
 The case is `empty_input_passes_header_match`. Without the fix, only the case was seen to fail. It passes now.
 
 **Cost.** None.
+
+**Remaining.** Without `HEADER match`, zero bytes are a valid empty input, and still replace a load.
+`CommandInputTest.inputOfZeroBytesReplacesNoLoad` shows it.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import dev.skipline.integration.CommandResult;
+import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.io.File;
 import java.nio.file.Files;
@@ -113,6 +114,23 @@ class CommandInputTest {
         "echo 2 | skipline sql -c 'COPY inline_rows FROM STDIN' -c \"" + replacement + '"',
         "only one COPY FROM STDIN");
     assertThat(cluster.queryRows("SELECT id FROM inline_rows")).containsExactly("1");
+  }
+
+  @Test
+  @ExpectedFailure("D21")
+  void inputOfZeroBytesReplacesNoLoad() throws Exception {
+    cluster.executeSql("CREATE TABLE emptied (id integer)");
+    runScript(
+            """
+            copy='COPY emptied FROM STDIN'
+            echo 1 | skipline sql -c "SET skipline.load_id = 'old'; $copy"
+            skipline sql -c "$copy"
+            for options in '' '(HEADER)'; do
+              skipline sql -c "SET skipline.replace_load_id = 'old'; $copy $options" || true
+            done
+            """)
+        .assertSuccess();
+    assertThat(cluster.queryRows("SELECT id FROM emptied")).containsExactly("1");
   }
 
   @Test
