@@ -154,7 +154,7 @@ record CatalogRestore(
     if (!isComplete) {
       state = markAbsentNodesDown(restored, replies, nonce);
       do {
-        state = state.beginNewGeneration(state.position());
+        state = state.beginNewGeneration();
       } while (state.position() <= usedPosition);
     }
     restoreIds.add(new IncarnationStart(epoch, state.position() + 1).formatId(nonce));

@@ -10,7 +10,6 @@ import dev.skipline.catalog.marker.MarkerProtocol.PromiseRequest;
 import dev.skipline.catalog.marker.MarkerProtocol.Target;
 import dev.skipline.catalog.marker.MarkerProtocol.WriteRequest;
 import dev.skipline.catalog.state.CatalogCodec;
-import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.Lineage;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -114,9 +113,7 @@ final class MarkerStore {
       try {
         byte[] content = directory.readFile(file.name());
         byteCount += Math.max(content.length, MIN_READ_BYTES);
-        Class<? extends Record> type =
-            file.fromPosition() == 0 ? CatalogSnapshot.class : MarkerProtocol.EntryBatch.class;
-        var _ = CatalogCodec.decodeRecord(type, content);
+        CatalogCodec.verifyChecksum(content);
         recordVerification(file, null);
       } catch (IOException | SqlException failure) {
         recordVerification(file, failure);

@@ -111,8 +111,8 @@ public final class CatalogCodec {
     return buffer.putInt(computeChecksum(buffer.array(), buffer.position())).array();
   }
 
-  /** Throws DATA_CORRUPTED for damaged bytes, and FEATURE_NOT_SUPPORTED for a later release's. */
-  public static <T extends Record> T decodeRecord(Class<T> type, byte[] bytes) {
+  /** Throws DATA_CORRUPTED for damaged bytes. */
+  public static void verifyChecksum(byte[] bytes) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     int end = bytes.length - Integer.BYTES;
     if (end < HEADER_BYTES
@@ -123,7 +123,13 @@ public final class CatalogCodec {
           "catalog data of %d bytes has a wrong magic number or checksum",
           bytes.length);
     }
-    int version = buffer.getInt(Integer.BYTES);
+  }
+
+  /** Throws DATA_CORRUPTED for damaged bytes, and FEATURE_NOT_SUPPORTED for a later release's. */
+  public static <T extends Record> T decodeRecord(Class<T> type, byte[] bytes) {
+    verifyChecksum(bytes);
+    int end = bytes.length - Integer.BYTES;
+    int version = ByteBuffer.wrap(bytes).getInt(Integer.BYTES);
     if (version != FORMAT_VERSION) {
       throw SqlException.of(
           SqlState.FEATURE_NOT_SUPPORTED,

@@ -134,11 +134,9 @@ public record CatalogState(
   /**
    * Returns this state with counters beyond any that lost successors may have used. The outcome of
    * earlier generations' writes is then unknown, so their unlisted files are never collected.
-   *
-   * @param lostPosition a position that a successor is known to have reached
    */
-  public CatalogState beginNewGeneration(long lostPosition) {
-    long first = (Math.max(nextId, lostPosition) / GENERATION_SIZE + 1) * GENERATION_SIZE;
+  public CatalogState beginNewGeneration() {
+    long first = (Math.max(nextId, position) / GENERATION_SIZE + 1) * GENERATION_SIZE;
     return new CatalogState(
         first,
         clusterId,

@@ -122,7 +122,7 @@ class RestoreHistoryTest {
     CatalogState seen = getServedState();
 
     loseCatalog(List.of());
-    assertThat(getServedState().beginNewGeneration(0).mayFollow(seen)).isFalse();
+    assertThat(getServedState().beginNewGeneration().mayFollow(seen)).isFalse();
     restoreCatalog(backup, true);
     assertThat(getServedState().loadVersion()).isEqualTo(seen.loadVersion());
     assertThat(getServedState().mayFollow(seen)).isFalse();
