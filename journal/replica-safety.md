@@ -28,7 +28,7 @@ A tombstone records that three other copies existed when it was written. A node 
 | The node asks the current replicas just before it deletes | Chosen. An unconfirmed file is kept and the tombstone counts as done; the inventory then adopts the copy. |
 
 Two nodes cannot justify their deletions by each other: a node with a pending tombstone cannot become a replica.
-Reading all three copies whole would triple the reads of a rebalance, so one is read whole and two by fingerprint.
+At first one copy was read whole and two by fingerprint; [now all are read whole](bugs/D28-drop-before-verification.md).
 The leader has no index by file ID. All waiting requests share one pass over the catalog, followed by a pause of
 eight times its duration. [The durability review](durability-review.md) measured that cost.
 

@@ -2,6 +2,8 @@
 
 Segments are memory-mapped, yet no damaged byte may reach an answer and no damaged file may crash the JVM.
 
+Verifying a block once, as described here, [proved unsafe](bugs/W9-block-trusted-after-reload.md): every read now verifies. Bounds failures in decoders are [now reported as corruption](bugs/J9-bounds-errors-in-decoders.md).
+
 ## Decisions
 
 - **One checksum per 4 KiB, not per column chunk.** A one-row lookup of all 40 columns would otherwise verify the whole chunk, 2.8 MB. It now reads about 450 KiB from a cold disk. The checksums take 0.1% of the file.

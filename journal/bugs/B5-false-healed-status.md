@@ -8,6 +8,6 @@
 
 **Fix.** The leader keeps the state for which it counted. If the replica count or a node's liveness differs in the current state, or files were lost or found since, the nodes count as unverified until a new plan is made.
 
-**Test.** `RepairSchedulingTest.clusterIsNotHealedBeforeItHasTheRaisedReplicaCount`. Only the case script was seen to fail without the fix; its other two checks concern a broker's metrics.
+**Test.** `RepairSchedulingTest.clusterIsNotHealedBeforeItHasTheRaisedReplicaCount`. Only the case script was seen to fail without the fix. That check now passes; its other two checks concern a broker's metrics.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Every verification of a stored file reads the disk, and its result is final. Support for direct I/O is tested apart from the content, with a read past the file's end. A file that a query could not read, or that is marked as damaged, must also be intact in the page cache, which may hold a wrong read of a good block.
 
-**Test.** `MediumDamageTest` changes the image of a loop device, and is skipped without the privilege to mount one. Only the case script was seen to fail without the fix.
+**Test.** `MediumDamageTest` changes the image of a loop device, and is skipped without the privilege to mount one. Only the case script was seen to fail without the fix; it now passes.
 
 **Cost.** Checks before a deletion now read the disk even for cached files, in the share of maintenance. On a file system without direct I/O the scrubber still reads through the cache.

@@ -11,6 +11,6 @@
 - The leader commits a drop that has no copy only after a remaining replica has been verified, so the file stays readable meanwhile.
 - A drained node is removed only after an inventory check that began when its tombstones were cleared. An earlier check skipped a kept file as still tombstoned. This race was found by reading and has no test.
 
-**Test.** `TombstoneExecutorTest.copyIsKeptIfAnyRemainingReplicaIsDamaged`.
+**Test.** `TombstoneExecutorTest.copyIsKeptIfAnyRemainingReplicaIsDamaged`, which was not run without the fix. The case script passes.
 
 **Cost.** A move reads three copies whole instead of one, and a drop one more.

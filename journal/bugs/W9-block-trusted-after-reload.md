@@ -12,6 +12,6 @@
 
 **Other readers.** Manifests, spill files and a broker's spool are verified in the buffer that is used. A load's mapped input and runs are verified after their last use. That detects lasting damage, but not a wrong read that is evicted and then read correctly before the check (reasoned, not reproduced).
 
-**Test.** `SegmentCorruptionTest.changeUnderTheMappingIsNeverReturned`. Only the two case scripts were seen to fail without the fix.
+**Test.** `SegmentCorruptionTest.changeUnderTheMappingIsNeverReturned`. Only the two case scripts were seen to fail without the fix; both now pass.
 
-**Cost.** A CRC32C of every block that a query reads, and up to 512 KiB of heap per reading thread.
+**Cost.** A CRC32C of every block that a query reads, and up to 512 KiB of heap per reading thread. In `ScanBenchmark`, two alternating runs each on a busy machine, a range count went from 0.26 and 0.27 to 0.45 ns per row, and a grouped sum from 1.6 and 2.1 to 2.2 and 2.3.
