@@ -1,4 +1,5 @@
-// A library for LD_PRELOAD: fsync and fdatasync fail with EIO while $SYNC_FAULT_FILE exists.
+// A library for LD_PRELOAD: fsync and fdatasync fail with EIO while $SYNC_FAULT_FILE exists,
+// and block while $SYNC_STALL_FILE exists.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdlib.h>
@@ -6,6 +7,9 @@
 #include <unistd.h>
 
 static int call_sync(long system_call, int descriptor) {
+  while (access(getenv("SYNC_STALL_FILE"), F_OK) == 0) {
+    usleep(10000);
+  }
   if (access(getenv("SYNC_FAULT_FILE"), F_OK) == 0) {
     errno = EIO;
     return -1;

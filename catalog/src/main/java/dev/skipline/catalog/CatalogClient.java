@@ -266,7 +266,11 @@ public final class CatalogClient implements AutoCloseable {
 
   private void advanceState(long deadlineNanos) {
     CatalogState current = state;
-    LeaderUpdate update = connection.readConfirmed(createReadRequest(), deadlineNanos).update();
+    NodeReport report = dueReport.get();
+    LeaderUpdate update =
+        connection.readConfirmed(createReadRequest(report), deadlineNanos).update();
+    // Until a read succeeds, the report tells the followers which broker is calling.
+    dueReport.compareAndSet(report, null);
     List<CatalogEntry> entries = update.entries();
     if (entries == null) {
       publishState(fetchSnapshot(update));
@@ -302,7 +306,7 @@ public final class CatalogClient implements AutoCloseable {
     }
   }
 
-  private synchronized ReadRequest createReadRequest() {
+  private synchronized ReadRequest createReadRequest(@Nullable NodeReport report) {
     long position = state.position();
     long oldestPosition =
         leasedPositions.isEmpty() ? position : leasedPositions.elementSet().first();
@@ -310,7 +314,7 @@ public final class CatalogClient implements AutoCloseable {
         position,
         state.getRequestId(position),
         new CatalogProtocol.ClientLease(
-            clientId, oldestPosition, List.copyOf(openWriteIds), dueReport.getAndSet(null)));
+            clientId, oldestPosition, List.copyOf(openWriteIds), report));
   }
 
   private synchronized void releasePosition(long position) {

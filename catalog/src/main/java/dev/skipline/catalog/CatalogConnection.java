@@ -67,6 +67,10 @@ public final class CatalogConnection {
     knownMembers.forEach(rpc::openConnection);
   }
 
+  public void addKnownMembers(List<NodeAddress> members) {
+    knownMembers.addAll(members);
+  }
+
   public List<NodeAddress> listKnownMembers() {
     return List.copyOf(knownMembers);
   }

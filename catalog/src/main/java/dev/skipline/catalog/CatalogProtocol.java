@@ -90,8 +90,17 @@ public final class CatalogProtocol {
       NodeMetrics metrics,
       Map<FileId, Double> scanShares) {}
 
-  /** The tombstones that no lease delays, by ascending position. */
-  public record HeartbeatResponse(long position, List<Tombstone> tombstones, boolean hasNewDisk) {}
+  /** The tombstones that no lease delays, by ascending position, and the catalog's members. */
+  public record HeartbeatResponse(
+      long position, List<Tombstone> tombstones, boolean hasNewDisk, List<NodeAddress> members) {}
+
+  /** A broker or storage node, and the time since it last called a member. */
+  public record NodeContact(
+      NodeAddress address, boolean isBroker, String zone, long silenceMillis) {}
+
+  public record ContactList(List<NodeContact> contacts) {}
+
+  public record AddressList(List<NodeAddress> addresses) {}
 
   /** A storage node's registration, and the time since the leader last heard from it. */
   public record NodeRegistration(StorageNodeInfo node, long silenceMillis) {}
@@ -155,6 +164,12 @@ public final class CatalogProtocol {
       new RpcMethod<>("catalog.listBrokers", Empty.class, BrokerList.class);
   public static final RpcMethod<Empty, NodeReport> GET_MEMBER_REPORT =
       new RpcMethod<>("catalog.getMemberReport", Empty.class, NodeReport.class);
+  public static final RpcMethod<Empty, ContactList> LIST_CONTACTS =
+      new RpcMethod<>("catalog.listContacts", Empty.class, ContactList.class);
+
+  /** Returns the addresses that answer the member's ping. It fails unless the member is ready. */
+  public static final RpcMethod<AddressList, AddressList> PING_NODES =
+      new RpcMethod<>("catalog.pingNodes", AddressList.class, AddressList.class);
 
   /** Returns the load version that the catalog then serves. */
   public static final RpcMethod<RestoreRequest, Long> RESTORE =

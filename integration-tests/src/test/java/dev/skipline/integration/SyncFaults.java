@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Makes {@code fsync} fail with EIO in chosen nodes of a cluster. */
+/** Makes {@code fsync} fail with EIO, or block, in chosen nodes of a cluster. */
 record SyncFaults(TestCluster cluster) {
   /**
    * Restarts the running nodes with {@code sync-fault.c} preloaded, and waits until they are ready.
@@ -33,6 +33,7 @@ record SyncFaults(TestCluster cluster) {
               .redirectOutput(ProcessBuilder.Redirect.appendTo(local.getLogFile(node).toFile()));
       builder.environment().put("LD_PRELOAD", library.toString());
       builder.environment().put("SYNC_FAULT_FILE", getFaultFile().toString());
+      builder.environment().put("SYNC_STALL_FILE", getStallFile(nodeId).toString());
       Files.writeString(
           local.getDirectory().resolve("run", nodeId + ".pid"), builder.start().pid() + "\n");
     }
@@ -45,6 +46,18 @@ record SyncFaults(TestCluster cluster) {
 
   void endFault() throws IOException {
     Files.delete(getFaultFile());
+  }
+
+  void beginStall(String nodeId) throws IOException {
+    Files.createFile(getStallFile(nodeId));
+  }
+
+  void endStall(String nodeId) throws IOException {
+    Files.delete(getStallFile(nodeId));
+  }
+
+  private Path getStallFile(String nodeId) {
+    return cluster.getLocalCluster().getDirectory().resolve("sync-stall-" + nodeId);
   }
 
   private Path getFaultFile() {

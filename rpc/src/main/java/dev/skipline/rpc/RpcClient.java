@@ -7,6 +7,8 @@ import dev.skipline.core.task.TaskContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -101,6 +103,21 @@ public final class RpcClient implements AutoCloseable {
   public <Q, R> R callBlocking(
       NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
     return SqlException.joinFuture(call(address, method, request, timeout));
+  }
+
+  /** Calls all {@code addresses} at once, and returns the responses of the calls that succeed. */
+  public <Q, R> Map<NodeAddress, R> callAll(
+      Collection<NodeAddress> addresses, RpcMethod<Q, R> method, Q request, Duration timeout) {
+    Map<NodeAddress, CompletableFuture<R>> calls = new HashMap<>();
+    addresses.forEach(address -> calls.put(address, call(address, method, request, timeout)));
+    Map<NodeAddress, R> responses = new HashMap<>();
+    calls.forEach((address, call) -> {
+      R response = call.exceptionally(_ -> null).join();
+      if (response != null) {
+        responses.put(address, response);
+      }
+    });
+    return responses;
   }
 
   /**

@@ -29,6 +29,7 @@ import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -69,9 +70,10 @@ public final class CatalogLeader implements AutoCloseable {
   private final MarkerWriter markerWriter;
   private final HistoryVerifier history;
   private final ReplicaMaintainer replicas;
+  private final ConnectivityMonitor connectivity;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(
-          3, Thread.ofPlatform().name("catalog-leader-", 0).daemon().factory());
+          4, Thread.ofPlatform().name("catalog-leader-", 0).daemon().factory());
 
   /** Tombstones up to this position are beyond every lease and stored in the commit markers. */
   private volatile long deletablePosition;
@@ -80,6 +82,7 @@ public final class CatalogLeader implements AutoCloseable {
       LeaderTerm term,
       RpcClient rpc,
       Announcements announcements,
+      NodeContacts contacts,
       DowntimeTracker downtimes,
       CatalogCommand.Initialize initialization) {
     this.term = term;
@@ -89,10 +92,12 @@ public final class CatalogLeader implements AutoCloseable {
     markerWriter = new MarkerWriter(term, rpc::call, markerExecutor);
     history = new HistoryVerifier(term, rpc::call, markerWriter, announcements, initialization);
     replicas = new ReplicaMaintainer(term, rpc, detector);
+    connectivity = new ConnectivityMonitor(rpc, contacts);
 
     LOGGER.info("This member leads catalog term {}", term.term());
     scheduleTask(this::maintainCatalog);
     scheduleTask(this::maintainReplicas);
+    scheduleTask(this::checkConnectivity, ConnectivityMonitor.CHECK_INTERVAL.toMillis());
     GraceTimer graceTimer = new GraceTimer(term, this::fetchMemberReports);
     scheduleTask(() -> {
       if (history.findRefusal() == null) {
@@ -178,7 +183,10 @@ public final class CatalogLeader implements AutoCloseable {
       }
     }
     return new HeartbeatResponse(
-        state.position(), tombstones, state.getNode(heartbeat.nodeId()).hasNewDisk());
+        state.position(),
+        tombstones,
+        state.getNode(heartbeat.nodeId()).hasNewDisk(),
+        term.listVoters());
   }
 
   public CatalogProtocol.NodeRegistration getRegistration(int nodeId) {
@@ -202,7 +210,7 @@ public final class CatalogLeader implements AutoCloseable {
   public ClusterHealth getClusterHealth() {
     CatalogState state = getVerifiedState();
     List<NodeReport> nodes = new ArrayList<>(fetchMemberReports());
-    nodes.addAll(leases.listBrokerReports(FailureDetector.DOWN_AFTER));
+    nodes.addAll(listBrokerReports());
     for (StorageNodeInfo node : state.nodes().values()) {
       nodes.add(
           new NodeReport(
@@ -214,6 +222,22 @@ public final class CatalogLeader implements AutoCloseable {
               detector.findMetrics(node.id())));
     }
     return new ClusterHealth(nodes, replicas.getStatus());
+  }
+
+  private Collection<NodeReport> listBrokerReports() {
+    Map<String, NodeReport> reports = new TreeMap<>();
+    for (CatalogProtocol.NodeContact broker : connectivity.getKnownBrokers().values()) {
+      // A broker that has called any member recently may be about to find this leader.
+      if (broker.silenceMillis() >= FailureDetector.DOWN_AFTER.toMillis()) {
+        reports.put(
+            broker.address().toString(),
+            new NodeReport("broker", null, broker.address(), broker.zone(), "down", null));
+      }
+    }
+    leases
+        .listBrokerReports(FailureDetector.DOWN_AFTER)
+        .forEach(report -> reports.put(report.address().toString(), report));
+    return reports.values();
   }
 
   private String describeState(StorageNodeInfo node) {
@@ -229,11 +253,7 @@ public final class CatalogLeader implements AutoCloseable {
 
   private List<NodeReport> fetchMemberReports() {
     List<CompletableFuture<NodeReport>> calls =
-        term.getVoterSets().stream()
-            .flatMap(List::stream)
-            .distinct()
-            .map(this::fetchMemberReport)
-            .toList();
+        term.listVoters().stream().map(this::fetchMemberReport).toList();
     return calls.stream().map(CompletableFuture::join).toList();
   }
 
@@ -268,6 +288,9 @@ public final class CatalogLeader implements AutoCloseable {
   public synchronized void setMembers(List<NodeAddress> members) throws InterruptedException {
     history.checkVerified();
     term.checkMembersAreLive(members);
+    members.stream()
+        .filter(member -> !term.listVoters().contains(member))
+        .forEach(this::checkAdvertisedAddress);
     List<NodeAddress> grown = new ArrayList<>(term.getVoterSets().getFirst());
     for (NodeAddress member : members) {
       if (!grown.contains(member)) {
@@ -276,6 +299,21 @@ public final class CatalogLeader implements AutoCloseable {
       }
     }
     changeMembers(members);
+    term.awaitMembership(members);
+  }
+
+  private void checkAdvertisedAddress(NodeAddress member) {
+    NodeAddress advertised =
+        rpc.callBlocking(
+                member, CatalogProtocol.GET_MEMBER_REPORT, Empty.INSTANCE, MEMBER_REPORT_TIMEOUT)
+            .address();
+    if (!advertised.equals(member)) {
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "%s is another name of the catalog member %s; list each member once, by its advertised address",
+          member,
+          advertised);
+    }
   }
 
   /** Marks the new members first, so that old disks of the old ones cannot serve beside them. */
@@ -289,6 +327,10 @@ public final class CatalogLeader implements AutoCloseable {
   }
 
   private void scheduleTask(Runnable task) {
+    scheduleTask(task, TICK_MILLIS);
+  }
+
+  private void scheduleTask(Runnable task, long delayMillis) {
     var _ =
         executor.scheduleWithFixedDelay(
             FatalErrors.guardPeriodicTask(() -> {
@@ -301,7 +343,7 @@ public final class CatalogLeader implements AutoCloseable {
               }
             }),
             0,
-            TICK_MILLIS,
+            delayMillis,
             TimeUnit.MILLISECONDS);
   }
 
@@ -332,6 +374,17 @@ public final class CatalogLeader implements AutoCloseable {
     }
     deletablePosition = Math.min(leases.findOldestPosition(state), term.getMarkedPosition());
     clearExecutedTombstones(state);
+  }
+
+  private void checkConnectivity() {
+    NodeAddress member = connectivity.findBetterMember(term.listFollowers());
+    if (member != null) {
+      LOGGER.warn(
+          "Abandoning term {}: member {} reaches more brokers or storage nodes",
+          term.term(),
+          member);
+      term.abandonTerm();
+    }
   }
 
   private void maintainReplicas() {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -40,6 +41,7 @@ final class CatalogStateMachine extends BaseStateMachine {
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
   private volatile AppliedLog applied = AppliedLog.of(CatalogState.EMPTY);
   private volatile @Nullable DirectorySync directorySync;
+  private volatile @Nullable ConfigurationFile configurationFile;
 
   private volatile boolean logFailed;
 
@@ -68,6 +70,23 @@ final class CatalogStateMachine extends BaseStateMachine {
     }
   }
 
+  /** Ratis calls it after each write of the {@link ConfigurationFile}. */
+  @Override
+  public void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto configuration) {
+    try {
+      requireNonNull(configurationFile)
+          .writeEntry(
+              LogEntryProto.newBuilder()
+                  .setTerm(term)
+                  .setIndex(index)
+                  .setConfigurationEntry(configuration)
+                  .build());
+    } catch (IOException failure) {
+      LOGGER.warn("Cannot add a checksum to the Raft configuration of index {}", index, failure);
+    }
+  }
+
   boolean isSnapshotIntact() {
     FileInfo file = snapshots.getLatestSnapshot().getFile();
     try {
@@ -82,6 +101,7 @@ final class CatalogStateMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, storage);
     directorySync = new DirectorySync(storage.getStorageDir());
+    configurationFile = new ConfigurationFile(storage.getStorageDir().getCurrentDir().toPath());
     snapshots.init(storage);
     reinitialize();
   }

@@ -2,6 +2,7 @@ package dev.skipline.catalog.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogCommand;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /** A member's leadership of one term. Once that ends, its methods throw CLUSTER_UNAVAILABLE. */
@@ -24,6 +26,7 @@ public record LeaderTerm(RaftMember member, long term) implements LeaderLog {
   private static final int RESTORE_CHUNK_BYTES = 1 << 20;
   private static final int MEMBER_CHECK_ATTEMPTS = 3;
   private static final Duration MEMBER_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MEMBER_CHANGE_TIMEOUT = Duration.ofMinutes(1);
 
   /** Returns false once the member knows that it is deposed, which it may learn late. */
   public boolean isCurrent() {
@@ -43,6 +46,14 @@ public record LeaderTerm(RaftMember member, long term) implements LeaderLog {
   @Override
   public List<List<NodeAddress>> getVoterSets() {
     return member.getVoterSets();
+  }
+
+  public List<NodeAddress> listVoters() {
+    return getVoterSets().stream().flatMap(List::stream).distinct().toList();
+  }
+
+  public List<NodeAddress> listFollowers() {
+    return listVoters().stream().filter(voter -> !voter.equals(member.getAddress())).toList();
   }
 
   public CommandResult commitRequest(String requestId, CatalogCommand command) {
@@ -142,8 +153,36 @@ public record LeaderTerm(RaftMember member, long term) implements LeaderLog {
     }
   }
 
-  /** Changes the membership by joint consensus, once each new member has caught up. */
+  /** Changes the membership by joint consensus, once each new member has nearly caught up. */
   public void setMembers(List<NodeAddress> members) {
     member.setMembers(members);
+  }
+
+  /**
+   * Waits until each of {@code members} that answers has that membership. Ratis waits only for a
+   * majority, but a member votes by the membership in its own log.
+   */
+  public void awaitMembership(List<NodeAddress> members) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + MEMBER_CHANGE_TIMEOUT.toNanos();
+    while (true) {
+      Map<NodeAddress, MemberStatus> lagging =
+          Maps.filterValues(
+              member.fetchStatusesInLog(members),
+              status ->
+                  !status.isCaughtUp()
+                      || status.voterSets().size() > 1
+                      || !Set.copyOf(status.listVoters()).equals(Set.copyOf(members)));
+      if (lagging.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw SqlException.of(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the catalog members are now %s, but %s have not caught up; check them and repeat the command",
+            members,
+            lagging.keySet());
+      }
+      Thread.sleep(MEMBER_CHECK_INTERVAL);
+    }
   }
 }

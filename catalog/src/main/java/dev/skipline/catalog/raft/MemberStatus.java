@@ -7,11 +7,9 @@ import dev.skipline.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /**
@@ -84,16 +82,7 @@ public record MemberStatus(
   /** Returns the statuses of those {@code members} that answer. */
   static Map<NodeAddress, MemberStatus> fetchStatuses(
       RpcClient rpc, Collection<NodeAddress> members, StatusRequest request) {
-    Map<NodeAddress, CompletableFuture<MemberStatus>> calls = new HashMap<>();
-    members.forEach(member -> calls.put(member, rpc.call(member, GET, request, TIMEOUT)));
-    Map<NodeAddress, MemberStatus> statuses = new HashMap<>();
-    calls.forEach((member, call) -> {
-      MemberStatus status = call.exceptionally(_ -> null).join();
-      if (status != null) {
-        statuses.put(member, status);
-      }
-    });
-    return statuses;
+    return rpc.callAll(members, GET, request, TIMEOUT);
   }
 
   TermIndex getLastEntry() {

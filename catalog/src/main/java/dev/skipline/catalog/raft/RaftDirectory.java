@@ -70,6 +70,10 @@ record RaftDirectory(Path path) {
     }
   }
 
+  void verifyConfiguration(LogId logId) throws IOException {
+    new ConfigurationFile(requireNonNull(getMetadataPath(logId).getParent())).verifyContent();
+  }
+
   void renameLog(LogId oldId, LogId newId) throws IOException {
     Files.move(getLogPath(oldId), getLogPath(newId), StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncPath(path);

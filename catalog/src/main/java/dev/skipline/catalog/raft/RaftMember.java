@@ -1,5 +1,7 @@
 package dev.skipline.catalog.raft;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import dev.skipline.catalog.state.CatalogCodec;
@@ -36,9 +38,12 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of a member's Ratis server. A disk error ends it. */
 public final class RaftMember implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RaftMember.class);
   private static final long REPLY_TIMEOUT_SECONDS = 120;
 
   /** A parsed configuration, which every read returns. */
@@ -52,6 +57,7 @@ public final class RaftMember implements AutoCloseable {
   private final ClientId clientId = ClientId.randomId();
   private final Fences fences = new Fences(this::getCurrentTerm);
   private final ElectionBackoff backoff = new ElectionBackoff(Ticker.systemTicker());
+  private final StallDetector stallDetector = new StallDetector();
   private final RaftTransport transport;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -111,8 +117,26 @@ public final class RaftMember implements AutoCloseable {
     RaftSettings.setMaxElectionTimeout(division, backoff.getMaxTimeout());
   }
 
+  /** Ends a candidacy or a leadership that cannot make progress. Only the supervisor calls it. */
+  void superviseRole() throws IOException {
+    RoleRepair.resetFailedCandidate(division);
+    DivisionInfo info = division.getInfo();
+    long term = info.getCurrentTerm();
+    long appliedIndex = info.getLastAppliedIndex();
+    long[] matchIndexes = requireNonNullElse(info.getFollowerMatchIndices(), new long[0]);
+    if (stallDetector.checkStall(appliedIndex, matchIndexes, getVoterSets().getFirst().size())) {
+      LOGGER.warn(
+          "Abandoning term {}: this member's log is stalled at index {}", term, appliedIndex);
+      abandonTerm(term);
+    }
+  }
+
   void addFenceTokens(Set<Long> tokens) {
     fences.addTokens(tokens);
+  }
+
+  NodeAddress getAddress() {
+    return self;
   }
 
   public LogId getLogId() {

@@ -183,6 +183,7 @@ public final class RaftSupervisor implements AutoCloseable {
   }
 
   private RaftMember openStoredLog(LogId storedId) throws IOException {
+    directory.verifyConfiguration(storedId);
     if (directory.hasDamagedMetadata(storedId)) {
       LOGGER.warn("Rebuilding the damaged term and vote file of the Raft log {}", storedId);
       directory.writeMetadata(storedId, 0);
@@ -241,6 +242,7 @@ public final class RaftSupervisor implements AutoCloseable {
           // handshake.
           current.getVoterSets().forEach(voters -> voters.forEach(rpc::openConnection));
           current.updateElectionTimeout();
+          current.superviseRole();
           recovery.runStep(current);
         } else {
           restartMember(current);

@@ -133,6 +133,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   Reply handleRequestVote(Envelope envelope) throws IOException {
     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(envelope.message());
     checkRequest(request.getServerRequest(), acceptsCandidate(request));
+    RoleRepair.enableVoting(requireNonNull(server).getDivision(logId.toGroupId()));
     RequestVoteReplyProto reply = requireNonNull(server).requestVote(request);
     if (!request.getPreVote()) {
       stateMachine.getDirectorySync().syncVote();
@@ -183,6 +184,12 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   private void checkRequest(RaftRpcRequestProto header, boolean isAboveFloor) {
+    // Ratis answers under any ID, so a member with two names would count twice in a quorum.
+    NodeAddress recipient = RaftSettings.toAddress(RaftPeerId.valueOf(header.getReplyId()));
+    if (!recipient.equals(self)) {
+      throw SqlException.of(
+          SqlState.CLUSTER_UNAVAILABLE, "catalog member %s got a request for %s", self, recipient);
+    }
     if (!isAboveFloor
         || !header.getRaftGroupId().getId().equals(logId.toGroupId().toByteString())) {
       throw SqlException.of(

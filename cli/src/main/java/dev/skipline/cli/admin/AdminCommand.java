@@ -134,6 +134,7 @@ public final class AdminCommand {
     target.callCatalog(catalog -> {
       List<NodeAddress> outdatedNodes =
           catalog.callLeader(CatalogProtocol.GET_HEALTH, Empty.INSTANCE, TIMEOUT).nodes().stream()
+              .filter(node -> !(node.role().equals("broker") && node.state().equals("down")))
               .filter(node -> node.metrics() == null || node.metrics().protocolVersion() < level)
               .map(NodeReport::address)
               .toList();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import dev.skipline.integration.CommandResult;
 import dev.skipline.integration.ExpectedFailure;
+import dev.skipline.integration.PortBlock;
 import dev.skipline.integration.TestCluster;
 import java.io.File;
 import java.nio.file.Files;
@@ -94,6 +95,30 @@ class CommandInputTest {
     assertThat(shell.waitFor(Duration.ofMinutes(1))).isTrue();
     cluster.waitUntilResult(runningCountSql, "0");
     assertThat(cluster.queryRows("SELECT count(*) FROM " + table)).containsExactly("0");
+  }
+
+  @Test
+  void serverIgnoresSighup() throws Exception {
+    Files.copy(
+        Path.of("../server/src/main/resources/jvm.options"), directory.resolve("lib/jvm.options"));
+    try (PortBlock ports = PortBlock.reserve()) {
+      ProcessBuilder script =
+          buildScript(
+              """
+              export SKIPLINE_SECRET=0123456789abcdef0123456789abcdef
+              export SKIPLINE_ADMIN_PASSWORD=0123456789abcdef
+              skipline server --role=catalog --data-directory=node --ready-file=ready \\
+                --port="$PORT" --catalog="127.0.0.1:$PORT" >&2 &
+              until [[ -e ready ]]; do kill -0 $!; sleep 0.1; done
+              kill -HUP $!
+              sleep 2
+              kill -TERM $!
+              wait $!
+              """);
+      script.environment().put("PORT", Integer.toString(ports.getFirstPort()));
+      CommandResult result = CommandResult.run(script, "");
+      assertThat(result.exitStatus()).as("128 + SIGTERM: %s", result.errors()).isEqualTo(143);
+    }
   }
 
   @Test

@@ -19,12 +19,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Gauges of a broker's sessions and, from the system tables, of the whole cluster. */
 record BrokerMetrics(Broker broker, PostgresServer postgres, SessionManager sessions)
     implements MultiCollector {
   private static final User READER = new User("metrics", 0, "", Set.of(User.Privilege.READ));
+
+  /** Half of the default scrape timeout of Prometheus. */
+  private static final long CATALOG_TIMEOUT_SECONDS = 5;
 
   @Override
   public MetricSnapshots collect() {
@@ -35,7 +40,22 @@ record BrokerMetrics(Broker broker, PostgresServer postgres, SessionManager sess
             "broker_memory_reserved_bytes",
             "Heap that statements and sessions hold",
             (double) sessions.getReservedBytes()));
-    boolean isCatalogReachable = true;
+    List<MetricSnapshot> clusterGauges =
+        CompletableFuture.supplyAsync(this::readClusterGauges, Thread::startVirtualThread)
+            .completeOnTimeout(List.of(), CATALOG_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .join();
+    gauges.addAll(clusterGauges);
+    gauges.add(
+        createGauge(
+            "catalog_up",
+            "Whether this broker reaches the catalog leader",
+            clusterGauges.isEmpty() ? 0 : 1));
+    return new MetricSnapshots(gauges);
+  }
+
+  /** Returns no gauges if the catalog is unreachable. */
+  private List<MetricSnapshot> readClusterGauges() {
+    List<MetricSnapshot> gauges = new ArrayList<>();
     try (Snapshot snapshot = Authenticator.openSnapshot(broker)) {
       gauges.add(createNodeGauge(readSystemTable("nodes", snapshot)));
       readSystemTable("replication", snapshot)
@@ -47,14 +67,9 @@ record BrokerMetrics(Broker broker, PostgresServer postgres, SessionManager sess
                       "system.replication." + column,
                       ((Number) value).doubleValue())));
     } catch (SqlException unavailable) {
-      isCatalogReachable = false;
+      return List.of();
     }
-    gauges.add(
-        createGauge(
-            "catalog_up",
-            "Whether this broker reaches the catalog leader",
-            isCatalogReachable ? 1 : 0));
-    return new MetricSnapshots(gauges);
+    return gauges;
   }
 
   private static GaugeSnapshot createNodeGauge(List<Map<String, Object>> nodes) {

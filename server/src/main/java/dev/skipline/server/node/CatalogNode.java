@@ -9,7 +9,9 @@ import dev.skipline.catalog.CatalogProtocol.ReadResponse;
 import dev.skipline.catalog.MetricsSampler;
 import dev.skipline.catalog.NodeReport;
 import dev.skipline.catalog.maintenance.CatalogLeader;
+import dev.skipline.catalog.maintenance.ConnectivityMonitor;
 import dev.skipline.catalog.maintenance.DowntimeTracker;
+import dev.skipline.catalog.maintenance.NodeContacts;
 import dev.skipline.catalog.marker.Announcements;
 import dev.skipline.catalog.marker.MarkerProtocol;
 import dev.skipline.catalog.marker.MarkerProtocol.AnnouncementReply;
@@ -52,6 +54,7 @@ public final class CatalogNode implements AutoCloseable {
   private final RaftSupervisor raft;
   private final Announcements announcements = new Announcements(Ticker.systemTicker());
   private final DowntimeTracker downtimes = new DowntimeTracker();
+  private final NodeContacts contacts = new NodeContacts();
   private final ScheduledExecutorService leadershipPoller =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("catalog-leadership").daemon().factory());
@@ -76,7 +79,19 @@ public final class CatalogNode implements AutoCloseable {
         CatalogProtocol.READ, request -> CompletableFuture.completedFuture(readState(request)));
     server.register(
         CatalogProtocol.HEARTBEAT,
-        heartbeat -> CompletableFuture.completedFuture(getLeader().handleHeartbeat(heartbeat)));
+        heartbeat -> {
+          contacts.recordStorageNode(heartbeat.address());
+          return CompletableFuture.completedFuture(getLeader().handleHeartbeat(heartbeat));
+        });
+    server.registerBlocking(
+        CatalogProtocol.LIST_CONTACTS,
+        _ -> new CatalogProtocol.ContactList(contacts.listContacts()));
+    server.registerBlocking(
+        CatalogProtocol.PING_NODES,
+        targets -> {
+          checkReady();
+          return ConnectivityMonitor.pingNodes(rpc, targets);
+        });
     server.registerBlocking(
         CatalogProtocol.GET_REGISTRATION, nodeId -> getLeader().getRegistration(nodeId));
     server.register(CatalogProtocol.LOCATE_FILES, request -> getLeader().locateFiles(request));
@@ -147,6 +162,7 @@ public final class CatalogNode implements AutoCloseable {
   }
 
   private AnnouncementReply handleAnnouncement(MarkerProtocol.Announcement announcement) {
+    contacts.recordStorageNode(announcement.address());
     announcements.recordAnnouncement(announcement);
     CatalogLeader current = findLeader();
     CatalogState state = current == null ? CatalogState.EMPTY : current.getTerm().getState();
@@ -154,6 +170,11 @@ public final class CatalogNode implements AutoCloseable {
   }
 
   private ReadResponse readState(ReadRequest request) {
+    CatalogProtocol.ClientLease lease = request.lease();
+    NodeReport report = lease == null ? null : lease.report();
+    if (report != null) {
+      contacts.recordBroker(report);
+    }
     CatalogLeader current = findLeader();
     if (current == null) {
       RaftMember member = raft.getMember();
@@ -165,7 +186,6 @@ public final class CatalogNode implements AutoCloseable {
           null);
     }
     LeaderTerm term = current.getTerm();
-    CatalogProtocol.ClientLease lease = request.lease();
     List<CatalogEntry> entries = null;
     AppliedLog log;
     if (lease == null) {
@@ -216,7 +236,8 @@ public final class CatalogNode implements AutoCloseable {
       current =
           term == null
               ? null
-              : new CatalogLeader(term, rpc, announcements, downtimes, createInitialization());
+              : new CatalogLeader(
+                  term, rpc, announcements, contacts, downtimes, createInitialization());
       leader = current;
       if (rewrites != null) {
         rewrites.close();

@@ -4,9 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.net.InetAddresses;
 import dev.skipline.storage.io.DurableFiles;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -42,7 +47,43 @@ final class ClientTls {
   static SSLContext loadContext(Path certificateFile, Path keyFile) throws IOException {
     SslContextBuilder builder =
         SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile());
-    return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).build()).context();
+    var context = (JdkSslContext) builder.sslProvider(SslProvider.JDK).build();
+    try {
+      runHandshake(context);
+    } catch (DecoderException failure) {
+      throw new IOException(
+          "a TLS handshake with the key %s and the certificate %s fails; check that they match: %s"
+              .formatted(keyFile, certificateFile, failure.getMessage()),
+          failure);
+    }
+    return context.context();
+  }
+
+  /** Connects in memory. The JDK pairs any key with any certificate; only a client notices. */
+  private static void runHandshake(SslContext serverContext) throws IOException {
+    SslContext clientContext =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .endpointIdentificationAlgorithm("")
+            .build();
+    var server = new EmbeddedChannel(serverContext.newHandler(UnpooledByteBufAllocator.DEFAULT));
+    var client = new EmbeddedChannel(clientContext.newHandler(UnpooledByteBufAllocator.DEFAULT));
+    try {
+      while (!client.outboundMessages().isEmpty()) {
+        transferMessages(client, server);
+        transferMessages(server, client);
+      }
+    } finally {
+      client.finishAndReleaseAll();
+      server.finishAndReleaseAll();
+    }
+  }
+
+  private static void transferMessages(EmbeddedChannel source, EmbeddedChannel target) {
+    for (Object message = source.readOutbound(); message != null; message = source.readOutbound()) {
+      target.writeInbound(message);
+    }
   }
 
   /** Uses the self-signed certificate in {@code dataDirectory}, which the first start creates. */

@@ -195,6 +195,7 @@ public final class StorageMembership implements AutoCloseable {
         registerNode();
       }
       HeartbeatResponse response = sendHeartbeat();
+      catalog.addKnownMembers(response.members());
       registrar.getMarkers().recordHeartbeat();
       // A deposed leader may still hold a tombstone of a file that has since been copied back.
       if (response.position() >= seenPosition) {

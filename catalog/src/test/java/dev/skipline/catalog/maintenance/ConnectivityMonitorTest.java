@@ -1,0 +1,66 @@
+package dev.skipline.catalog.maintenance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.catalog.CatalogProtocol;
+import dev.skipline.catalog.CatalogProtocol.AddressList;
+import dev.skipline.catalog.CatalogProtocol.ContactList;
+import dev.skipline.catalog.CatalogProtocol.NodeContact;
+import dev.skipline.catalog.NodeReport;
+import dev.skipline.rpc.ClusterSecret;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcServer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
+
+class ConnectivityMonitorTest {
+  private static final ClusterSecret SECRET =
+      new ClusterSecret("s".repeat(ClusterSecret.MIN_LENGTH));
+  private static final NodeAddress BROKER = new NodeAddress("broker.invalid", 1);
+  private static final NodeAddress REACHED = new NodeAddress("reached.invalid", 1);
+  private static final NodeAddress MISSED = new NodeAddress("missed.invalid", 1);
+
+  @Test
+  void prefersAFollowerOnlyForALastingGain() {
+    assertThat(findsBetterMember(_ -> 0, BROKER, REACHED, MISSED)).isTrue();
+    assertThat(findsBetterMember(_ -> 0, BROKER, MISSED)).as("equal reach").isFalse();
+    assertThat(findsBetterMember(_ -> 0, REACHED, MISSED)).as("no broker").isFalse();
+    assertThat(findsBetterMember(index -> 1000L * index, BROKER, REACHED, MISSED))
+        .as("a node that has stopped calling")
+        .isFalse();
+    assertThat(findsBetterMember(index -> 1000L * (index % 6), BROKER, REACHED, MISSED))
+        .as("a node that is mostly paused")
+        .isFalse();
+  }
+
+  /** {@code getSilenceMillis} gives the follower's silence of {@link #MISSED} at each check. */
+  private static boolean findsBetterMember(
+      IntToLongFunction getSilenceMillis, NodeAddress... followerReach) {
+    try (RpcServer follower = new RpcServer(SECRET);
+        RpcClient rpc = new RpcClient(SECRET)) {
+      AtomicInteger checkIndex = new AtomicInteger();
+      follower.registerBlocking(
+          CatalogProtocol.LIST_CONTACTS,
+          _ -> {
+            long silenceMillis = getSilenceMillis.applyAsLong(checkIndex.get());
+            return new ContactList(List.of(new NodeContact(MISSED, false, "", silenceMillis)));
+          });
+      follower.registerBlocking(
+          CatalogProtocol.PING_NODES, _ -> new AddressList(List.of(followerReach)));
+      var followers = List.of(new NodeAddress("127.0.0.1", follower.listen("127.0.0.1", 0)));
+      NodeContacts contacts = new NodeContacts();
+      ConnectivityMonitor monitor = new ConnectivityMonitor(rpc, contacts);
+      while (checkIndex.incrementAndGet() < 50) {
+        contacts.recordBroker(new NodeReport("broker", null, BROKER, "", "up", null));
+        contacts.recordStorageNode(REACHED);
+        if (monitor.findBetterMember(followers) != null) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+}
