@@ -97,8 +97,6 @@ At commit b53b988:
 
 ## Left alone
 
-- A session outlives `DROP USER`, though its statements fail. There is no `pg_terminate_backend`.
-- A statement enters the query log when it ends, so a broker's crash loses the running ones.
 - Uploads do not carry the target's node ID. If one node takes over another's address, two replicas of a
   new file can land on it until the other is marked down. Repair then replaces the missing one.
 - `CREATE TABLE` followed by `COPY` in one transaction fails with `25001` and the advice to commit first.

@@ -9,6 +9,7 @@ import dev.skipline.catalog.files.FileClient;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.engine.spill.SpillSpace;
@@ -25,6 +26,7 @@ import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcServer;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +92,11 @@ public final class Broker implements Database, AutoCloseable {
     return catalog.getCachedState().workloads();
   }
 
+  @Override
+  public Map<String, User> getCachedUsers() {
+    return catalog.getCachedState().users();
+  }
+
   public List<VirtualTable> getSystemTables() {
     return Stream.of(
             new SystemTables(catalog, new FileClient(client)).listTables(),
@@ -106,7 +113,8 @@ public final class Broker implements Database, AutoCloseable {
 
   @Override
   public void changeSchema(SchemaChange change, QueryContext context) {
-    catalog.changeSchema(change);
+    context.checkCancellation();
+    catalog.changeSchema(change, context.listAuthorizations());
     if (change instanceof SchemaChange.CreateProjection creation) {
       loads.awaitProjection(creation.tableId(), creation.projection().name(), context);
     }

@@ -6,6 +6,7 @@ import dev.skipline.catalog.CatalogProtocol.ClusterHealth;
 import dev.skipline.catalog.CatalogProtocol.LeaderUpdate;
 import dev.skipline.catalog.CatalogProtocol.ReadRequest;
 import dev.skipline.catalog.placement.PlacementInput;
+import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogSnapshot;
@@ -15,6 +16,7 @@ import dev.skipline.catalog.state.CommitSplitter;
 import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
@@ -52,6 +54,9 @@ public final class CatalogClient implements AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Every member and broker keeps the definitions in its heap. */
+  private static final int MAX_PROJECTION_BYTES = 512 << 10;
 
   private final CatalogConnection connection;
   private final @Nullable NodeConfig broker;
@@ -126,7 +131,26 @@ public final class CatalogClient implements AutoCloseable {
   }
 
   public void changeSchema(SchemaChange change) {
-    submitCommand(new CatalogCommand.ChangeSchema(change));
+    changeSchema(change, List.of());
+  }
+
+  public void changeSchema(SchemaChange change, List<Authorization> authorizations) {
+    var command = new CatalogCommand.ChangeSchema(change);
+    if (change instanceof SchemaChange.CreateProjection
+        && CatalogCodec.encodeRecord(command).length > MAX_PROJECTION_BYTES) {
+      throw SqlException.of(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the definition of a materialized view may take %d KiB",
+          MAX_PROJECTION_BYTES >> 10);
+    }
+    submitAuthorized(command, authorizations);
+  }
+
+  private long submitAuthorized(CatalogCommand command, List<Authorization> authorizations) {
+    return submitCommand(
+        authorizations.isEmpty()
+            ? command
+            : new CatalogCommand.Authorized(authorizations, command));
   }
 
   /** Opens a write, which stays open until it commits or {@link #abortWrite} is called. */
@@ -148,9 +172,14 @@ public final class CatalogClient implements AutoCloseable {
    * the commit may have taken effect; aborting the write is still safe.
    */
   public long commitWrite(Commit commit) {
+    return commitWrite(commit, List.of());
+  }
+
+  /** Like {@link #commitWrite(Commit)}, for a commit on behalf of users. */
+  public long commitWrite(Commit commit, List<Authorization> authorizations) {
     List<CatalogCommand> commands = CommitSplitter.splitCommit(commit);
     commands.subList(0, commands.size() - 1).forEach(this::prepareWrite);
-    long loadVersion = submitCommand(commands.getLast());
+    long loadVersion = submitAuthorized(commands.getLast(), authorizations);
     openWriteIds.remove(commit.writeId());
     return loadVersion;
   }

@@ -277,6 +277,7 @@ final class ExpressionParser {
     Node first = parseAbove(IS);
     tokens.expect("and");
     Node second = parseOperand();
+    tokens.markRepeated(operand);
     Node range = createRangeTest(operand, first, second);
     return symmetric
         ? shareOperands(

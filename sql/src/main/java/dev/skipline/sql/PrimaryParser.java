@@ -280,7 +280,11 @@ final class PrimaryParser {
     operands.add(tokens.accept("else") ? expressions.parseExpression() : Node.NULL);
     tokens.expect("end");
     Node conditional = new Node.Operation("case", operands);
-    return subject == null ? conditional : new Node.Shorthand(List.of(subject), conditional);
+    if (subject == null) {
+      return conditional;
+    }
+    tokens.markRepeated(subject);
+    return new Node.Shorthand(List.of(subject), conditional);
   }
 
   private Node parseCast() {

@@ -26,7 +26,8 @@ public final class SqlParser {
 
   /** Receives a statement's text with any password redacted, and its greatest parameter number. */
   public interface StatementFactory<T> {
-    T createStatement(String text, SqlStatement tree, int parameterCount);
+    T createStatement(
+        String text, SqlStatement tree, int parameterCount, boolean hasRepeatedParameter);
   }
 
   /** Parses statements separated by semicolons. */
@@ -45,7 +46,9 @@ public final class SqlParser {
       }
       String text =
           hasPassword(statement) ? redactPassword(sql, first, tokens) : tokens.getTextFrom(first);
-      statements.add(factory.createStatement(text, statement, tokens.takeParameterCount()));
+      statements.add(
+          factory.createStatement(
+              text, statement, tokens.takeParameterCount(), tokens.takeHasRepeatedParameter()));
     }
     return statements;
   }

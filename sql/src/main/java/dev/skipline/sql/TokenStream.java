@@ -6,6 +6,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.task.Cancellation;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -17,7 +18,8 @@ final class TokenStream {
   private final List<Token> tokens;
   private int index;
   private int depth;
-  private int parameterCount;
+  private final BitSet parameterNumbers = new BitSet();
+  private boolean hasRepeatedParameter;
 
   TokenStream(String sql) {
     this.sql = sql;
@@ -129,15 +131,28 @@ final class TokenStream {
     if (number == null || number < 1 || number > SqlLimits.MAX_PARAMETERS) {
       throw SqlException.of(SqlState.UNDEFINED_PARAMETER, "there is no parameter $%s", digits);
     }
-    parameterCount = Math.max(parameterCount, number);
+    hasRepeatedParameter |= parameterNumbers.get(number);
+    parameterNumbers.set(number);
     return number;
   }
 
   /** Returns the greatest parameter number read since the previous call. */
   int takeParameterCount() {
-    int count = parameterCount;
-    parameterCount = 0;
+    int count = Math.max(0, parameterNumbers.length() - 1);
+    parameterNumbers.clear();
     return count;
+  }
+
+  /** Records that the syntax tree has {@code operand} in several positions. */
+  void markRepeated(Node operand) {
+    hasRepeatedParameter |= operand instanceof Node.Placeholder;
+  }
+
+  /** Returns whether a parameter was used more than once since the previous call. */
+  boolean takeHasRepeatedParameter() {
+    boolean result = hasRepeatedParameter;
+    hasRepeatedParameter = false;
+    return result;
   }
 
   RelationName readRelationName() {

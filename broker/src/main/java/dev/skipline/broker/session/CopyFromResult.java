@@ -28,7 +28,8 @@ final class CopyFromResult implements StatementResult.CopyIn {
     this.statement = statement;
     this.transaction = transaction;
     transaction.checkWritable();
-    statement.getUser().checkPrivilege(LoadSettings.of(statement.settings).getRequiredPrivilege());
+    statement.context.addAuthorization(
+        statement.authorizeChange(LoadSettings.of(statement.settings).getRequiredPrivilege()));
     table = processor.getTable(copy.table());
     statement.releaseSnapshot();
     columns = TableDefinitions.resolveColumns(table.columns(), copy.columnNames());
@@ -51,10 +52,9 @@ final class CopyFromResult implements StatementResult.CopyIn {
   @Override
   public long loadInput(InputStream input) {
     long rowCount =
-        transaction.runLoadStep(() ->
-            statement.runStep(() -> load.appendInput(input, columns, options, statement.context)));
+        statement.runStep(() -> load.appendInput(input, columns, options, statement.context));
     statement.addRows(rowCount);
-    close();
+    statement.close();
     return rowCount;
   }
 
@@ -65,6 +65,6 @@ final class CopyFromResult implements StatementResult.CopyIn {
 
   @Override
   public void close() {
-    statement.close();
+    statement.abandon();
   }
 }

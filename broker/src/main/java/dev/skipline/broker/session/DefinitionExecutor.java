@@ -9,6 +9,7 @@ import dev.skipline.broker.pgcatalog.CatalogRelation;
 import dev.skipline.core.auth.ScramVerifier;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
@@ -31,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves a statement that defines tables, projections or users, and then commits it. */
 final class DefinitionExecutor {
@@ -39,6 +41,8 @@ final class DefinitionExecutor {
   private final RunningStatement statement;
   private final QueryProcessor processor;
   private final Database database;
+
+  private @Nullable Authorization authorization;
 
   /** The statement's one commit. */
   private Consumer<QueryContext> commit = _ -> {};
@@ -50,15 +54,16 @@ final class DefinitionExecutor {
   }
 
   void commitChanges(QueryContext context) {
+    context.addAuthorization(requireNonNull(authorization));
     commit.accept(context);
   }
 
   /** Checks the statement, collects its changes and returns its command tag. */
   String resolveDefinition(SqlStatement.Definition definition) {
     String userName = statement.getUser().name();
-    if (!changesOwnLogin(definition, userName)) {
-      statement.getUser().checkPrivilege(User.Privilege.ADMIN);
-    }
+    authorization =
+        statement.authorizeChange(
+            changesOwnLogin(definition, userName) ? null : User.Privilege.ADMIN);
     return switch (definition) {
       case SqlStatement.CreateTable create -> {
         createRelation(

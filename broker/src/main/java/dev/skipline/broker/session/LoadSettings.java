@@ -5,6 +5,7 @@ import dev.skipline.core.schema.User;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -46,17 +47,14 @@ record LoadSettings(@Nullable String loadId, List<String> replacedLoadIds) {
   }
 
   /**
-   * Returns whether a client that sets {@code setting} has decided anew about these values. The
-   * same load ID alone repeats the load without its replacement, which would keep both sets of
-   * rows.
+   * Returns whether a load with these settings may be a retry of {@code failed} that lacks its ID
+   * or its replacement. Either could leave the rows in the table twice.
    */
-  boolean isSupersededBy(Setting setting, String value) {
-    return SETTINGS.contains(setting)
-        && !(setting == Setting.LOAD_ID && value.equals(loadId) && !replacedLoadIds.isEmpty());
-  }
-
-  boolean isEmpty() {
-    return loadId == null && replacedLoadIds.isEmpty();
+  boolean mayBeIncompleteRetryOf(LoadSettings failed) {
+    return (loadId == null && failed.loadId != null)
+        || (Objects.equals(loadId, failed.loadId)
+            && replacedLoadIds.isEmpty()
+            && !failed.replacedLoadIds.isEmpty());
   }
 
   /** Replacing a load also removes rows. */

@@ -9,7 +9,8 @@ import dev.skipline.sql.SqlStatement;
  * @param text the SQL, with any password redacted
  * @param parameterCount the greatest parameter number in it
  */
-public record ParsedStatement(String text, SqlStatement statement, int parameterCount) {
+public record ParsedStatement(
+    String text, SqlStatement statement, int parameterCount, boolean hasRepeatedParameter) {
   /** The tokens and nodes that one space or punctuation mark stands for. */
   private static final int BYTES_PER_SEPARATOR = 200;
 

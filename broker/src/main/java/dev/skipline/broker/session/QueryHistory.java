@@ -38,6 +38,11 @@ final class QueryHistory {
     running.remove(statement);
   }
 
+  Stream<QueryRecord> streamRunning() {
+    return running.stream()
+        .map(statement -> statement.createRecord(null, List.of()).abbreviate(MAX_TEXT_LENGTH));
+  }
+
   void addFinished(QueryRecord record) {
     finished.set(
         Math.floorMod(finishedCount.getAndIncrement(), CAPACITY),
@@ -62,9 +67,7 @@ final class QueryHistory {
         """,
         caller ->
             Stream.concat(
-                    running.stream()
-                        .map(statement ->
-                            statement.createRecord(null, List.of()).abbreviate(MAX_TEXT_LENGTH)),
+                    streamRunning(),
                     IntStream.range(0, CAPACITY).mapToObj(finished::get).filter(Objects::nonNull))
                 .filter(record -> caller.mayAccess(record.user()))
                 .map(QueryHistory::describeRecord));

@@ -1,17 +1,24 @@
 package dev.skipline.broker.session;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Lists;
 import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.storage.io.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -33,8 +40,12 @@ final class QueryLog implements AutoCloseable {
   private static final long MAX_PENDING_BYTES = 8 << 20;
   private static final int BUFFER_BYTES = 64 << 10;
 
+  /** PostgreSQL's {@code crash_shutdown}, for a statement that ran when its process ended. */
+  private static final String CRASH_SQLSTATE = "57P02";
+
   private final QueryLogArchive archive;
   private final Path path;
+  private final Path runningPath;
   private final long maxFileBytes;
 
   /** Lines that wait for the next sync, so that a stalled file system delays no statement. */
@@ -45,6 +56,7 @@ final class QueryLog implements AutoCloseable {
   private Instant rotationTime;
   private long fileBytes;
   private boolean hasUnsyncedLines;
+  private volatile boolean hasRunningFile;
   private @Nullable IOException unreportedFailure;
 
   QueryLog(QueryLogArchive archive) {
@@ -52,9 +64,22 @@ final class QueryLog implements AutoCloseable {
     path = archive.directory().resolve("queries.jsonl");
     rotationTime = Files.exists(path) ? Instant.EPOCH : Instant.now();
     maxFileBytes = Math.min(MAX_FILE_BYTES, archive.maxBytes() / 16);
+    runningPath = archive.directory().resolve("running");
+    try {
+      Files.readAllLines(runningPath).forEach(line -> queueLine(line.getBytes(UTF_8)));
+      hasRunningFile = true;
+    } catch (NoSuchFileException _) {
+      // The previous process ended without a running statement.
+    } catch (IOException failure) {
+      unreportedFailure = failure;
+    }
   }
 
   void appendRecord(QueryRecord record) {
+    queueLine(formatLine(record).getBytes(UTF_8));
+  }
+
+  private static String formatLine(QueryRecord record) {
     Map<String, @Nullable Object> fields = new LinkedHashMap<>();
     fields.put("start_time", record.startTime().toString());
     fields.put("query_id", record.statistics().getQueryId());
@@ -65,7 +90,7 @@ final class QueryLog implements AutoCloseable {
     fields.put("pid", record.processId());
     fields.put("query", record.text());
     fields.put("parameters", record.parameters());
-    fields.put("sqlstate", record.sqlState());
+    fields.put("sqlstate", requireNonNullElse(record.sqlState(), CRASH_SQLSTATE));
     fields.put("duration_ms", record.getElapsedMillis());
     fields.put("load_version", record.loadVersion());
     fields.put("row_count", record.rowCount());
@@ -73,7 +98,10 @@ final class QueryLog implements AutoCloseable {
     if (record.isSlow()) {
       fields.put("times", record.statistics().listTimes());
     }
-    byte[] line = JsonMapper.shared().writeValueAsBytes(fields);
+    return JsonMapper.shared().writeValueAsString(fields);
+  }
+
+  private void queueLine(byte[] line) {
     pendingLines.add(line);
     if (pendingBytes.addAndGet(line.length) > MAX_PENDING_BYTES) {
       writePendingLines();
@@ -104,10 +132,14 @@ final class QueryLog implements AutoCloseable {
     }
   }
 
-  private OutputStream openFile() throws IOException {
+  private void createDirectory() throws IOException {
     Files.createDirectories(
         archive.directory(),
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
+
+  private OutputStream openFile() throws IOException {
+    createDirectory();
     // Unlike a channel, this stream survives the interruption of a thread that writes to it.
     OutputStream file =
         new BufferedOutputStream(new FileOutputStream(path.toFile(), true), BUFFER_BYTES);
@@ -159,6 +191,27 @@ final class QueryLog implements AutoCloseable {
       }
     } catch (IOException failure) {
       LOGGER.warn("cannot write the query log {}: {}", path, failure.toString());
+    }
+  }
+
+  /**
+   * Stores the statements that the next process logs if this one crashes. List them before {@link
+   * #syncLines} and store them after it, so that a statement that ends meanwhile is not lost.
+   */
+  void storeRunning(List<QueryRecord> records) {
+    try {
+      if (!records.isEmpty()) {
+        createDirectory();
+        hasRunningFile = true;
+        DurableFiles.writeFile(
+            runningPath,
+            String.join("\n", Lists.transform(records, QueryLog::formatLine)).getBytes(UTF_8));
+      } else if (hasRunningFile) {
+        Files.deleteIfExists(runningPath);
+        hasRunningFile = false;
+      }
+    } catch (IOException failure) {
+      LOGGER.warn("cannot write the running statements to {}: {}", runningPath, failure.toString());
     }
   }
 

@@ -7,6 +7,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.memory.MemoryHolder;
 import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.CpuScheduler;
@@ -128,7 +129,7 @@ final class RunningStatement implements AutoCloseable, MemoryHolder {
             .addCount(QueryStatistics.Counter.CATALOG_READ_NANOS, System.nanoTime() - readNanos);
       }
       try {
-        user = readUser(latest.snapshot);
+        user = session.resolveUser(latest.snapshot.getUsers());
         snapshot = session.chooseSnapshot(latest);
       } finally {
         latest.releaseReference();
@@ -154,16 +155,15 @@ final class RunningStatement implements AutoCloseable, MemoryHolder {
     return requireNonNull(user);
   }
 
-  private User readUser(Snapshot latest) {
-    User current =
-        session.isWarmUp() ? session.loginUser : latest.getUsers().get(session.loginUser.name());
-    if (current == null || !current.hasSameIdentity(session.loginUser)) {
-      throw SqlException.of(
-          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-          "role \"%s\" was dropped after this session logged in",
-          session.loginUser.name());
+  /**
+   * Checks that the user exists and has {@code privilege}, if that is not null, and returns what
+   * the commit of its change must check again.
+   */
+  Authorization authorizeChange(User.@Nullable Privilege privilege) {
+    if (privilege != null) {
+      getUser().checkPrivilege(privilege);
     }
-    return current;
+    return Authorization.of(getUser(), privilege);
   }
 
   long getLoadVersion() {

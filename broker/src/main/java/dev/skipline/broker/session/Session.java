@@ -79,7 +79,10 @@ public interface Session extends AutoCloseable {
 
   ZoneOffsets getTimeZone();
 
-  /** Returns the load version that the last query read or the last load created; 0 before both. */
+  /**
+   * Returns the load version that the last query read or the last load created; before both, the
+   * current one.
+   */
   long getLastLoadVersion();
 
   QueryStatistics getLastStatistics();

@@ -7,6 +7,7 @@ import dev.skipline.core.memory.MemoryHolder;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.sql.SqlParser;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -182,11 +183,30 @@ public final class SessionControl implements MemoryHolder {
     }
   }
 
+  /** Makes the statements that are not suspended end with the failure of their consumer. */
+  public void failStatements(Throwable failure) {
+    boolean isDisconnect =
+        failure instanceof IOException
+            || (!(failure instanceof SqlException) && failure.getCause() instanceof IOException);
+    cancelStatements(isDisconnect ? createDisconnectError() : SqlException.from(failure), false);
+  }
+
+  /** Makes all open statements end as failures, because their connection is closing. */
+  public void abortStatements() {
+    cancelStatements(createDisconnectError(), true);
+  }
+
+  private static SqlException createDisconnectError() {
+    return new SqlException(
+        SqlState.CONNECTION_FAILURE, "the connection ended before the statement's result");
+  }
+
   void clearCancelRequest() {
     cancelReason = null;
   }
 
-  void terminateSession(SqlException reason) {
+  /** Cancels all statements with {@code reason}, and makes the protocol close the session. */
+  public void terminateSession(SqlException reason) {
     termination.cancel(reason);
     cancelStatements(reason, true);
     disconnection.cancel(reason);

@@ -33,6 +33,9 @@ public final class SessionManager implements AutoCloseable {
   /** The heap that all statements and sessions together may use; each may use half of it. */
   private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 2;
 
+  /** A client that is active at DROP USER gets the reason as an error before it is disconnected. */
+  private static final long DROPPED_USER_DELAY_MILLIS = 5000;
+
   final Database database;
   final SpillSpace spillSpace;
   final QueryHistory history = new QueryHistory();
@@ -75,7 +78,10 @@ public final class SessionManager implements AutoCloseable {
     timer.setRemoveOnCancelPolicy(true);
     var _ =
         timer.scheduleWithFixedDelay(
-            FatalErrors.guardPeriodicTask(log::syncLines), 1, 1, TimeUnit.SECONDS);
+            FatalErrors.guardPeriodicTask(this::syncLog), 1, 1, TimeUnit.SECONDS);
+    var _ =
+        timer.scheduleWithFixedDelay(
+            FatalErrors.guardPeriodicTask(this::terminateDroppedUsers), 1, 1, TimeUnit.SECONDS);
     var _ =
         timer.scheduleWithFixedDelay(
             FatalErrors.guardPeriodicTask(() -> log.archiveFiles(Instant.now())),
@@ -111,6 +117,23 @@ public final class SessionManager implements AutoCloseable {
         cluster.signalSession(
             new ClusterSessions.SignalRequest(
                 processId, ClusterSessions.Signal.CANCEL, null, secretKey));
+  }
+
+  private synchronized void syncLog() {
+    List<QueryRecord> running = history.streamRunning().toList();
+    log.syncLines();
+    log.storeRunning(running);
+  }
+
+  private void terminateDroppedUsers() {
+    for (SqlSession session : sessions.values()) {
+      try {
+        var _ = session.resolveUser(database.getCachedUsers());
+      } catch (SqlException reason) {
+        var _ =
+            scheduleTask(() -> session.control.terminateSession(reason), DROPPED_USER_DELAY_MILLIS);
+      }
+    }
   }
 
   Stream<SqlSession> streamSessions() {
@@ -197,6 +220,7 @@ public final class SessionManager implements AutoCloseable {
   public void close() {
 
     timer.shutdownNow();
+    syncLog();
     log.close();
   }
 }

@@ -9,6 +9,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.type.DataType;
@@ -64,7 +65,7 @@ final class SqlSession implements Session {
       return control.parseStatements(sql, transaction.getSettings().getTimeoutMillis());
     } catch (SqlException failure) {
       if (COPY_KEYWORD.matcher(sql).find()) {
-        transaction.recordUnparsedLoad();
+        transaction.recordLoadAttempt();
       }
       throw failure;
     }
@@ -134,6 +135,7 @@ final class SqlSession implements Session {
   public StatementResult executeStatement(ParsedStatement parsed, List<Constant> parameters) {
     long parseMillis = control.takeParseMillis();
     activity.beginStatement(parsed.text());
+    recordLoadAttempt(parsed);
     checkRunnable(parsed.statement());
     if (parsed.statement() instanceof SqlStatement.SessionCommand command) {
       return command instanceof SqlStatement.Show show
@@ -150,11 +152,23 @@ final class SqlSession implements Session {
   @Override
   public void checkTransactionAccepts(ParsedStatement parsed) {
     if (transaction.getStatus() == TransactionStatus.FAILED) {
+      recordLoadAttempt(parsed);
       checkRunnable(parsed.statement());
     }
   }
 
+  private void recordLoadAttempt(ParsedStatement parsed) {
+    if (parsed.statement() instanceof SqlStatement.CopyFrom) {
+      transaction.recordLoadAttempt();
+    }
+  }
+
   private void checkRunnable(SqlStatement tree) {
+    // psycopg sends DEALLOCATE between a DROP and its COMMIT.
+    if (tree instanceof SqlStatement.Deallocate
+        && transaction.getStatus() != TransactionStatus.FAILED) {
+      return;
+    }
     if (!(tree instanceof SqlStatement.Commit
         || tree instanceof SqlStatement.Rollback
         || tree instanceof SqlStatement.RollbackToSavepoint)) {
@@ -180,8 +194,7 @@ final class SqlSession implements Session {
       case SqlStatement.CopyTo(Query query, var options) ->
           startCopyOut(processor.planQuery(query, parameters), options, statement);
       case SqlStatement.CopyFrom copy ->
-          transaction.runLoadStep(
-              () -> new CopyFromResult(copy, statement, processor, transaction));
+          new CopyFromResult(copy, statement, processor, transaction);
       case SqlStatement.Definition definition -> {
         transaction.checkWritable();
         DefinitionExecutor executor = new DefinitionExecutor(statement, processor);
@@ -328,6 +341,11 @@ final class SqlSession implements Session {
     return statement;
   }
 
+  /** Returns the session's user among {@code users}, or throws if it was dropped. */
+  User resolveUser(Map<String, User> users) {
+    return isWarmUp() ? loginUser : Authorization.of(loginUser, null).checkUser(users);
+  }
+
   boolean isWarmUp() {
     return loginUser.hasSameIdentity(QueryWarmUp.USER);
   }
@@ -374,7 +392,13 @@ final class SqlSession implements Session {
 
   @Override
   public long getLastLoadVersion() {
-    return lastStatement == null ? 0 : lastStatement.getLoadVersion();
+    if (lastStatement != null) {
+      return lastStatement.getLoadVersion();
+    }
+    try (RunningStatement statement = startStatement("SHOW", List.of(), 0)) {
+      statement.logOnlyFailure();
+      return statement.runStep(statement::getSnapshot).getLoadVersion();
+    }
   }
 
   @Override

@@ -12,12 +12,9 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.SqlErrors;
 import java.time.Instant;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +22,6 @@ import org.jspecify.annotations.Nullable;
  * definition.
  */
 final class Transaction {
-  private static final Set<SqlState> RETRYABLE_STATES =
-      EnumSet.of(
-          SqlState.SERIALIZATION_FAILURE,
-          SqlState.STATEMENT_COMPLETION_UNKNOWN,
-          SqlState.INSUFFICIENT_RESOURCES,
-          SqlState.CLUSTER_UNAVAILABLE);
 
   /** The settings that remain after COMMIT, and those in effect, which include SET LOCAL. */
   private record SettingState(Settings lasting, Settings effective) {
@@ -56,11 +47,11 @@ final class Transaction {
   private @Nullable Consumer<QueryContext> pendingDefinition;
   private int inputCount;
 
-  /** Whether a COPY has begun since the last load ended. */
-  private boolean hasAttemptedLoad;
+  /** The settings of the first COPY since the last load ended; null without one. */
+  private @Nullable LoadSettings attemptedLoad;
 
-  /** The cleared settings of a failed load, until the client sets or resets them. */
-  private @Nullable LoadSettings awaitedLoadSettings;
+  /** The cleared settings of a failed load, until a load commits or the client resets them. */
+  private @Nullable LoadSettings failedLoad;
 
   private @Nullable Instant startTime;
 
@@ -165,8 +156,9 @@ final class Transaction {
   /** Changes a setting; a null {@code value} restores its value at the start of the session. */
   void setValue(Setting setting, @Nullable String value, boolean local) {
     String newValue = value == null ? defaults.getValue(setting) : value;
-    if (awaitedLoadSettings != null && awaitedLoadSettings.isSupersededBy(setting, newValue)) {
-      awaitedLoadSettings = null;
+    if (failedLoad != null && newValue.isEmpty() && LoadSettings.SETTINGS.contains(setting)) {
+      failedLoad =
+          setting == Setting.LOAD_ID ? null : new LoadSettings(failedLoad.loadId(), List.of());
     }
     boolean lasts =
         !local
@@ -179,7 +171,7 @@ final class Transaction {
   }
 
   void resetSettings() {
-    awaitedLoadSettings = null;
+    failedLoad = null;
     settings =
         new SettingState(
             defaults,
@@ -193,28 +185,10 @@ final class Transaction {
     status = TransactionStatus.IN_BLOCK;
   }
 
-  /** Runs a step of a COPY or of its commit. The load uses up its settings even if it fails. */
-  <T> T runLoadStep(Supplier<T> step) {
-    hasAttemptedLoad = true;
-    try {
-      return step.get();
-    } catch (SqlException failure) {
-      if (RETRYABLE_STATES.contains(failure.getState())) {
-        awaitLoadSettings(getSettings());
-      }
-      throw failure;
-    }
-  }
-
-  /** Makes a COPY that could not be parsed use up its settings like any other failed load. */
-  void recordUnparsedLoad() {
-    hasAttemptedLoad = true;
-  }
-
-  private void awaitLoadSettings(Settings cleared) {
-    LoadSettings loadSettings = LoadSettings.of(cleared);
-    if (!loadSettings.isEmpty()) {
-      awaitedLoadSettings = loadSettings;
+  /** Makes a COPY use up the load settings, even if it fails before it reads any input. */
+  void recordLoadAttempt() {
+    if (attemptedLoad == null) {
+      attemptedLoad = LoadSettings.of(getSettings());
     }
   }
 
@@ -226,8 +200,7 @@ final class Transaction {
   TableLoad joinLoad(TableSchema table, List<Column> columns) {
     LoadSettings loadSettings = LoadSettings.of(getSettings());
     if (pending == null) {
-      if (awaitedLoadSettings != null) {
-        // A repeated COPY without its IDs could add the rows twice.
+      if (failedLoad != null && loadSettings.mayBeIncompleteRetryOf(failedLoad)) {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "the previous load did not commit and its load IDs were cleared; SET all of them again to repeat it, or RESET skipline.load_id before another load");
@@ -259,8 +232,9 @@ final class Transaction {
       return OptionalLong.empty();
     }
     PendingLoad current = requireNonNull(pending);
-    long loadVersion = runLoadStep(() -> current.load.commit(context));
-    hasAttemptedLoad = false;
+    long loadVersion = current.load.commit(context);
+    attemptedLoad = null;
+    failedLoad = null;
     defaults = LoadSettings.clearValues(defaults);
     for (Setting setting : LoadSettings.SETTINGS) {
       // Another value was set after the last COPY, for the next load.
@@ -335,11 +309,11 @@ final class Transaction {
   }
 
   private void discardChanges() {
-    if (hasAttemptedLoad) {
-      hasAttemptedLoad = false;
-      // A client expects the settings that precede a transaction or savepoint to outlive it.
-      awaitLoadSettings(committed);
-      savepoints.listStates().forEach(saved -> awaitLoadSettings(saved.settings.effective));
+    if (attemptedLoad != null) {
+      if (failedLoad == null || !attemptedLoad.mayBeIncompleteRetryOf(failedLoad)) {
+        failedLoad = attemptedLoad;
+      }
+      attemptedLoad = null;
       defaults = LoadSettings.clearValues(defaults);
       committed = LoadSettings.clearValues(committed);
       settings = settings.clearLoadSettings();

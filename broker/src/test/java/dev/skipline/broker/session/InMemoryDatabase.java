@@ -241,4 +241,9 @@ final class InMemoryDatabase implements Database {
   public void restoreRemoval(long removalId, QueryContext context) {
     throw new UnsupportedOperationException("restoreRemoval");
   }
+
+  @Override
+  public Map<String, User> getCachedUsers() {
+    return Map.of(ADMIN.name(), ADMIN);
+  }
 }

@@ -99,4 +99,17 @@ class QueryLogTest {
               "\"user_name\":\"ann\"", "\"query\":\"SELECT '\\n\\\"'\",\"parameters\":[\"7\"]");
     }
   }
+
+  @Test
+  void nextProcessLogsStatementsThatRanAtCrash() throws IOException {
+    openLog(1 << 20).storeRunning(List.of(createRecord("SELECT 'interrupted'")));
+    for (int restart = 0; restart < 2; restart++) {
+      try (QueryLog log = openLog(1 << 20)) {
+        log.syncLines();
+        log.storeRunning(List.of());
+      }
+    }
+    assertThat(Files.readString(directory.resolve("queries.jsonl")))
+        .containsOnlyOnce("interrupted");
+  }
 }

@@ -142,4 +142,34 @@ class SessionTest extends SessionFixture {
     session.close();
     assertThat(database.openResourceCount).hasValue(0);
   }
+
+  @Test
+  void acceptsDeallocateBetweenDefinitionAndCommit() {
+    assertThat(runSql("BEGIN; CREATE TABLE t (n int); DEALLOCATE ALL; COMMIT; TABLE t")).isEmpty();
+  }
+
+  @Test
+  void showsPasswordEncryptionForPsql() {
+    assertThat(runSql("SHOW password_encryption")).containsExactly("scram-sha-256");
+  }
+
+  @Test
+  void volatileOutputRunsOnlyForRowsWithinLimit() {
+    String select =
+        "SELECT set_config('application_name', 'row ' || n, false) FROM generate_series(1, 9) n ";
+    Map<String, String> expectedByClause =
+        Map.of(
+            "LIMIT 1",
+            "row 1",
+            "ORDER BY abs(n - 4) LIMIT 1",
+            "row 4",
+            "GROUP BY n ORDER BY n DESC OFFSET 2 LIMIT 1",
+            "row 7");
+    expectedByClause.forEach((clause, expected) -> {
+      assertThat(runSql(select + clause)).containsExactly(expected);
+      assertThat(runSql("SHOW application_name")).containsExactly(expected);
+    });
+    runSql("SELECT * FROM (" + select + "ORDER BY abs(n - 5)) s LIMIT 1");
+    assertThat(runSql("SHOW application_name")).containsExactly("row 5");
+  }
 }

@@ -7,21 +7,35 @@ import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
-/** A member's state, with the latest entries by the position that each produced. */
-public record AppliedLog(CatalogState state, PSortedMap<Long, CatalogEntry> recentEntries) {
+/**
+ * A member's state, with the latest entries by the position that each produced.
+ *
+ * @param retainedBytes the encoded size of {@code recentEntries}
+ */
+public record AppliedLog(
+    CatalogState state, PSortedMap<Long, RetainedEntry> recentEntries, long retainedBytes) {
   private static final int RETAINED_ENTRY_COUNT = 1024;
+  private static final long MAX_RETAINED_BYTES = 16 << 20;
+
+  /** An entry and its encoded size. */
+  public record RetainedEntry(CatalogEntry entry, int byteCount) {}
 
   public static AppliedLog of(CatalogState state) {
-    return new AppliedLog(state, TreePMap.empty());
+    return new AppliedLog(state, TreePMap.empty(), 0);
   }
 
-  public AppliedLog applyEntry(CatalogEntry entry) {
+  public AppliedLog applyEntry(CatalogEntry entry, int byteCount) {
     CatalogState next = state.applyEntry(entry);
-    long position = next.position();
-    return position == state.position()
-        ? this
-        : new AppliedLog(
-            next, recentEntries.plus(position, entry).minus(position - RETAINED_ENTRY_COUNT));
+    if (next.position() == state.position()) {
+      return this;
+    }
+    var entries = recentEntries.plus(next.position(), new RetainedEntry(entry, byteCount));
+    long totalBytes = retainedBytes + byteCount;
+    while (entries.size() > RETAINED_ENTRY_COUNT || totalBytes > MAX_RETAINED_BYTES) {
+      totalBytes -= entries.firstEntry().getValue().byteCount;
+      entries = entries.minusFirstEntry();
+    }
+    return new AppliedLog(next, entries, totalBytes);
   }
 
   /** Returns the entries that lead from {@code position} to the state, or null if some are gone. */
@@ -30,7 +44,7 @@ public record AppliedLog(CatalogState state, PSortedMap<Long, CatalogEntry> rece
       return List.of();
     }
     return recentEntries.containsKey(position + 1)
-        ? List.copyOf(recentEntries.tailMap(position + 1).values())
+        ? recentEntries.tailMap(position + 1).values().stream().map(RetainedEntry::entry).toList()
         : null;
   }
 }

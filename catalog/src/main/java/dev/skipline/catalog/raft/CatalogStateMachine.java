@@ -155,7 +155,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     CatalogEntry entry = record.entry();
     if (entry != null) {
       partialRestore = null;
-      applied = applied.applyEntry(entry);
+      applied = applied.applyEntry(entry, logEntry.getStateMachineLogEntry().getLogData().size());
     } else {
       applyRestoreChunk(requireNonNull(record.restoreChunk()));
     }

@@ -63,6 +63,7 @@ public final class CatalogCodec {
           Map.entry(CatalogCommand.ChangeReplicas.class, "change_replicas"),
           Map.entry(CatalogCommand.TombstoneOrphans.class, "tombstone_orphans"),
           Map.entry(CatalogCommand.ClearTombstones.class, "clear_tombstones"),
+          Map.entry(CatalogCommand.Authorized.class, "authorized"),
           Map.entry(SchemaChange.CreateTable.class, "create_table"),
           Map.entry(SchemaChange.DropTable.class, "drop_table"),
           Map.entry(SchemaChange.AddColumn.class, "add_column"),

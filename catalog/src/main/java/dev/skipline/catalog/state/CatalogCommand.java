@@ -1,6 +1,7 @@
 package dev.skipline.catalog.state;
 
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
 import dev.skipline.rpc.NodeAddress;
@@ -36,7 +37,8 @@ public sealed interface CatalogCommand
         CatalogCommand.TombstoneOrphans,
         CatalogCommand.ClearTombstones,
         CatalogCommand.SetOutcomes,
-        CatalogCommand.AbortProjection {
+        CatalogCommand.AbortProjection,
+        CatalogCommand.Authorized {
   /** Names a new cluster and creates its first user. It has no effect on an initialized one. */
   record Initialize(String clusterId, User administrator, int replicaCount, int featureLevel)
       implements CatalogCommand {
@@ -156,4 +158,8 @@ public sealed interface CatalogCommand
 
   /** Forgets each node's tombstones up to the position that it has confirmed. */
   record ClearTombstones(Map<Integer, Long> positionsByNode) implements CatalogCommand {}
+
+  /** Applies {@code command} only if each of its users exists and has the privilege. */
+  record Authorized(List<Authorization> authorizations, CatalogCommand command)
+      implements CatalogCommand {}
 }

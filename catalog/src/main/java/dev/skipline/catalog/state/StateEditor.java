@@ -80,8 +80,16 @@ final class StateEditor {
 
   /** Returns the value of the command's result, or throws its rejection. */
   long applyCommand() {
+    return applyCommand(entry.command());
+  }
+
+  private long applyCommand(CatalogCommand applied) {
     long value = 0;
-    switch (entry.command()) {
+    switch (applied) {
+      case CatalogCommand.Authorized(var authorizations, var command) -> {
+        authorizations.forEach(authorization -> authorization.checkUser(users));
+        value = applyCommand(command);
+      }
       case CatalogCommand.Initialize command -> initializeCluster(command);
       case CatalogCommand.ChangeSchema(var change) -> new SchemaEditor(this).applyChange(change);
       case CatalogCommand.BeginWrite(long tableId) -> {

@@ -97,7 +97,7 @@ final class SimulatedLeader implements LeaderLog {
 
   private CommandResult commitRequest(CatalogCommand command) {
     CatalogEntry entry = new CatalogEntry("request-" + simulation.createId(), 0, command);
-    commitChange(log -> log.applyEntry(entry), null);
+    commitChange(log -> log.applyEntry(entry, 0), null);
     return requireNonNull(getState().findResult(entry.requestId()));
   }
 

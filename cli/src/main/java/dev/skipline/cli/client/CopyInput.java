@@ -35,7 +35,7 @@ final class CopyInput {
     for (SplitStatement statement :
         statements.stream().dropWhile(other -> !readsInput(other)).skip(1).toList()) {
       try {
-        SqlParser.parseStatements(statement.text(), (_, tree, _) -> tree);
+        SqlParser.parseStatements(statement.text(), (_, tree, _, _) -> tree);
       } catch (SqlException failure) {
         throw new SQLException(
             "after COPY FROM STDIN: "

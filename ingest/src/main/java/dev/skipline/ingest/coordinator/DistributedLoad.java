@@ -9,6 +9,7 @@ import dev.skipline.catalog.state.UniqueFile;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
@@ -33,6 +34,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,6 +64,10 @@ final class DistributedLoad implements TableLoad {
   private final SplitUploader uploader;
   private final LoadInputs inputs = new LoadInputs();
   private final Map<Long, NodeAddress> brokersByWriteId = new HashMap<>();
+
+  /** The users of this transaction, and of the others whose runs it has received. */
+  private final Set<Authorization> authorizations = new HashSet<>();
+
   private LoadTopology topology = LoadTopology.SINGLE;
 
   /** Those of this transaction, and of the others whose runs it has received. */
@@ -106,6 +112,7 @@ final class DistributedLoad implements TableLoad {
       List<Column> columns,
       Map<String, String> statementOptions,
       QueryContext context) {
+    authorizations.addAll(context.listAuthorizations());
     beginOperation();
     if (remainingStep != null) {
       throw new SqlException(
@@ -348,6 +355,7 @@ final class DistributedLoad implements TableLoad {
       // The commit checks this too, but only after the parts are built.
       uniqueFile.checkNotLoaded(load, exchange.readState().getLoads(job.getSchema().id()));
     }
+    authorizations.forEach(context::addAuthorization);
     List<Part> parts = shuffle.buildParts((_, _) -> List.of(job.getWriteId()), true, context);
     new LoadIsolator(coordinator.catalog, coordinator.client, job)
         .isolateLoads(replacedLoads, context);
@@ -396,6 +404,7 @@ final class DistributedLoad implements TableLoad {
         position.index() == 0 ? List.of() : shuffle.listRuns(),
         Map.copyOf(brokersByWriteId),
         position.index() == 0 ? List.of() : List.copyOf(fileNames),
+        List.copyOf(authorizations),
         needsConfirmation);
   }
 
@@ -403,6 +412,7 @@ final class DistributedLoad implements TableLoad {
     shuffle.addRuns(input.runs());
     brokersByWriteId.putAll(input.brokersByWriteId());
     fileNames.addAll(input.fileNames());
+    authorizations.addAll(input.authorizations());
   }
 
   private static List<FileDigest> listUniqueFiles(List<SortedInput> inputs) {

@@ -179,7 +179,8 @@ public final class LoadCoordinator {
               Lists.transform(removal.listSuccessors(lease.getState()), LoadRecord::loadId));
     }
     if (removal.kind() == Removal.Kind.DROP_TABLE) {
-      catalog.changeSchema(new SchemaChange.RestoreTable(removalId));
+      context.checkCancellation();
+      catalog.changeSchema(new SchemaChange.RestoreTable(removalId), context.listAuthorizations());
       return;
     }
     try (WriteJob job = new WriteJob(catalog, client, removal.schema().id(), false)) {

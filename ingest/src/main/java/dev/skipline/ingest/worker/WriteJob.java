@@ -445,7 +445,9 @@ public final class WriteJob implements AutoCloseable {
    * CatalogClient#commitWrite}. Nodes that are restarting get a few seconds to return.
    */
   public long commitWrite(Commit commit, QueryContext context) {
-    return catalog.commitWrite(confirmReplicas(commit, context));
+    Commit confirmed = confirmReplicas(commit, context);
+    context.checkCancellation();
+    return catalog.commitWrite(confirmed, context.listAuthorizations());
   }
 
   /**

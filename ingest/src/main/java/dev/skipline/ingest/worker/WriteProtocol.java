@@ -2,6 +2,7 @@ package dev.skipline.ingest.worker;
 
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.formats.DecodeFindings;
@@ -202,6 +203,7 @@ public final class WriteProtocol {
       List<RunSummary> runs,
       Map<Long, NodeAddress> brokersByWriteId,
       List<String> fileNames,
+      List<Authorization> authorizations,
       boolean needsConfirmation) {
     public SortedInput withoutRuns() {
       return new SortedInput(
@@ -211,6 +213,7 @@ public final class WriteProtocol {
           List.of(),
           List.of(),
           Map.of(),
+          List.of(),
           List.of(),
           needsConfirmation);
     }

@@ -250,6 +250,34 @@ class HttpApiTest {
         .formatted(version, adminAuthorization, body.length());
   }
 
+  @Test
+  void refusesStringsThatAreNotText() throws Exception {
+    for (String escape : List.of("\\ud83d", "\\ude01", "\\u0000")) {
+      assertError(postQuery("{\"sql\": \"SELECT '" + escape + "'\"}"), 400, "22021");
+      assertError(
+          postQuery("{\"sql\": \"SELECT $1\", \"parameters\": [\"" + escape + "\"]}"),
+          400,
+          "22021");
+    }
+    assertThat(postQuery("{\"sql\": \"SELECT '\\ud83d\\ude01'\"}").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void showReportsNoOlderLoadVersion() throws Exception {
+    long version = parseJson(postSql("SELECT 1")).get("load_version").asLong();
+    assertThat(parseJson(postSql("SHOW TimeZone")).get("load_version").asLong())
+        .isPositive()
+        .isGreaterThanOrEqualTo(version);
+  }
+
+  @Test
+  void refusedCopyIsRecordedAsFailure() throws Exception {
+    String sql = "COPY /* over HTTP */ numbers FROM STDIN";
+    assertError(postSql(sql), 400, "0A000");
+    cluster.waitUntilResult(
+        "SELECT sqlstate FROM system.queries WHERE query = '" + sql + "'", "0A000");
+  }
+
   private static String encodeBasic(String credentials) {
     return "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8));
   }

@@ -70,11 +70,11 @@ class LoadIdTest extends SqlTestBase {
     assertFails(admin, "42601", "COPY failed FROM STDIN WITH (FORMAT csv,,)");
     assertOnlyUnrelatedLoadSucceeds("5\n");
 
-    // A transaction's own settings end with it, so a client that repeats it sets them again.
+    // With autocommit off, the rollback also undoes the SET statements.
     executeSql("BEGIN");
     assertRefused("22P02", () -> copyLoad("failed", "bad", "kept", "x\n"));
     executeSql("ROLLBACK");
-    TestCluster.copyCsv(admin, "failed", "6\n");
+    assertOnlyUnrelatedLoadSucceeds("6\n");
 
     for (String end : List.of("ROLLBACK", "ROLLBACK TO first; COMMIT")) {
       executeSql("SET skipline.load_id = 'bad'; SET skipline.replace_load_id = 'kept'");

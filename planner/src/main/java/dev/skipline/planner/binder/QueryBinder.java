@@ -66,7 +66,9 @@ final class QueryBinder {
       long count = bindRowCount(query.limit(), "LIMIT", ScanOutput.NO_LIMIT, enclosing);
       bound =
           new BoundQuery(
-              new Plan.Limit(bound.plan(), offset, count), bound.names(), bound.untypedValues());
+              VolatileOutputs.addLimit(bound.plan(), offset, count),
+              bound.names(),
+              bound.untypedValues());
     }
     context.exitNode();
     return bound;

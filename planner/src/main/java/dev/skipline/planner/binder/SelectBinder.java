@@ -98,7 +98,14 @@ final class SelectBinder {
         select.distinctOn().stream().map(node -> resolveTarget(node, "DISTINCT ON")).toList();
     checkDistinctOrder(distinctTargets, order);
 
-    plan = context.plans.createProject(addDeferredCalls(plan), targets);
+    plan = addDeferredCalls(plan);
+    Set<Integer> keyIndexes = new HashSet<>(distinctTargets);
+    order.forEach(key -> keyIndexes.add(key.column()));
+    VolatileOutputs postponed =
+        new VolatileOutputs(
+            targets,
+            index -> !order.isEmpty() && !select.distinct() && !keyIndexes.contains(index));
+    plan = context.plans.createProject(plan, postponed.getSortInputs());
     List<ColumnReference> outputs = plan.outputs();
     if (select.distinct()) {
       plan = Plan.Aggregate.removeDuplicates(plan);
@@ -113,7 +120,7 @@ final class SelectBinder {
       plan = new Plan.DistinctOn(plan, distinctTargets.stream().map(outputs::get).toList());
     }
     return new BoundQuery(
-        Plan.Project.selectColumns(plan, outputs.subList(0, names.size())), names, untypedValues);
+        postponed.projectOutputs(plan, outputs, names.size(), context.plans), names, untypedValues);
   }
 
   private void bindItem(QueryBody.SelectItem item) {

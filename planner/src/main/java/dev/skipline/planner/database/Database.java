@@ -2,8 +2,10 @@ package dev.skipline.planner.database;
 
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,9 @@ public interface Database {
 
   /** Returns the settings as of the latest snapshot or later, without waiting. */
   WorkloadSettings getWorkloadSettings();
+
+  /** Returns the users by name as of the latest snapshot or later, without waiting. */
+  Map<String, User> getCachedUsers();
 
   /** Commits {@code change}. For a new projection, returns once it is ready. */
   void changeSchema(SchemaChange change, QueryContext context);

@@ -2,6 +2,7 @@ package dev.skipline.planner.database;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.ResourceAccount;
 import dev.skipline.core.task.SemanticsVersion;
@@ -10,7 +11,9 @@ import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.task.WorkloadGroup;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -27,6 +30,7 @@ public final class QueryContext {
   private final long startNanos = System.nanoTime();
   private final long timeoutMillis;
   private final ResourceAccount account;
+  private final Set<Authorization> authorizations = ConcurrentHashMap.newKeySet();
   private volatile @Nullable String userName;
 
   public QueryContext(boolean pruningEnabled, boolean cacheEnabled, MemoryBudget memory) {
@@ -71,6 +75,15 @@ public final class QueryContext {
 
   public void setUserName(String userName) {
     this.userName = userName;
+  }
+
+  /** Returns what the catalog checks when it applies a change of this statement. */
+  public List<Authorization> listAuthorizations() {
+    return List.copyOf(authorizations);
+  }
+
+  public void addAuthorization(Authorization authorization) {
+    authorizations.add(authorization);
   }
 
   /** Adds a message for the client that is not an error. */

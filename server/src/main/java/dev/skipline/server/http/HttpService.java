@@ -44,7 +44,7 @@ public final class HttpService implements AutoCloseable {
 
   private static final int MAX_CONNECTIONS = 2000;
   private static final int MAX_HEADER_BYTES = 16 << 10;
-  private static final int DRAIN_TIMEOUT_SECONDS = 5;
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
   /** Completes the response, or throws a {@code SqlException} that becomes the response. */
   interface Handler {
@@ -70,6 +70,8 @@ public final class HttpService implements AutoCloseable {
 
   /** Until then, a path without a route may still get one. */
   private volatile boolean hasStarted;
+
+  private long drainDeadlineNanos;
 
   private HttpService() {}
 
@@ -120,14 +122,21 @@ public final class HttpService implements AutoCloseable {
     });
   }
 
-  /** Refuses new requests, and gives running ones a limited time to finish. */
+  /** Refuses new requests. {@link #close} waits for running ones until {@code timeout} from now. */
+  public void beginDrain(Duration timeout) {
+    if (!handlerThreads.isShutdown()) {
+      drainDeadlineNanos = System.nanoTime() + timeout.toNanos();
+      handlerThreads.shutdown();
+    }
+  }
+
   @Override
   public void close() {
-    handlerThreads.shutdown();
+    beginDrain(CLOSE_TIMEOUT);
     var _ =
         Uninterruptibles.awaitTerminationUninterruptibly(
-            handlerThreads, DRAIN_TIMEOUT_SECONDS, SECONDS);
-    eventLoops.shutdownGracefully(0, DRAIN_TIMEOUT_SECONDS, SECONDS).awaitUninterruptibly();
+            handlerThreads, Duration.ofNanos(drainDeadlineNanos - System.nanoTime()));
+    eventLoops.shutdownGracefully(0, CLOSE_TIMEOUT.toSeconds(), SECONDS).awaitUninterruptibly();
   }
 
   void addRoute(String method, String path, Handler handler) {

@@ -115,8 +115,27 @@ public final class QueryEndpoint {
     return statement;
   }
 
+  private interface ResultConsumer {
+    void acceptResult(StatementResult result) throws IOException;
+  }
+
+  private static void consumeResult(
+      Session session, ParsedStatement statement, QueryRequest request, ResultConsumer consumer)
+      throws IOException {
+    StatementResult result = session.executeStatement(statement, request.getConstants());
+    try {
+      consumer.acceptResult(result);
+    } catch (IOException | RuntimeException failure) {
+      session.getControl().failStatements(failure);
+      throw failure;
+    } finally {
+      result.close();
+    }
+  }
+
   private static void writeCsv(
-      Session session, ParsedStatement statement, QueryRequest request, OutputStream response) {
+      Session session, ParsedStatement statement, QueryRequest request, OutputStream response)
+      throws IOException {
     if (!(statement.statement() instanceof Query query)) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a query has a CSV form");
     }
@@ -124,10 +143,10 @@ public final class QueryEndpoint {
         new ParsedStatement(
             statement.text(),
             new SqlStatement.CopyTo(query, CSV_OPTIONS),
-            statement.parameterCount());
-    try (StatementResult result = session.executeStatement(copy, request.getConstants())) {
-      ((StatementResult.CopyOut) result).writeRows(response);
-    }
+            statement.parameterCount(),
+            statement.hasRepeatedParameter());
+    consumeResult(
+        session, copy, request, result -> ((StatementResult.CopyOut) result).writeRows(response));
   }
 
   private static void writeJson(
@@ -140,17 +159,28 @@ public final class QueryEndpoint {
     // Closed only on success, because closing a generator completes the open JSON structures.
     JsonGenerator json = JsonMapper.shared().createGenerator(response);
     json.writeStartObject();
-    try (StatementResult result = session.executeStatement(statement, request.getConstants())) {
-      switch (result) {
-        case StatementResult.Command command -> json.writeStringProperty("command", command.tag());
-        case StatementResult.Rows rows ->
-            writeRows(
-                rows, request.getMaxRows(), new TextFormat(session.getTimeZone()), json, response);
-        case StatementResult.CopyIn _, StatementResult.CopyOut _, StatementResult.BinaryCopyOut _ ->
-            throw new SqlException(
-                SqlState.FEATURE_NOT_SUPPORTED, "COPY needs the PostgreSQL protocol");
-      }
-    }
+    consumeResult(
+        session,
+        statement,
+        request,
+        result -> {
+          switch (result) {
+            case StatementResult.Command command ->
+                json.writeStringProperty("command", command.tag());
+            case StatementResult.Rows rows ->
+                writeRows(
+                    rows,
+                    request.getMaxRows(),
+                    new TextFormat(session.getTimeZone()),
+                    json,
+                    response);
+            case StatementResult.CopyIn _,
+                StatementResult.CopyOut _,
+                StatementResult.BinaryCopyOut _ ->
+                throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "COPY needs the PostgreSQL protocol");
+          }
+        });
     session.commitImplicitTransaction();
     json.writeNumberProperty("load_version", session.getLastLoadVersion());
     json.writeNumberProperty(

@@ -73,7 +73,23 @@ record QueryRequest(
           SqlState.PROTOCOL_VIOLATION,
           "the request body must be a JSON object with a string \"sql\" and optionally a non-negative integer \"max_rows\", an array of scalars \"parameters\", an object of scalars \"settings\", a boolean \"error_trailer\" and, without \"max_rows\", the \"format\" \"csv\"");
     }
+    checkText(request.sql);
+    request.getSettings().values().forEach(QueryRequest::checkText);
+    if (request.parameters != null) {
+      request.parameters.forEach(QueryRequest::checkText);
+    }
     return request;
+  }
+
+  /** JSON can escape a zero byte and an unpaired surrogate, which no SQL text can hold. */
+  private static void checkText(@Nullable String text) {
+    if (text != null
+        && text.codePoints()
+            .anyMatch(code -> code == 0 || Character.getType(code) == Character.SURROGATE)) {
+      throw new SqlException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "a string in the request body has a zero byte or an unpaired UTF-16 surrogate");
+    }
   }
 
   Map<String, String> getSettings() {

@@ -131,6 +131,7 @@ public final class ServerCommand implements Callable<Integer> {
             brokerServices);
     services.push(http);
     services.push(postgres);
+    services.push(() -> http.beginDrain(PostgresServer.DRAIN_TIMEOUT));
     PrometheusRegistry.defaultRegistry.register(
         new BrokerMetrics(broker, postgres, brokerServices.sessions()));
     MetricsEndpoint.register(http, options.readMetricsToken(), authenticator);

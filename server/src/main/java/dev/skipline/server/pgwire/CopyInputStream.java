@@ -15,6 +15,7 @@ final class CopyInputStream extends InputStream {
   private final MessageReader reader;
   private boolean isInData;
   private boolean isDone;
+  private boolean hasCopyMessage;
   private @Nullable SqlException failure;
   private @Nullable IOException connectionFailure;
 
@@ -55,6 +56,19 @@ final class CopyInputStream extends InputStream {
     transferTo(OutputStream.nullOutputStream());
   }
 
+  /**
+   * After a failure, skips the Sync messages that the client sent before its first copy message.
+   */
+  void skipEarlySyncs() throws IOException {
+    while (!hasCopyMessage) {
+      try {
+        readNextMessage();
+      } catch (SqlException _) {
+        // The client has aborted a COPY that had already failed.
+      }
+    }
+  }
+
   /** Throws if the connection cannot carry further messages. */
   void checkConnection() throws IOException {
     if (connectionFailure != null) {
@@ -65,6 +79,7 @@ final class CopyInputStream extends InputStream {
   private void readNextMessage() throws IOException {
     int type = reader.readHeader();
     isInData = type == 'd';
+    hasCopyMessage |= type != 'H' && type != 'S';
     switch (type) {
       // A client may send Flush or Sync before it learns that its statement is a COPY.
       case 'd', 'H', 'S' -> {}

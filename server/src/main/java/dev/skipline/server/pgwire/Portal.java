@@ -126,7 +126,19 @@ final class Portal implements AutoCloseable {
   }
 
   /** Runs the statement and returns its command tag, or null if {@code maxRows} suspended it. */
-  @Nullable String execute(MessageReader reader, MessageWriter writer, long maxRows)
+  @Nullable String execute(
+      MessageReader reader, MessageWriter writer, long maxRows, boolean isExtended)
+      throws IOException {
+    try {
+      return runStatement(reader, writer, maxRows, isExtended);
+    } catch (IOException | RuntimeException failure) {
+      session.getControl().failStatements(failure);
+      throw failure;
+    }
+  }
+
+  private @Nullable String runStatement(
+      MessageReader reader, MessageWriter writer, long maxRows, boolean isExtended)
       throws IOException {
     StatementResult started = startStatement();
     if (isClosed && !(started instanceof StatementResult.Rows)) {
@@ -137,7 +149,8 @@ final class Portal implements AutoCloseable {
         switch (started) {
           case StatementResult.Command command -> command.tag();
           case StatementResult.Rows rows -> sendRows(rows, writer, maxRows);
-          case StatementResult.CopyIn copy -> "COPY " + receiveCopy(copy, reader, writer);
+          case StatementResult.CopyIn copy ->
+              "COPY " + receiveCopy(copy, reader, writer, isExtended);
           case StatementResult.CopyOut copy -> "COPY " + sendCopy(copy, writer);
           case StatementResult.BinaryCopyOut(var rows) -> "COPY " + sendBinaryCopy(rows, writer);
         };
@@ -204,7 +217,8 @@ final class Portal implements AutoCloseable {
   }
 
   private static long receiveCopy(
-      StatementResult.CopyIn copy, MessageReader reader, MessageWriter writer) throws IOException {
+      StatementResult.CopyIn copy, MessageReader reader, MessageWriter writer, boolean isExtended)
+      throws IOException {
     writer.writeCopyResponse(
         MessageWriter.COPY_IN_RESPONSE, copy.isBinary(), copy.getColumnCount());
     writer.flush();
@@ -218,6 +232,10 @@ final class Portal implements AutoCloseable {
       return rowCount;
     } catch (SqlException failure) {
       input.checkConnection();
+      if (isExtended) {
+        // After CopyInResponse, a client expects no answer to the Sync that followed its Execute.
+        input.skipEarlySyncs();
+      }
       throw failure;
     }
   }

@@ -101,7 +101,7 @@ final class PostgresConnection implements Runnable {
       }
     } else if (stalls.isStalled(config.stallTimeout())) {
       LOGGER.warn("Closing the stalled connection of {}", socket.getRemoteSocketAddress());
-      terminateConnection(
+      terminateSession(
           new SqlException(
               SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
               "terminating connection because the client left a statement unfinished for longer than --stall-timeout"));
@@ -109,6 +109,15 @@ final class PostgresConnection implements Runnable {
       Thread.startVirtualThread(this::cancelIfDisconnected);
     } else if (server.isClosing() && (currentPhase == Phase.IDLE || currentPhase == Phase.LOGIN)) {
       interruptConnection();
+    }
+  }
+
+  private void terminateSession(SqlException reason) {
+    Session current = session;
+    if (current != null) {
+      current.getControl().terminateSession(reason);
+    } else {
+      terminateConnection(reason);
     }
   }
 

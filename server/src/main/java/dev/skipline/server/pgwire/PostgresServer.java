@@ -28,7 +28,9 @@ public final class PostgresServer implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 4096;
 
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
+
+  /** The time that a stopping broker gives its running statements. */
+  public static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
 
   /** With a {@code tlsContext}, clients must use TLS. */
   public record Config(

@@ -38,11 +38,13 @@ final class PreparedStatement {
 
   private final int[] parameterOids;
   private final DataType[] parameterTypes;
+  private final boolean hasRepeatedParameter;
   private @Nullable List<Column> firstColumns;
 
   /** {@code parsed} is the statement of {@code sql}, or null for an empty query. */
   PreparedStatement(String sql, @Nullable ParsedStatement parsed, int[] declaredOids) {
     this.sql = sql;
+    hasRepeatedParameter = parsed != null && parsed.hasRepeatedParameter();
     tree = parsed == null ? null : new SoftReference<>(parsed);
     parameterOids =
         Arrays.copyOf(
@@ -137,7 +139,9 @@ final class PreparedStatement {
     List<Expression.Constant> parameters = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       byte[] bytes = body.readValue();
-      if (bytes != null && isBinary[index] && parameterTypes[index].kind() == TypeKind.UNKNOWN) {
+      // An untyped value acts as a literal, which would take another type in each of its uses.
+      if (((bytes != null && isBinary[index]) || hasRepeatedParameter)
+          && parameterTypes[index].kind() == TypeKind.UNKNOWN) {
         inferTypes(session);
       }
       Expression.Constant bound =

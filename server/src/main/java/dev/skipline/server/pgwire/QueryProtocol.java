@@ -98,6 +98,7 @@ final class QueryProtocol implements AutoCloseable {
       dispatchMessage(type);
     } catch (RuntimeException | AssertionError | VirtualMachineError failure) {
       control.throwIfTerminated();
+      control.failStatements(failure);
       isSkippingToSync = !endsRequest;
       portalToDescribe = null;
       if (session.getTransactionStatus() != Session.TransactionStatus.FAILED) {
@@ -153,6 +154,7 @@ final class QueryProtocol implements AutoCloseable {
 
   @Override
   public void close() {
+    control.abortStatements();
     portals.clear();
   }
 
@@ -200,7 +202,7 @@ final class QueryProtocol implements AutoCloseable {
         if (portal.getResultColumns() != null) {
           portal.describeResult(writer, true);
         }
-        String tag = requireNonNull(portal.execute(reader, writer, Long.MAX_VALUE));
+        String tag = requireNonNull(portal.execute(reader, writer, Long.MAX_VALUE, false));
         if (index == parsed.size() - 1) {
           session.commitImplicitTransaction();
         }
@@ -296,7 +298,7 @@ final class QueryProtocol implements AutoCloseable {
       writer.writeEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
       return;
     }
-    String tag = portal.execute(reader, writer, maxRows > 0 ? maxRows : Long.MAX_VALUE);
+    String tag = portal.execute(reader, writer, maxRows > 0 ? maxRows : Long.MAX_VALUE, true);
     if (tag == null) {
       session.suspendResults();
       writer.writeEmptyMessage(MessageWriter.PORTAL_SUSPENDED);
