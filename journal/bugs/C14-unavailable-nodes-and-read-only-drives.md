@@ -9,9 +9,11 @@
 **Fix.**
 - The refusals did not reproduce with the current [admission](../admission.md). With one replica and one of four nodes paused, then killed, 120 clients asked for its files while 10 others had 1,635 answers and no refusal. Queries of the paused node's files took up to 16.5 s to fail. This part has no test.
 - A load [continues without a silent node](../load-failover.md).
-- A node probes its drive every second, and writes to it every 10 s. A read-only drive's files are copied elsewhere.
+- A node probes its drive every second, and writes to it every 10 s. A read-only drive's files are copied elsewhere. A file system without free inodes counts as full.
 
-By hand, on single runs: with every read of one disk failing, with one node out of inodes, and with a disk filling during each of four loads, no query or load failed.
+Support for several drives per node had been begun with the probes. It was undocumented and unfinished, and was removed.
+
+By hand, on single runs before that removal: with every read of one disk failing, with one node out of inodes, and with a disk filling during each of four loads, no query or load failed.
 
 **Test.** `LoadFailoverTest` and `DriveTest`.
 

@@ -28,7 +28,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,11 +97,7 @@ public final class Broker implements Database, AutoCloseable {
   }
 
   public List<VirtualTable> getSystemTables() {
-    return Stream.of(
-            new SystemTables(catalog, new FileClient(client)).listTables(),
-            new DriveTable(client).listTables())
-        .flatMap(List::stream)
-        .toList();
+    return new SystemTables(catalog, new FileClient(client)).listTables();
   }
 
   @Override

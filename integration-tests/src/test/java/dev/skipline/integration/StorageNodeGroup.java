@@ -7,7 +7,6 @@ import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.NodeConfig;
 import dev.skipline.server.node.StorageNode;
-import dev.skipline.worker.store.DriveOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,10 +58,7 @@ final class StorageNodeGroup implements AutoCloseable {
     List<Future<StorageNode>> nodes = new ArrayList<>();
     for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
       NodeConfig config = createConfig(cluster, index);
-      nodes.add(
-          starters.submit(() ->
-              StorageNode.start(
-                  config, DriveOptions.DATA_DIRECTORY_ONLY, SpillSpace.NONE, Duration.ZERO)));
+      nodes.add(starters.submit(() -> StorageNode.start(config, SpillSpace.NONE, Duration.ZERO)));
     }
     try {
       for (Future<StorageNode> node : nodes) {

@@ -49,11 +49,6 @@ public final class FileProtocol {
   public record Inventory(
       int nodeId, List<FileId> files, List<FileId> damagedFiles, List<FileId> readOnlyFiles) {}
 
-  public record DriveList(List<DriveReport> drives) {}
-
-  public static final RpcMethod<Empty, DriveList> LIST_DRIVES =
-      new RpcMethod<>("storage.listDrives", Empty.class, DriveList.class);
-
   public static final RpcMethod<Integer, Inventory> GET_INVENTORY =
       new RpcMethod<>("storage.getInventory", Integer.class, Inventory.class);
 

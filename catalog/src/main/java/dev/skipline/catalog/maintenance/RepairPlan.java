@@ -140,12 +140,8 @@ final class RepairPlan {
     StoredFile file = need.file().file();
     boolean replacedIsWritable = replacedId != null && state.getNode(replacedId).isRepairable();
     boolean canRebuildInPlace =
-        replacedId != null
-            && replacedIsWritable
-            && (!need.intactIds().contains(replacedId)
-                || view.isOnReadOnlyDrive(file.id(), replacedId));
+        replacedId != null && replacedIsWritable && !need.intactIds().contains(replacedId);
     ReplicaTask rebuild = new ReplicaTask(need.file(), need.intactIds(), replacedId, null);
-    // After the loss of a drive, the node's other drives may be too small for all of its files.
     if (canRebuildInPlace
         && placement.hasRoom(state.getNode(requireNonNull(replacedId)), file.byteCount())) {
       tasks.add(rebuild);

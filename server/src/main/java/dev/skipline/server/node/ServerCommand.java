@@ -70,11 +70,8 @@ public final class ServerCommand implements Callable<Integer> {
       DiskScheduler.SHARED.setLimits(options.getDiskLimits());
       DiskMetrics.registerMetrics(DiskScheduler.SHARED);
       StorageNode node =
-          StorageNode.start(
-              config,
-              options.getDriveOptions(),
-              options.createSpillSpace(),
-              options.getWarmUpLimit());
+          StorageNode.start(config, options.createSpillSpace(), options.getWarmUpLimit());
+
       services.push(node);
       node.warmUp(config);
       http.setReadinessCheck(node::checkReady);

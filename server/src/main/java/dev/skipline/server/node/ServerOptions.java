@@ -2,7 +2,6 @@ package dev.skipline.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.math.LongMath;
 import dev.skipline.core.auth.ScramVerifier;
 import dev.skipline.core.schema.User;
 import dev.skipline.engine.spill.SpillPolicy;
@@ -10,13 +9,11 @@ import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.NodeConfig;
 import dev.skipline.storage.disk.DiskLimits;
-import dev.skipline.worker.store.DriveOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -41,19 +38,6 @@ final class ServerOptions {
       paramLabel = "DIR",
       description = "This node's own directory.")
   Path dataDirectory;
-
-  @Option(
-      names = "--drive",
-      paramLabel = "DIR",
-      description =
-          "An existing directory for a storage node's files; repeat it for each drive. Default: the data directory.")
-  List<Path> drives = new ArrayList<>();
-
-  @Option(
-      names = "--drive-quota-mib",
-      paramLabel = "N",
-      description = "The limit on a storage node's files on each drive. Default: the free space.")
-  @Nullable Long driveQuotaMebibytes;
 
   @Mixin CatalogAccess catalogAccess;
 
@@ -210,8 +194,6 @@ final class ServerOptions {
   }
 
   NodeConfig createNodeConfig() throws IOException {
-    checkArgument(
-        drives.isEmpty() || role == Role.STORAGE, "--drive is an option of storage nodes");
     checkArgument(replicaCount > 0, "--replicas must be positive, not %s", replicaCount);
     checkArgument(
         stallTimeoutSeconds > 0, "--stall-timeout must be positive, not %s", stallTimeoutSeconds);
@@ -240,18 +222,6 @@ final class ServerOptions {
         address);
     return new NodeConfig(
         dataDirectory, bindHost, port, address, members, zone, catalogAccess.readClusterSecret());
-  }
-
-  DriveOptions getDriveOptions() {
-    checkArgument(
-        driveQuotaMebibytes == null || driveQuotaMebibytes > 0,
-        "--drive-quota-mib must be positive, not %s",
-        driveQuotaMebibytes);
-    return new DriveOptions(
-        drives,
-        driveQuotaMebibytes == null
-            ? Long.MAX_VALUE
-            : LongMath.saturatedMultiply(driveQuotaMebibytes, 1 << 20));
   }
 
   DiskLimits getDiskLimits() {

@@ -12,7 +12,6 @@ import dev.skipline.worker.membership.StorageMembership;
 import dev.skipline.worker.read.ReadProtocol;
 import dev.skipline.worker.read.ReadService;
 import dev.skipline.worker.read.ScanWarmUp;
-import dev.skipline.worker.store.DriveOptions;
 import dev.skipline.worker.store.FileService;
 import dev.skipline.worker.store.FileStore;
 import dev.skipline.worker.store.Scrubber;
@@ -30,13 +29,12 @@ public final class StorageNode implements AutoCloseable {
   private final LoadWorker loadWorker;
   private final StorageMembership membership;
 
-  private StorageNode(
-      NodeConfig config, DriveOptions drives, SpillSpace spillSpace, Duration warmUpLimit)
+  private StorageNode(NodeConfig config, SpillSpace spillSpace, Duration warmUpLimit)
       throws IOException {
     client = new RpcClient(config.secret());
     server = new RpcServer(config.secret());
-    store = new FileStore(config.dataDirectory(), drives);
-    store.getDrives().startProbes();
+    store = new FileStore(config.dataDirectory());
+    store.getDrive().startProbes();
     warmUp = new ScanWarmUp(config.dataDirectory(), warmUpLimit);
     scrubber = new Scrubber(store);
     FileService.registerHandlers(server, store, scrubber, new FileClient(client));
@@ -58,10 +56,9 @@ public final class StorageNode implements AutoCloseable {
   }
 
   /** Returns once the node is registered, waiting for as long as the catalog is unavailable. */
-  public static StorageNode start(
-      NodeConfig config, DriveOptions drives, SpillSpace spillSpace, Duration warmUpLimit)
+  public static StorageNode start(NodeConfig config, SpillSpace spillSpace, Duration warmUpLimit)
       throws IOException {
-    StorageNode node = new StorageNode(config, drives, spillSpace, warmUpLimit);
+    StorageNode node = new StorageNode(config, spillSpace, warmUpLimit);
     node.server.listen(config.bindHost(), config.bindPort());
     node.membership.joinCluster();
     return node;
@@ -99,7 +96,7 @@ public final class StorageNode implements AutoCloseable {
     reads.close();
     warmUp.close();
     scrubber.close();
-    store.getDrives().close();
+    store.getDrive().close();
     client.close();
   }
 }

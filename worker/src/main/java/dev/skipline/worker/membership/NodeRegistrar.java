@@ -75,11 +75,6 @@ final class NodeRegistrar {
     if (identity == null && !store.listFiles().isEmpty()) {
       NodeIdentity.checkPending(config.dataDirectory());
     }
-    if (stored != null && store.getDrives().startedWithEmptiedDrive()) {
-      // Many nodes may have started with wrong volumes, so the catalog accepts it like an empty
-      // node.
-      NodeIdentity.setNewDisk(config.dataDirectory(), true);
-    }
     server.registerBlocking(EXCHANGE_CLAIMS, this::answerClaim);
     server.allowAnyIncarnation(EXCHANGE_CLAIMS);
   }

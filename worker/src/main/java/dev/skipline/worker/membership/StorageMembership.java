@@ -164,7 +164,7 @@ public final class StorageMembership implements AutoCloseable {
     if (cluster.lineage().getIncarnationId().isEmpty()) {
       throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the catalog is not initialized");
     }
-    int driveChangeCount = store.getDrives().getChangeCount();
+    int driveChangeCount = store.getDrive().getChangeCount();
     nodeId = registrar.registerNode(cluster.lineage()).nodeId();
     registeredDriveChangeCount = driveChangeCount;
     seenPosition = cluster.position();
@@ -191,7 +191,7 @@ public final class StorageMembership implements AutoCloseable {
   private void maintainRegistration() throws IOException {
     try {
       // A registration makes open writes confirm their uploads, and the leader check the inventory.
-      if (problem != null || registeredDriveChangeCount != store.getDrives().getChangeCount()) {
+      if (problem != null || registeredDriveChangeCount != store.getDrive().getChangeCount()) {
         registerNode();
       }
       HeartbeatResponse response = sendHeartbeat();
@@ -225,7 +225,7 @@ public final class StorageMembership implements AutoCloseable {
             deleter.getKeptFileCount(),
             sampler
                 .sampleMetrics(store.getUsableBytes(), store.listDamagedFiles().size())
-                .withFailedDrives(store.getDrives().countFailedDrives()),
+                .withFailedDrives(store.getDrive().acceptsWrites() ? 0 : 1),
             scanActivity.drainShares());
     return catalog.callLeader(CatalogProtocol.HEARTBEAT, heartbeat, CALL_TIMEOUT);
   }

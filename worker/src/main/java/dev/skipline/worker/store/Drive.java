@@ -2,9 +2,9 @@ package dev.skipline.worker.store;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.skipline.catalog.files.DriveReport;
-import dev.skipline.catalog.files.DriveReport.State;
+import dev.skipline.core.error.FatalErrors;
 import dev.skipline.storage.io.DurableFiles;
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -14,21 +14,23 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * One directory of a node's files, and its health. One thread at a time probes it; the other
- * methods are thread-safe.
- */
-final class Drive {
+/** The volume of a node's data directory, and its health. Thread-safe. */
+public final class Drive implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Drive.class);
 
   /** Free space that new files must leave, for logs and metadata. */
   private static final long RESERVED_BYTES = 16 << 20;
+
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMinutes(2);
 
   /** Every probe reads metadata, and one in this many also writes. */
   private static final int PROBES_PER_WRITE = 10;
@@ -38,89 +40,93 @@ final class Drive {
   /** The consecutive good probes after which a drive is used again, so that it cannot flap. */
   private static final int RECOVERY_PROBE_COUNT = 3;
 
-  /** Receives the changes of the set of readable drives. */
+  /** Is told when the drive's files become readable or unreadable. */
   interface Listener {
-    void addFiles(Drive drive) throws IOException;
+    void addFiles() throws IOException;
 
-    void removeFiles(Drive drive);
+    void removeFiles();
+  }
+
+  private enum State {
+    ONLINE,
+    /** Its files are served until they have been copied elsewhere. */
+    READ_ONLY,
+    /** Its files count as lost. */
+    FAILED
   }
 
   private record Health(State state, String problem) {
     static final Health ONLINE = new Health(State.ONLINE, "");
   }
 
-  final Path directory;
+  private final Path directory;
   final Path fileDirectory;
   final Path temporaryDirectory;
-  final AtomicLong storedBytes = new AtomicLong();
-
-  /** Null for the data directory, which has the node's identity instead. */
-  private final @Nullable DriveRegistry registry;
-
-  private final long quotaBytes;
   private final Listener listener;
   private final AtomicInteger changeCount = new AtomicInteger();
   private volatile Health health = new Health(State.FAILED, "");
+
+  /** False while the file system refuses new files, as when it has no free inode. */
+  private volatile boolean canCreateFiles = true;
+
+  /** One thread probes, and the other reports a probe that hangs. */
+  private final ScheduledExecutorService executor =
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("drive-probe-", 0).daemon().factory());
+
+  private volatile @Nullable Long probeStartNanos;
 
   /** The device and inode of {@link #fileDirectory} when its files were listed. */
   private @Nullable Object fileKey;
 
   private int probeCount;
   private int writeFailureCount;
-  private int goodProbeCount = RECOVERY_PROBE_COUNT;
+  private int goodProbeCount;
 
-  Drive(Path directory, @Nullable DriveRegistry registry, long quotaBytes, Listener listener) {
+  Drive(Path directory, Listener listener) {
     this.directory = directory;
-    this.registry = registry;
-    this.quotaBytes = quotaBytes;
     this.listener = listener;
     fileDirectory = directory.resolve("files");
     temporaryDirectory = directory.resolve("temporary");
   }
 
-  State getState() {
-    return health.state;
+  public void startProbes() {
+    for (Runnable task : List.<Runnable>of(this::probeDrive, this::reportHang)) {
+      var _ =
+          executor.scheduleWithFixedDelay(
+              FatalErrors.guardPeriodicTask(task),
+              PROBE_INTERVAL.toMillis(),
+              PROBE_INTERVAL.toMillis(),
+              TimeUnit.MILLISECONDS);
+    }
   }
 
-  boolean acceptsWrites() {
+  boolean hasFailed() {
+    return health.state == State.FAILED;
+  }
+
+  public boolean acceptsWrites() {
     return health.state == State.ONLINE;
   }
 
-  int getChangeCount() {
+  /** Returns a number that grows whenever the state changes. */
+  public int getChangeCount() {
     return changeCount.get();
   }
 
   long getUsableBytes() {
-    return health.state != State.ONLINE
-        ? 0
-        : Math.max(
-            0,
-            Math.min(
-                quotaBytes - storedBytes.get(),
-                fileDirectory.toFile().getUsableSpace() - RESERVED_BYTES));
-  }
-
-  DriveReport createReport() {
-    Health current = health;
-    // The file system of a failed drive may block every call.
-    boolean isReadable = current.state != State.FAILED;
-    return new DriveReport(
-        directory.toString(),
-        current.state,
-        current.problem,
-        storedBytes.get(),
-        getUsableBytes(),
-        isReadable ? fileDirectory.toFile().getUsableSpace() : 0,
-        isReadable ? fileDirectory.toFile().getTotalSpace() : 0);
+    return acceptsWrites() && canCreateFiles
+        ? Math.max(0, fileDirectory.toFile().getUsableSpace() - RESERVED_BYTES)
+        : 0;
   }
 
   /** Updates the state, and opens the drive if it has become readable. */
-  void probeDrive() {
+  private void probeDrive() {
+    probeStartNanos = System.nanoTime();
     try {
       if (health.state == State.FAILED) {
         reopenDrive();
-      } else if (!Objects.equals(fileKey, readFileKey())
-          || (registry != null && !registry.isOwnDrive(directory))) {
+      } else if (!Objects.equals(fileKey, readFileKey())) {
         throw new IOException("its directory was replaced");
       } else {
         probeWrites();
@@ -132,11 +138,13 @@ final class Drive {
       if (wasInService) {
         removeFiles();
       }
+    } finally {
+      probeStartNanos = null;
     }
   }
 
   private void removeFiles() {
-    listener.removeFiles(this);
+    listener.removeFiles();
     // The node may have reported the new state while it still listed the files.
     changeCount.incrementAndGet();
   }
@@ -148,12 +156,9 @@ final class Drive {
   }
 
   private void reopenDrive() throws IOException {
-    if (!Files.isDirectory(registry == null ? fileDirectory : directory)) {
+    if (!Files.isDirectory(fileDirectory)) {
       throw new IOException(
           "its directory is missing; mount its volume, or create the directory on a new one");
-    }
-    if (registry != null) {
-      registry.claimDrive(directory);
     }
     if (++goodProbeCount >= RECOVERY_PROBE_COUNT) {
       openDrive();
@@ -168,6 +173,7 @@ final class Drive {
       DurableFiles.createDirectories(temporaryDirectory);
       MoreFiles.deleteDirectoryContents(temporaryDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
       checkWritable();
+      writeProbeFile();
     } catch (IOException failure) {
       opened = new Health(State.READ_ONLY, describeFailure(failure));
     }
@@ -175,7 +181,7 @@ final class Drive {
     DurableFiles.syncPath(fileDirectory);
     fileKey = readFileKey();
     try {
-      listener.addFiles(this);
+      listener.addFiles();
     } catch (IOException failure) {
       removeFiles();
       throw failure;
@@ -199,6 +205,7 @@ final class Drive {
     try {
       checkWritable();
       if (++probeCount % PROBES_PER_WRITE == 0
+          || !canCreateFiles
           || writeFailureCount > 0
           || health.state != State.ONLINE) {
         writeProbeFile();
@@ -217,15 +224,25 @@ final class Drive {
 
   /** Does not throw if the cause is a full file system or a lack of file descriptors. */
   private void writeProbeFile() throws IOException {
-    try (FileOutputStream output =
-        new FileOutputStream(directory.resolve("write-probe").toFile())) {
+    probeCreation();
+    File file = directory.resolve("write-probe").toFile();
+    try (FileOutputStream output = new FileOutputStream(file)) {
       output.write(1);
       output.getFD().sync();
     } catch (IOException failure) {
-      if (directory.toFile().getUsableSpace() >= RESERVED_BYTES && hasFreeDescriptor()) {
+      if (directory.toFile().getUsableSpace() >= RESERVED_BYTES
+          && (canCreateFiles || file.exists())
+          && hasFreeDescriptor()) {
         throw failure;
       }
     }
+  }
+
+  /** A directory needs an inode like a file, but no file descriptor. */
+  private void probeCreation() throws IOException {
+    Path path = temporaryDirectory.resolve("creation-probe");
+    canCreateFiles = path.toFile().mkdir();
+    Files.deleteIfExists(path);
   }
 
   private static boolean hasFreeDescriptor() {
@@ -236,13 +253,21 @@ final class Drive {
     }
   }
 
-  /** Stops the writes to a drive whose probe does not return. Any thread may call it. */
-  synchronized void reportHang(Duration duration) {
-    if (health.state == State.ONLINE) {
+  /** Stops the writes to a drive whose probe does not return. */
+  private synchronized void reportHang() {
+    Long startNanos = probeStartNanos;
+    if (acceptsWrites()
+        && startNanos != null
+        && System.nanoTime() - startNanos > PROBE_TIMEOUT.toNanos()) {
       setHealth(
           new Health(
-              State.READ_ONLY, "a probe has not finished in " + duration.toSeconds() + " s"));
+              State.READ_ONLY, "a probe has not finished in " + PROBE_TIMEOUT.toSeconds() + " s"));
     }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdown();
   }
 
   private synchronized void setHealth(Health updated) {

@@ -48,9 +48,6 @@ public final class FileService {
       RpcServer server, FileStore store, Scrubber scrubber, FileClient client) {
     FileService service = new FileService(store, scrubber);
     server.registerBlocking(FileProtocol.WRITE, service::writePiece);
-
-    server.registerBlocking(
-        FileProtocol.LIST_DRIVES, _ -> new FileProtocol.DriveList(store.getDrives().listReports()));
     server.registerBlocking(FileProtocol.CHECK, service::checkFiles);
     server.registerBlocking(FileProtocol.COPY, request -> service.copyFile(request, client));
     server.registerBlocking(
@@ -66,8 +63,7 @@ public final class FileService {
     LocalFile file = request.file();
     Path path =
         uploads.get(
-            request.uploadId(),
-            id -> store.getTemporaryDirectory(file.byteCount()).resolve("upload-" + id));
+            request.uploadId(), id -> store.getTemporaryDirectory().resolve("upload-" + id));
     boolean morePiecesExpected = false;
     try {
       store.checkSpace(file.byteCount() - request.offset());

@@ -2,11 +2,9 @@ package dev.skipline.worker.store;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.time.temporal.ChronoField.NANO_OF_SECOND;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Striped;
-import dev.skipline.catalog.files.DriveReport;
 import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -18,7 +16,6 @@ import dev.skipline.storage.io.Fingerprints;
 import dev.skipline.storage.io.WrittenFiles;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.segment.Segment;
-import dev.skipline.worker.store.DuplicateFiles.Duplicate;
 import dev.skipline.worker.store.IdentityLog.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,12 +45,9 @@ import org.slf4j.LoggerFactory;
 public final class FileStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileStore.class);
 
-  private final DriveSet drives;
+  private final Drive drive;
   private final IdentityLog identities;
   private final Map<FileId, Entry> files = new ConcurrentHashMap<>();
-  private final Map<FileId, Drive> locations = new ConcurrentHashMap<>();
-
-  private final DuplicateFiles duplicates = new DuplicateFiles();
   private final Set<FileId> unconfirmedFiles = ConcurrentHashMap.newKeySet();
 
   /** The unconfirmed files that readers must not use. */
@@ -65,34 +59,29 @@ public final class FileStore {
   private volatile @Nullable Integer nodeId;
 
   public FileStore(Path dataDirectory) throws IOException {
-    this(dataDirectory, DriveOptions.DATA_DIRECTORY_ONLY);
-  }
-
-  public FileStore(Path dataDirectory, DriveOptions options) throws IOException {
     identities = new IdentityLog(dataDirectory.resolve("file-identities"));
-    drives =
-        new DriveSet(
-            dataDirectory,
-            options,
+    drive =
+        new Drive(
+            dataDirectory.toAbsolutePath().normalize(),
             new Drive.Listener() {
               @Override
-              public void addFiles(Drive drive) throws IOException {
-                addDriveFiles(drive);
+              public void addFiles() throws IOException {
+                addDriveFiles();
               }
 
               @Override
-              public void removeFiles(Drive drive) {
-                removeDriveFiles(drive);
+              public void removeFiles() {
+                removeDriveFiles();
               }
             });
-    drives.openDrives();
+    drive.openDrive();
   }
 
-  public DriveSet getDrives() {
-    return drives;
+  public Drive getDrive() {
+    return drive;
   }
 
-  private void addDriveFiles(Drive drive) throws IOException {
+  private void addDriveFiles() throws IOException {
     Map<FileId, Entry> recordedEntries = identities.readEntries();
     for (Path path : MoreFiles.listFiles(drive.fileDirectory)) {
       LocalFile file = LocalFile.fromPath(path);
@@ -103,7 +92,6 @@ public final class FileStore {
       lock.lock();
       try {
         if (files.containsKey(file.id())) {
-          duplicates.add(new Duplicate(drive, file));
           continue;
         }
         Entry entry = recordedEntries.get(file.id());
@@ -112,33 +100,19 @@ public final class FileStore {
           unconfirmedFiles.add(file.id());
           blockedFiles.add(file.id());
         }
-        setLocation(entry, drive);
+        files.put(file.id(), entry);
       } finally {
         lock.unlock();
       }
     }
   }
 
-  private void removeDriveFiles(Drive drive) {
-    duplicates.removeDrive(drive);
-    for (FileId id : locations.keySet()) {
+  private void removeDriveFiles() {
+    for (FileId id : files.keySet()) {
       Lock lock = fileLocks.get(id);
       lock.lock();
       try {
-        if (!drive.equals(locations.get(id))) {
-          continue;
-        }
-        Entry entry = getEntry(id);
-        boolean wasUnconfirmed = unconfirmedFiles.contains(id);
         forgetFile(id);
-        for (Duplicate duplicate : duplicates.listCopies(id)) {
-          if (!files.containsKey(id)
-              && duplicate.file().checksum() == entry.file().checksum()
-              && !wasUnconfirmed) {
-            duplicates.remove(duplicate);
-            setLocation(new Entry(entry.file(), 0), duplicate.drive());
-          }
-        }
       } finally {
         lock.unlock();
       }
@@ -147,23 +121,9 @@ public final class FileStore {
   }
 
   /** The caller must hold the file's lock. */
-  private void setLocation(Entry entry, Drive drive) {
-    Drive previousDrive = locations.put(entry.file().id(), drive);
-    Entry previous = files.put(entry.file().id(), entry);
-    drive.storedBytes.addAndGet(entry.file().byteCount());
-    if (previous != null) {
-      requireNonNull(previousDrive).storedBytes.addAndGet(-previous.file().byteCount());
-    }
-  }
-
-  /** The caller must hold the file's lock. */
   private void forgetFile(FileId id) {
     unconfirmedFiles.remove(id);
-    Entry entry = files.remove(id);
-    Drive drive = locations.remove(id);
-    if (entry != null) {
-      requireNonNull(drive).storedBytes.addAndGet(-entry.file().byteCount());
-    }
+    files.remove(id);
     blockedFiles.remove(id);
     damagedFiles.remove(id);
   }
@@ -207,46 +167,26 @@ public final class FileStore {
     }
   }
 
-  /**
-   * Returns a directory for files that may be published, on a drive chosen by free space. It is
-   * emptied when the node starts.
-   */
+  /** Returns a directory for files that may be published. It is emptied when the node starts. */
   public Path getTemporaryDirectory() {
-    return Objects.requireNonNullElse(drives.chooseDrive(0), drives.getFirstDrive())
-        .temporaryDirectory;
-  }
-
-  /**
-   * Returns the temporary directory of a drive on which {@code byteCount} more bytes fit, or throws
-   * DISK_FULL.
-   */
-  Path getTemporaryDirectory(long byteCount) {
-    Drive drive = drives.chooseDrive(byteCount);
-    if (drive == null) {
-      throw createFullError(byteCount);
-    }
     return drive.temporaryDirectory;
   }
 
   public long getUsableBytes() {
-    return drives.getUsableBytes();
+    return drive.getUsableBytes();
   }
 
   /** Throws DISK_FULL unless {@code byteCount} more bytes fit. */
   public void checkSpace(long byteCount) {
-    if (byteCount > getUsableBytes()) {
-      throw createFullError(byteCount);
+    long usableBytes = getUsableBytes();
+    if (byteCount > usableBytes) {
+      throw SqlException.of(
+          SqlState.DISK_FULL,
+          "storage disk is full: %d bytes required, %d usable%s",
+          byteCount,
+          usableBytes,
+          drive.acceptsWrites() ? "" : "; the drive has failed or is read-only");
     }
-  }
-
-  private SqlException createFullError(long byteCount) {
-    int failedCount = drives.countFailedDrives();
-    return SqlException.of(
-        SqlState.DISK_FULL,
-        "storage disk is full: %d bytes required, %d usable%s",
-        byteCount,
-        getUsableBytes(),
-        failedCount == 0 ? "" : "; " + failedCount + " of the node's drives have failed");
   }
 
   /** Calls {@code listener} after a file has been published, replaced or deleted. */
@@ -256,14 +196,13 @@ public final class FileStore {
 
   /** Moves {@code source}, a file in a temporary directory, into the store durably. */
   public void publishFile(Path source, LocalFile file) throws IOException {
-    Drive drive = drives.getOwner(source.toAbsolutePath().normalize());
-    Path target = drive.fileDirectory.resolve(file.getFileName());
+    Path target = getPath(file);
     WrittenFiles.writeBackInTurns(source, 0, file.byteCount(), DiskScheduler.SHARED);
     Lock lock = fileLocks.get(file.id());
     lock.lock();
     try {
       if (!drive.acceptsWrites()) {
-        throw new IOException("drive " + drive.directory + " takes no new files");
+        throw new IOException("the drive of " + target + " takes no new files");
       }
       Entry existing = files.get(file.id());
       boolean hasOtherName = existing != null && existing.file().checksum() != file.checksum();
@@ -272,21 +211,16 @@ public final class FileStore {
           "file %s already exists with other content",
           file.id());
       if (hasOtherName) {
-        deleteCopy(getDrive(file.id()), getFile(file.id()));
+        deleteCopy(getFile(file.id()));
       }
       long modificationNanos = stampFile(source);
       DurableFiles.moveFile(source, target);
-      Drive previousDrive = getDrive(file.id());
-      duplicates.remove(new Duplicate(drive, file));
-      putEntry(new Entry(file, modificationNanos), drive);
+      putEntry(new Entry(file, modificationNanos));
       damagedFiles.remove(file.id());
-      if (existing != null && !hasOtherName && !previousDrive.equals(drive)) {
-        duplicates.add(new Duplicate(previousDrive, file));
-      }
-      if (drive.getState() == DriveReport.State.FAILED) {
+      if (drive.hasFailed()) {
         // The drive's files may have been removed before this one was added.
         forgetFile(file.id());
-        throw new IOException("drive " + drive.directory + " has failed");
+        throw new IOException("the drive of " + target + " has failed");
       }
     } finally {
       lock.unlock();
@@ -302,12 +236,8 @@ public final class FileStore {
     try {
       Entry entry = files.get(id);
       if (entry != null) {
-        deleteCopy(getDrive(id), entry.file());
+        deleteCopy(entry.file());
       }
-      for (Duplicate duplicate : duplicates.listCopies(id)) {
-        deleteCopy(duplicate.drive(), duplicate.file());
-      }
-      duplicates.removeCopies(id);
       forgetFile(id);
     } finally {
       lock.unlock();
@@ -316,57 +246,15 @@ public final class FileStore {
   }
 
   /** Leaves the copy on a drive that takes no writes; it is an orphan if the drive returns. */
-  private static void deleteCopy(Drive drive, LocalFile file) throws IOException {
+  private void deleteCopy(LocalFile file) throws IOException {
     if (drive.acceptsWrites()) {
-      Files.deleteIfExists(drive.fileDirectory.resolve(file.getFileName()));
+      Files.deleteIfExists(getPath(file));
     }
   }
 
-  /**
-   * Keeps one copy of each file that is on several drives: the one in use if it is intact when read
-   * whole, and otherwise an intact duplicate.
-   *
-   * @param throttle receives the byte count of each read
-   */
-  void removeDuplicates(IntConsumer throttle) throws IOException {
-    for (Duplicate duplicate : duplicates.listAll()) {
-      FileId id = duplicate.file().id();
-      Entry entry = files.get(id);
-      if (entry == null || !duplicate.drive().acceptsWrites() || unconfirmedFiles.contains(id)) {
-        continue;
-      }
-      DiskAccount account = DiskScheduler.SHARED.getMaintenanceAccount();
-      boolean isRedundant = verifyFile(id, throttle, account) && getDrive(id).acceptsWrites();
-      if (!isRedundant
-          && !FileVerifier.isIntactOnDisk(duplicate.getPath(), entry.file(), throttle, account)) {
-        continue;
-      }
-      Lock lock = fileLocks.get(id);
-      lock.lock();
-      try {
-        if (!entry.equals(files.get(id)) || !duplicates.remove(duplicate)) {
-          continue;
-        }
-        if (isRedundant) {
-          deleteCopy(duplicate.drive(), duplicate.file());
-        } else {
-          duplicates.add(new Duplicate(getDrive(id), entry.file()));
-          putEntry(new Entry(entry.file(), 0), duplicate.drive());
-          damagedFiles.remove(id);
-        }
-      } finally {
-        lock.unlock();
-      }
-      notifyListeners(id);
-    }
-  }
-
-  /** Returns the files that must be copied elsewhere because their drives take no writes. */
+  /** Returns the files that must be copied elsewhere because the drive takes no writes. */
   public List<FileId> listReadOnlyFiles() {
-    return locations.entrySet().stream()
-        .filter(location -> !location.getValue().acceptsWrites())
-        .map(Map.Entry::getKey)
-        .toList();
+    return drive.acceptsWrites() ? List.of() : List.copyOf(files.keySet());
   }
 
   /** Returns all files, damaged ones included. */
@@ -401,11 +289,7 @@ public final class FileStore {
   }
 
   public Path getPath(LocalFile file) {
-    return getDrive(file.id()).fileDirectory.resolve(file.getFileName());
-  }
-
-  private Drive getDrive(FileId id) {
-    return locations.getOrDefault(id, drives.getFirstDrive());
+    return drive.fileDirectory.resolve(file.getFileName());
   }
 
   /**
@@ -549,12 +433,12 @@ public final class FileStore {
       }
       Entry entry = getEntry(id);
       if (entry.file().equals(expected)) {
-        putEntry(entry, getDrive(id));
+        putEntry(entry);
         return;
       }
       LOGGER.warn("File {} has the content of another file", getPath(entry.file()));
       damagedFiles.add(id);
-      putEntry(new Entry(entry.file().withFingerprint(expected.fingerprint()), 0), getDrive(id));
+      putEntry(new Entry(entry.file().withFingerprint(expected.fingerprint()), 0));
     } finally {
       lock.unlock();
     }
@@ -562,9 +446,9 @@ public final class FileStore {
   }
 
   /** The caller must hold the file's lock. */
-  private void putEntry(Entry entry, Drive drive) {
+  private void putEntry(Entry entry) {
     FileId id = entry.file().id();
-    setLocation(entry, drive);
+    files.put(id, entry);
     unconfirmedFiles.remove(id);
     blockedFiles.remove(id);
     try {

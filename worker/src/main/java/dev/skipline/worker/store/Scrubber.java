@@ -6,9 +6,7 @@ import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.core.error.FatalErrors;
 import dev.skipline.storage.disk.DiskScheduler;
 import dev.skipline.storage.part.FileId;
-import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,7 +15,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,10 +41,6 @@ public final class Scrubber implements AutoCloseable {
 
   private final FileStore store;
   private final RateLimiter rateLimiter = RateLimiter.create(BYTES_PER_SECOND);
-  private final RateLimiter duplicateRateLimiter = RateLimiter.create(4 * BYTES_PER_SECOND);
-  private final AtomicLong verifiedBytes = new AtomicLong();
-  private volatile double passProgress = 1;
-  private volatile Instant passTime = Instant.now();
   private final Set<FileId> suspectedFiles = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(
@@ -86,10 +79,7 @@ public final class Scrubber implements AutoCloseable {
     int slowRate =
         Math.clamp(
             storedBytes / SLOW_PASS_TIME.toSeconds(), MIN_BYTES_PER_SECOND, BYTES_PER_SECOND);
-    long passBytes = 0;
     for (LocalFile file : files) {
-      passProgress = (double) passBytes / Math.max(1, storedBytes);
-      passBytes += file.byteCount();
       if (executor.isShutdown()) {
         return;
       }
@@ -98,25 +88,7 @@ public final class Scrubber implements AutoCloseable {
           file.id(),
           byteCount -> awaitTurn(byteCount, slowRate),
           DiskScheduler.SHARED.getScrubAccount());
-      verifiedBytes.addAndGet(file.byteCount());
     }
-    passProgress = 1;
-    passTime = Instant.now();
-  }
-
-  /** Returns the bytes that all passes have verified. */
-  public long getVerifiedBytes() {
-    return verifiedBytes.get();
-  }
-
-  /** Returns the verified share of the current pass; 1 between passes. */
-  public double getPassProgress() {
-    return passProgress;
-  }
-
-  /** Returns when the last pass ended, or when the scrubber started. */
-  public Instant getPassTime() {
-    return passTime;
   }
 
   private void awaitTurn(int byteCount, int slowRate) {
@@ -137,11 +109,6 @@ public final class Scrubber implements AutoCloseable {
       if (!executor.isShutdown()) {
         store.verifyFile(id, rateLimiter::acquire, DiskScheduler.SHARED.getScrubAccount());
       }
-    }
-    try {
-      store.removeDuplicates(duplicateRateLimiter::acquire);
-    } catch (IOException failure) {
-      LOGGER.warn("Cannot remove duplicate files: {}", failure.toString());
     }
   }
 

@@ -15,9 +15,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Changes the image of a loop device under the page cache. Needs the privilege to mount one. */
+/** Faults of real file systems. Needs the privilege to mount them. */
+@Timeout(120)
 class MediumDamageTest {
   private static final FileId ID = new FileId(1, 1);
 
@@ -60,6 +62,29 @@ class MediumDamageTest {
       assertThat(runShell("dd if=$(echo data/files/*) iflag=nocache count=0")).isTrue();
       assertThat(verifyFile(store)).isTrue();
       assertThat(store.listDamagedFiles()).isEmpty();
+    } finally {
+      assertThat(runShell("umount --lazy data")).isTrue();
+    }
+  }
+
+  @Test
+  void driveWithoutFreeInodesIsFullUntilOneIsFree() throws Exception {
+    assumeTrue(
+        runShell("mkdir data && mount -t tmpfs -o size=64m,nr_inodes=32 tmpfs data"),
+        "cannot mount a tmpfs");
+    try (Drive drive = new FileStore(directory.resolve("data")).getDrive()) {
+      assertThat(drive.getUsableBytes()).isPositive();
+      assertThat(runShell("touch $(seq -f data/filler-%g 32)")).isFalse();
+      drive.startProbes();
+      while (drive.getUsableBytes() > 0) {
+        Thread.sleep(100);
+      }
+      assertThat(drive.acceptsWrites()).isTrue();
+
+      assertThat(runShell("rm data/filler-*")).isTrue();
+      while (drive.getUsableBytes() == 0) {
+        Thread.sleep(100);
+      }
     } finally {
       assertThat(runShell("umount --lazy data")).isTrue();
     }
