@@ -11,6 +11,7 @@ digest may match any of them. New digests are built differently, so only loads o
 variants.
 
 **Test.** `ContentDigestsTest` checks those variants against the earlier algorithm. Only the case was seen to fail
-without the fix; it passes.
+without the fix; it passes. An upgrade with 21 session time zones showed that the first version missed GMT, CET,
+MSK, Z and 0.
 
-**Cost.** The input is hashed a third time under some fixed time zones.
+**Cost.** The input is hashed a third time under some fixed time zones. Not measured.

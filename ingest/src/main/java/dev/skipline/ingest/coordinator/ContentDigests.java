@@ -24,8 +24,6 @@ final class ContentDigests {
   private static final Set<String> LEGACY_CSV_OPTIONS =
       Set.of("null", "date_order", "decimal_separator");
 
-  private static final Set<String> LEGACY_REGIONS = ZoneId.getAvailableZoneIds();
-
   private ContentDigests() {}
 
   /**
@@ -44,8 +42,19 @@ final class ContentDigests {
   }
 
   private static String formatLegacyZone(String name) {
+    if (name.startsWith(":") && ZoneId.getAvailableZoneIds().contains(name.substring(1))) {
+      // A region whose name is also an abbreviation.
+      return name.substring(1);
+    }
+    if (name.equals("Europe/Moscow")) {
+      // MSK was a fixed offset.
+      return "+03:00";
+    }
     ZoneOffsets zone = TimeZones.parseLoadOption(name);
-    return LEGACY_REGIONS.contains(name) || !zone.isFixed()
+    if (name.startsWith("<") && zone.isUtc()) {
+      return "UTC";
+    }
+    return !zone.isFixed() || zone.isUtc()
         ? name
         : ZoneOffset.ofTotalSeconds((int) TimeUnit.MICROSECONDS.toSeconds(zone.getOffset(0)))
             .getId();

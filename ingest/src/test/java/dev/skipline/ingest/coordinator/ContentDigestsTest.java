@@ -27,7 +27,10 @@ class ContentDigestsTest {
           timezone=EST | {timezone=EST}
           timezone=EST | {timezone=-05:00}
           timezone=<UTC>+03:00 | {timezone=-03:00}
-          timezone=<+00>0 | {timezone=Z}
+          timezone=:EST | {timezone=-05:00}
+          timezone=:CET | {timezone=CET}
+          timezone=Europe/Moscow | {timezone=+03:00}
+          timezone=<+00>0 | {timezone=UTC}
           """)
   void reproducesTheDigestOfEarlierReleases(String optionText, String legacyText)
       throws IOException {
