@@ -14,7 +14,6 @@ import java.util.Set;
 /** A COPY FROM STDIN that awaits its data. */
 final class CopyFromResult implements StatementResult.CopyIn {
   private final RunningStatement statement;
-  private final Transaction transaction;
   private final TableSchema table;
   private final List<Column> columns;
   private final Map<String, String> options;
@@ -26,7 +25,6 @@ final class CopyFromResult implements StatementResult.CopyIn {
       QueryProcessor processor,
       Transaction transaction) {
     this.statement = statement;
-    this.transaction = transaction;
     transaction.checkWritable();
     statement.context.addAuthorization(
         statement.authorizeChange(LoadSettings.of(statement.settings).getRequiredPrivilege()));

@@ -57,10 +57,6 @@ final class SavepointStack<S> {
     count--;
   }
 
-  List<S> listStates() {
-    return Lists.transform(runs, Run::state);
-  }
-
   void updateStates(UnaryOperator<S> update) {
     runs.replaceAll(run -> new Run<>(run.name, update.apply(run.state), run.count));
   }
