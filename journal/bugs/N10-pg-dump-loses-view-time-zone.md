@@ -1,0 +1,16 @@
+# N10: pg_dump lost a view's time zone
+
+**Found by** a model, as a tester. A view by `ts::date`, created in `Asia/Tokyo`, gave UTC days after a dump and restore.
+
+**Cause.** The zone was in neither the view's text nor its options.
+
+**Fix.** `pg_class.reloptions` has `timezone`, which pg_dump writes as `WITH (timezone = ...)`, and
+`CREATE MATERIALIZED VIEW` accepts it. Rewriting the text instead would need a form with an explicit zone for every cast,
+literal and function.
+
+**Still open** for a view that f259730 created. It has no recorded zone, so its dump has no option. Recreating the view
+records the zone. That remainder was found by reading and has no test.
+
+**Test.** `MaterializedViewTest.pgDumpKeepsTheTimeZoneOfAView`, which was not run without the fix. The tester's script passes.
+
+**Cost.** One new option. PostgreSQL does not know it, like the options of tables.
