@@ -8,8 +8,11 @@
 `CREATE MATERIALIZED VIEW` accepts it. Rewriting the text instead would need a form with an explicit zone for every cast,
 literal and function.
 
-**Still open** for a view that f259730 created. It has no recorded zone, so its dump has no option. Recreating the view
-records the zone. That remainder was found by reading and has no test.
+A view that f259730 created has no recorded zone, so the option names the one that its stored expressions use
+(`EarlierViewTest.optionsHaveTheZoneOfTheStoredKeys`).
+
+**Still open:** if only a `timestamptz` literal of such a view used the zone, just the instant was stored. The dump then has
+no option, and a restore reads the literal in its own zone. This was found by reading, and has no test.
 
 **Test.** `MaterializedViewTest.pgDumpKeepsTheTimeZoneOfAView`, which was not run without the fix. The tester's script passes.
 

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -62,6 +63,7 @@ public final class CatalogObjects {
 
   private final Snapshot snapshot;
   private final SearchPath searchPath;
+  private final BiFunction<Table, Projection.Rollup, Optional<String>> viewZoneFinder;
   private final Map<Long, CatalogRelation> relationsByOid = new LinkedHashMap<>();
   private final Map<RelationName, CatalogRelation> relationsByName = new HashMap<>();
 
@@ -70,7 +72,9 @@ public final class CatalogObjects {
       Snapshot snapshot,
       SearchPath searchPath,
       Collection<ComputedTable> computedTables,
-      BiFunction<Table, Projection.Rollup, List<Column>> viewDescriber) {
+      BiFunction<Table, Projection.Rollup, List<Column>> viewDescriber,
+ BiFunction<Table, Projection.Rollup, Optional<String>> viewZoneFinder) {
+    this.viewZoneFinder = viewZoneFinder;
     this.snapshot = snapshot;
     this.searchPath = searchPath;
     for (ComputedTable table : computedTables) {
@@ -126,7 +130,8 @@ public final class CatalogObjects {
     }
     CatalogRelation relation =
         new CatalogRelation(
-            oid, requireNonNull(name.schema()), name.name(), kind, columns, table, projection);
+            oid, requireNonNull(name.schema()), name.name(), kind, columns, table, projection,
+ () -> projection instanceof Projection.Rollup rollup ? viewZoneFinder.apply(requireNonNull(table), rollup) : Optional.empty());
     relationsByOid.put(relation.oid(), relation);
     relationsByName.put(relation.getFullName(), relation);
   }

@@ -15,6 +15,7 @@ import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,8 @@ public record CatalogRelation(
     RelationKind kind,
     Supplier<List<Column>> columns,
     @Nullable Table table,
-    @Nullable Projection projection) {
+    @Nullable Projection projection,
+ Supplier<Optional<String>> viewTimeZone) {
   long getRowCount() {
     return getParts().getRowCount();
   }
@@ -77,11 +79,8 @@ public record CatalogRelation(
 
   /** Returns {@code reloptions}. */
   @Nullable List<String> listOptions() {
-    if (projection instanceof Projection.Rollup rollup && rollup.timeZone() != null) {
-      return List.of("timezone=" + rollup.timeZone());
-    }
     if (kind != RelationKind.TABLE) {
-      return null;
+      return viewTimeZone.get().map(zone -> List.of("timezone=" + zone)).orElse(null);
     }
     TableSchema definition = getTableSchema();
     List<String> options = new ArrayList<>();

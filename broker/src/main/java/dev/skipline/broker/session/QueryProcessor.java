@@ -44,7 +44,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds, optimizes and runs the queries of one statement on its snapshot. */
@@ -252,20 +254,28 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
               snapshot,
               searchPath,
               statement.session.manager.computedTables.values(),
-              this::describeView);
+              this::describeView, this::findViewZone);
     }
     return catalog;
   }
 
-  /** A view whose text only an earlier release accepted has no columns, so others can be listed. */
   private List<Column> describeView(Table table, Projection.Rollup rollup) {
+    return tryBindView(() -> RollupBinder.listColumns(table, rollup, this)).orElse(List.of());
+  }
+
+  private Optional<String> findViewZone(Table table, Projection.Rollup rollup) {
+    return tryBindView(() -> Optional.ofNullable(RollupBinder.findTimeZone(table, rollup, this))).flatMap(zone -> zone);
+  }
+
+  /** A view whose text only an earlier release accepted has no result, so others can be listed. */
+  private static <T> Optional<T> tryBindView(Supplier<T> binder) {
     try {
-      return RollupBinder.listColumns(table, rollup, this);
+      return Optional.of(binder.get());
     } catch (SqlException failure) {
       if (!failure.getState().isValueError()) {
         throw failure;
       }
-      return List.of();
+      return Optional.empty();
     }
   }
 

@@ -30,6 +30,21 @@ class EarlierViewTest extends SessionFixture {
   }
 
   @Test
+  void optionsHaveTheZoneOfTheStoredKeys() {
+    runSql("CREATE TABLE visits (visited_at timestamptz)");
+    Expression day =
+        new ExpressionFactory(TimeZones.parseName("Asia/Tokyo"), 0)
+            .createCast(new ColumnReference(1, DataType.TIMESTAMPTZ), DataType.DATE);
+    database.declareRollup(
+        "visits",
+        Projection.Rollup.create(
+            "days", List.of(day), List.of(), "SELECT visited_at::date FROM visits GROUP BY 1", null));
+
+    assertThat(runSql("SELECT reloptions[1] FROM pg_class WHERE relname = 'days'"))
+        .containsExactly("timezone=Asia/Tokyo");
+  }
+
+  @Test
   void keepsStoredLiteralsAndScaleOfEachValue() {
     runSql("CREATE TABLE sales (shop int, sold_at timestamptz, price numeric(6, 2))");
     runSql("COPY sales FROM STDIN", "1,2026-12-31 20:00Z,1.50\n2,2026-12-31 10:00Z,2.50");

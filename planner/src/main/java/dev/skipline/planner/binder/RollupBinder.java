@@ -40,6 +40,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between the query of a materialized view and its rollup. */
 public final class RollupBinder {
@@ -122,28 +123,48 @@ public final class RollupBinder {
    * use the time zone of the session that created it.
    */
   static BoundQuery bindView(Table table, Projection.Rollup rollup, BindContext context) {
-    String zoneName = rollup.timeZone();
+    String zoneName = findZoneName(table, rollup, context);
     return zoneName == null
         ? bindViewWithoutZone(table, rollup, context)
         : bindText(table, rollup, context.withZone(TimeZones.parseName(zoneName)));
   }
 
-  /** Finds the zone in which the text gives the stored keys and aggregates. */
+  /**
+   * Returns the zone of a view. If none is recorded, it is the one in which the text gives the
+   * stored keys and aggregates, or null if the zone shows only in folded literals.
+   */
+  public static @Nullable String findTimeZone(
+      Table table, Projection.Rollup rollup, BindingEnvironment environment) {
+    return findZoneName(table, rollup, new BindContext(environment, Parameters.ofTypes(List.of(), 0)));
+  }
+
+  private static @Nullable String findZoneName(
+      Table table, Projection.Rollup rollup, BindContext context) {
+    if (rollup.timeZone() != null) {
+      return rollup.timeZone();
+    }
+    var stored = new ScanOutput.Groups(rollup.keys(), rollup.aggregates());
+    for (ZoneOffsets zone : listCandidateZones(rollup)) {
+      Plan.Aggregate aggregate = getAggregate(bindText(table, rollup, context.withZone(zone)));
+      if (aggregate.groups().equals(shiftColumnIds(stored, getIdOffset(aggregate)))) {
+        return zone.getId();
+      }
+    }
+    return null;
+  }
+
+  private static List<ZoneOffsets> listCandidateZones(Projection.Rollup rollup) {
+    List<ZoneOffsets> zones = new ArrayList<>(List.of(ZoneOffsets.UTC));
+    zones.addAll(new RollupSemantics(rollup.keys(), rollup.aggregates()).listZones());
+    return zones;
+  }
+
+  /** The zone shows only in folded literals, so the stored ones replace those of the text. */
   private static BoundQuery bindViewWithoutZone(
       Table table, Projection.Rollup rollup, BindContext context) {
     var stored = new ScanOutput.Groups(rollup.keys(), rollup.aggregates());
-    List<ZoneOffsets> zones = new ArrayList<>(List.of(ZoneOffsets.UTC));
-    zones.addAll(new RollupSemantics(rollup.keys(), rollup.aggregates()).listZones());
-    BoundQuery query = null;
-    for (ZoneOffsets zone : zones) {
-      query = bindText(table, rollup, context.withZone(zone));
-      Plan.Aggregate aggregate = getAggregate(query);
-      if (aggregate.groups().equals(shiftColumnIds(stored, getIdOffset(aggregate)))) {
-        return query;
-      }
-    }
-    // The zone shows only in folded literals, so the stored ones replace those of the text.
-    Plan.Aggregate aggregate = getAggregate(requireNonNull(query));
+    BoundQuery query = bindText(table, rollup, context.withZone(listCandidateZones(rollup).getLast()));
+    Plan.Aggregate aggregate = getAggregate(query);
     List<Expression> boundInputs = PlanExpressions.listInputs(aggregate.groups());
     List<Expression> storedInputs =
         PlanExpressions.listInputs(shiftColumnIds(stored, getIdOffset(aggregate)));
