@@ -16,4 +16,7 @@ no option, and a restore reads the literal in its own zone. This was found by re
 
 **Test.** `MaterializedViewTest.pgDumpKeepsTheTimeZoneOfAView`, which was not run without the fix. The tester's script passes.
 
+The script first failed at `COMMENT`, which a dump of the whole database had because schema `public` lacked PostgreSQL's
+default comment. `pg_description` now has that row, and `DriverTest` checks the dump.
+
 **Cost.** One new option. PostgreSQL does not know it, like the options of tables.

@@ -73,7 +73,7 @@ public final class CatalogObjects {
       SearchPath searchPath,
       Collection<ComputedTable> computedTables,
       BiFunction<Table, Projection.Rollup, List<Column>> viewDescriber,
- BiFunction<Table, Projection.Rollup, Optional<String>> viewZoneFinder) {
+      BiFunction<Table, Projection.Rollup, Optional<String>> viewZoneFinder) {
     this.viewZoneFinder = viewZoneFinder;
     this.snapshot = snapshot;
     this.searchPath = searchPath;
@@ -130,8 +130,17 @@ public final class CatalogObjects {
     }
     CatalogRelation relation =
         new CatalogRelation(
-            oid, requireNonNull(name.schema()), name.name(), kind, columns, table, projection,
- () -> projection instanceof Projection.Rollup rollup ? viewZoneFinder.apply(requireNonNull(table), rollup) : Optional.empty());
+            oid,
+            requireNonNull(name.schema()),
+            name.name(),
+            kind,
+            columns,
+            table,
+            projection,
+            () ->
+                projection instanceof Projection.Rollup rollup
+                    ? viewZoneFinder.apply(requireNonNull(table), rollup)
+                    : Optional.empty());
     relationsByOid.put(relation.oid(), relation);
     relationsByName.put(relation.getFullName(), relation);
   }

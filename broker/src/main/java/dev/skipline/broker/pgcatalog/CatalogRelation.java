@@ -33,7 +33,7 @@ public record CatalogRelation(
     Supplier<List<Column>> columns,
     @Nullable Table table,
     @Nullable Projection projection,
- Supplier<Optional<String>> viewTimeZone) {
+    Supplier<Optional<String>> viewTimeZone) {
   long getRowCount() {
     return getParts().getRowCount();
   }

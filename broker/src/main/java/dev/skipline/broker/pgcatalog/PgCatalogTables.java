@@ -210,6 +210,17 @@ public final class PgCatalogTables {
             _ ->
                 CatalogObjects.NAMESPACE_OIDS.entrySet().stream()
                     .map(schema -> createRow(schema.getValue(), schema.getKey()))),
+        // Without PostgreSQL's default comment, pg_dump writes a COMMENT that removes it.
+        defineTable(
+            "pg_description",
+            "objoid oid, classoid oid, objsubid int, description text",
+            _ ->
+                Stream.of(
+                    createRow(
+                        CatalogObjects.NAMESPACE_OIDS.get(RelationName.PUBLIC_SCHEMA),
+                        CatalogObjects.deriveOid("pg_catalog.pg_namespace"),
+                        0L,
+                        "standard public schema"))),
         ComputedTable.define(
             RelationName.CATALOG_SCHEMA,
             "pg_roles",

@@ -254,7 +254,8 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
               snapshot,
               searchPath,
               statement.session.manager.computedTables.values(),
-              this::describeView, this::findViewZone);
+              this::describeView,
+              this::findViewZone);
     }
     return catalog;
   }
@@ -264,7 +265,8 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
   }
 
   private Optional<String> findViewZone(Table table, Projection.Rollup rollup) {
-    return tryBindView(() -> Optional.ofNullable(RollupBinder.findTimeZone(table, rollup, this))).flatMap(zone -> zone);
+    return tryBindView(() -> Optional.ofNullable(RollupBinder.findTimeZone(table, rollup, this)))
+        .flatMap(zone -> zone);
   }
 
   /** A view whose text only an earlier release accepted has no result, so others can be listed. */

@@ -38,7 +38,11 @@ class EarlierViewTest extends SessionFixture {
     database.declareRollup(
         "visits",
         Projection.Rollup.create(
-            "days", List.of(day), List.of(), "SELECT visited_at::date FROM visits GROUP BY 1", null));
+            "days",
+            List.of(day),
+            List.of(),
+            "SELECT visited_at::date FROM visits GROUP BY 1",
+            null));
 
     assertThat(runSql("SELECT reloptions[1] FROM pg_class WHERE relname = 'days'"))
         .containsExactly("timezone=Asia/Tokyo");

@@ -43,7 +43,7 @@ class DriverTest {
         "CREATE MATERIALIZED VIEW dumped_daily AS SELECT date_trunc('day', at), count(*) FROM dumped GROUP BY 1");
     assertThat(CommandResult.run("pg_dump", "--schema-only", cluster.getUrl()).assertSuccess())
         .contains("CREATE TABLE public.numbers", "\"Key\" character varying,", "dumped_by_amount")
-        .doesNotContain("system.");
+        .doesNotContain("system.", "COMMENT");
     String[] command = {
       "pg_dump", "--schema-only", "--no-owner", "--table=dumped*", cluster.getUrl()
     };

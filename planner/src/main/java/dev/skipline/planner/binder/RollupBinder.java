@@ -135,7 +135,8 @@ public final class RollupBinder {
    */
   public static @Nullable String findTimeZone(
       Table table, Projection.Rollup rollup, BindingEnvironment environment) {
-    return findZoneName(table, rollup, new BindContext(environment, Parameters.ofTypes(List.of(), 0)));
+    return findZoneName(
+        table, rollup, new BindContext(environment, Parameters.ofTypes(List.of(), 0)));
   }
 
   private static @Nullable String findZoneName(
@@ -163,7 +164,8 @@ public final class RollupBinder {
   private static BoundQuery bindViewWithoutZone(
       Table table, Projection.Rollup rollup, BindContext context) {
     var stored = new ScanOutput.Groups(rollup.keys(), rollup.aggregates());
-    BoundQuery query = bindText(table, rollup, context.withZone(listCandidateZones(rollup).getLast()));
+    BoundQuery query =
+        bindText(table, rollup, context.withZone(listCandidateZones(rollup).getLast()));
     Plan.Aggregate aggregate = getAggregate(query);
     List<Expression> boundInputs = PlanExpressions.listInputs(aggregate.groups());
     List<Expression> storedInputs =
