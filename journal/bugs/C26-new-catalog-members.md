@@ -16,6 +16,9 @@ If the leader fails while the command runs, an added member can still restart, a
 **Tests.** `MemberChangeTest.storageNodeLearnsMembersWithoutAFailover` and `addedMembersVoteOnceTheChangeReturns`, and `RoleRepairTest.votesBeforeItsLogListsIt`.
 The cases `storage_nodes_miss_new_catalog_members` and `added_member_stops_voting_after_set_members` waited for `/health/ready` of a member that was not
 added yet, which is 503 since C9. Copies wait for its log line instead. Both failed before the fix; the tests were not run without it.
-The first now passes. The second passed two of its three trials before its time limit on a busy machine.
+The first now passes.
+
+**Failed attempt.** The first version waited only for members that answered, and the second case failed again. An added member had restarted,
+and such a member does not answer for 2 s. The wait now covers every member that ran when the command began.
 
 **Cost.** A field in the heartbeat response. `set-members` waits for the slowest running member.

@@ -33,6 +33,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -287,7 +288,7 @@ public final class CatalogLeader implements AutoCloseable {
   /** Adds several members one at a time, because Ratis refuses to add a majority at once. */
   public synchronized void setMembers(List<NodeAddress> members) throws InterruptedException {
     history.checkVerified();
-    term.checkMembersAreLive(members);
+    Set<NodeAddress> liveMembers = term.checkMembersAreLive(members);
     members.stream()
         .filter(member -> !term.listVoters().contains(member))
         .forEach(this::checkAdvertisedAddress);
@@ -299,7 +300,7 @@ public final class CatalogLeader implements AutoCloseable {
       }
     }
     changeMembers(members);
-    term.awaitMembership(members);
+    term.awaitMembership(members, liveMembers);
   }
 
   private void checkAdvertisedAddress(NodeAddress member) {

@@ -16,6 +16,7 @@ import dev.skipline.rpc.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -124,8 +125,10 @@ public record LeaderTerm(RaftMember member, long term) implements LeaderLog {
     member.abandonTerm(term);
   }
 
-  /** Throws unless every added member, and a majority of {@code members}, is running. */
-  public void checkMembersAreLive(List<NodeAddress> members) {
+  /**
+   * Returns the running {@code members}. Throws unless they are a majority with every added one.
+   */
+  public Set<NodeAddress> checkMembersAreLive(List<NodeAddress> members) {
     Map<NodeAddress, MemberStatus> statuses = member.fetchStatusesInLog(members);
     // A member that has just started needs a moment to find the log.
     for (int attempt = 0;
@@ -151,6 +154,7 @@ public record LeaderTerm(RaftMember member, long term) implements LeaderLog {
           members,
           absent);
     }
+    return Set.copyOf(statuses.keySet());
   }
 
   /** Changes the membership by joint consensus, once each new member has nearly caught up. */
@@ -159,19 +163,23 @@ public record LeaderTerm(RaftMember member, long term) implements LeaderLog {
   }
 
   /**
-   * Waits until each of {@code members} that answers has that membership. Ratis waits only for a
-   * majority, but a member votes by the membership in its own log.
+   * Waits until each of {@code liveMembers} has the membership {@code members}. Ratis waits only
+   * for a majority, but a member votes by the membership in its own log.
    */
-  public void awaitMembership(List<NodeAddress> members) throws InterruptedException {
+  public void awaitMembership(List<NodeAddress> members, Set<NodeAddress> liveMembers)
+      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + MEMBER_CHANGE_TIMEOUT.toNanos();
     while (true) {
-      Map<NodeAddress, MemberStatus> lagging =
+      // A member that is reopening its log does not answer.
+      Set<NodeAddress> lagging = new HashSet<>(liveMembers);
+      lagging.removeAll(
           Maps.filterValues(
-              member.fetchStatusesInLog(members),
-              status ->
-                  !status.isCaughtUp()
-                      || status.voterSets().size() > 1
-                      || !Set.copyOf(status.listVoters()).equals(Set.copyOf(members)));
+                  member.fetchStatusesInLog(members),
+                  status ->
+                      status.isCaughtUp()
+                          && status.voterSets().size() == 1
+                          && Set.copyOf(status.listVoters()).equals(Set.copyOf(members)))
+              .keySet());
       if (lagging.isEmpty()) {
         return;
       }
@@ -180,7 +188,7 @@ public record LeaderTerm(RaftMember member, long term) implements LeaderLog {
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "the catalog members are now %s, but %s have not caught up; check them and repeat the command",
             members,
-            lagging.keySet());
+            lagging);
       }
       Thread.sleep(MEMBER_CHECK_INTERVAL);
     }
