@@ -5,12 +5,14 @@ failed with 22012 for rows that the first conjunct excludes.
 
 - **Cause.** Predicate pushdown moved the division into the scan, past a conjunct that stays on the broker. The manual had
   gained an exception for this instead of a fix.
-- **Fix.** Above a grouping, window or projection, a conjunct that can fail no longer overtakes another. In `WHERE` it still
-  prunes first, and a value error before the first row repeats the query in the written order.
+- **Fix.** In `WHERE` and `HAVING`, a conjunct that can fail still prunes first. A value error before the first row
+  repeats the query in the written order.
 - **Failed attempt.** Never overtaking in `WHERE` broke a query of subqueries.sql whose later conjunct guards an earlier
   subquery, which PostgreSQL and the release both answer.
+- **Undone.** Never overtaking above groupings and windows lost pruning and such later guards, and repeating without semi joins
+  or join keys took quadratic time. A model found both while testing the fix.
 - **Test.** `ConjunctOrderTest`. Two of its inputs failed during the work, and the case script failed before it. PostgreSQL
   raises these errors, so the test is not differential.
 - **Cost.** A query with a real value error can run up to three times, and the repetition holds its result on the broker.
-- **Open.** A guard that reads another table of a join (`conjunctOfTwoTablesGuardsDivision`, expected to fail), and an
+- **Open.** Guards over a join or a `FROM` subquery (two tests of that class are expected to fail), and an
   error after the first row. Keeping such conjuncts above the join would stop `date_trunc` and arithmetic from pruning; that was not built.

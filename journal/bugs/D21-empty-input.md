@@ -13,5 +13,6 @@ The case is `empty_input_passes_header_match`. Without the fix, only the case wa
 
 **Cost.** None.
 
-**Remaining.** Without `HEADER match`, zero bytes are a valid empty input, and still replace a load.
-`CommandInputTest.inputOfZeroBytesReplacesNoLoad` shows it.
+**Second fix.** Without `HEADER match`, zero bytes are a valid empty input, and still replaced a load, as
+`CommandInputTest.inputOfZeroBytesReplacesNoLoad` showed. Such a replacement now fails with 22P04, so removing a load
+takes DROP LOAD. A shard or stream may still be empty, since the others can hold the rows.

@@ -27,3 +27,4 @@ SELECT code IN (SELECT concat(code)::varchar(9) FROM shifts), (code, starts) IN 
 SELECT code IN (SELECT concat(code)::varchar(9) FROM shifts b WHERE b.starts <= a.starts) FROM shifts a
 SELECT nullif(code, (code || ' ')::varchar(9)) IS NULL, nullif((code || ' ')::varchar(9), code) IS NULL FROM shifts
 SELECT 'a'::char(4) >= ALL ('{"a "}'), 'a'::char(4) < ANY ('{"a "}')
+SELECT 'a'::char(4) LIKE ANY (ARRAY['%a']), 'a'::char(4) NOT LIKE ALL (ARRAY['%a']), 'a'::char(2) LIKE ANY ('{"a "}')

@@ -21,6 +21,7 @@ public final class InputReport {
   private boolean requiresDecimalPoint;
   private boolean refusesRepeatedHeaders;
   private boolean hasRows;
+  private boolean isEmptyInput;
 
   public InputReport(String fileName) {
     this.fileName = fileName;
@@ -70,6 +71,15 @@ public final class InputReport {
 
   public synchronized void addRowCount(long splitRowCount) {
     hasRows |= splitRowCount > 0;
+  }
+
+  synchronized void markEmptyInput() {
+    isEmptyInput = true;
+  }
+
+  /** Returns whether the input has zero bytes. */
+  public synchronized boolean isEmptyInput() {
+    return isEmptyInput;
   }
 
   public synchronized boolean hasRows() {

@@ -95,7 +95,10 @@ class ArchitectureTest {
   /** They can differ among nodes, so all conversions use {@code ZoneDatabase}. */
   @Test
   void nothingUsesTheZoneRulesOfTheJdk() {
+    // ConnectionUrl only makes UTC the default zone, which pgjdbc sends.
     noClasses()
+        .that()
+        .doNotHaveSimpleName("ConnectionUrl")
         .should()
         .callMethod(ZoneId.class, "of", String.class)
         .orShould()

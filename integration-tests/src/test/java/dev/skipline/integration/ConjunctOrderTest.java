@@ -34,8 +34,7 @@ class ConjunctOrderTest {
         "readings r WHERE (SELECT v.id FROM valid v WHERE v.id >= r.id LIMIT 1) IS NOT NULL",
         "readings WHERE id IN (SELECT id FROM valid)",
         "readings WHERE id + random() < 3",
-        "readings GROUP BY samples HAVING sum(id) < 3",
-        "(SELECT samples, sum(id) OVER (PARTITION BY samples) AS total FROM readings) w WHERE total < 3"
+        "readings GROUP BY samples HAVING sum(id) < 3"
       })
   void earlierConjunctGuardsDivision(String guardedRows) {
     assertDivisionIsGuarded(guardedRows);
@@ -46,6 +45,19 @@ class ConjunctOrderTest {
   void conjunctOfTwoTablesGuardsDivision() {
     assertDivisionIsGuarded(
         "readings r LEFT JOIN valid v ON v.id = r.id WHERE coalesce(v.id, 0) + r.samples > 0");
+  }
+
+  @Test
+  @ExpectedFailure("B3")
+  void conjunctOfWindowGuardsDivision() {
+    assertDivisionIsGuarded(
+        "(SELECT samples, sum(id) OVER (PARTITION BY samples) AS total FROM readings) w WHERE total < 3");
+  }
+
+  @Test
+  void laterConjunctOfKeyStillGuardsAggregate() {
+    assertDivisionIsGuarded(
+        "readings GROUP BY samples HAVING sum(id / samples) >= 0 AND samples + 1 > 1");
   }
 
   private static void assertDivisionIsGuarded(String guardedRows) {

@@ -130,11 +130,17 @@ class LookupScaleTest {
     cluster.copyCsv(table, csv.toString());
   }
 
-  /** The first run may fetch manifests, and a hedge on a busy machine contacts another node. */
+  /**
+   * The first run may fetch manifests, and one hedge on a busy machine can contact several more
+   * nodes.
+   */
   private static int countContactedNodes(String sql, int expectedRowCount) throws SQLException {
     assertThat(queryRows(connection, sql)).as(sql).hasSize(expectedRowCount);
-    JsonNode figures = explainQuery(sql);
-    return figures.get("nodes_contacted").asInt() - figures.get("hedges").asInt();
+    JsonNode figures;
+    do {
+      figures = explainQuery(sql);
+    } while (figures.get("hedges").asInt() > 0);
+    return figures.get("nodes_contacted").asInt();
   }
 
   private static JsonNode explainQuery(String sql) throws SQLException {

@@ -252,4 +252,8 @@ public sealed interface Plan {
 
   /** The rows of all branches, whose outputs correspond by index. */
   record Union(List<Plan> branches, List<ColumnReference> outputs) implements Plan {}
+
+  default boolean containsJoin() {
+    return this instanceof Join || getInputs().stream().anyMatch(Plan::containsJoin);
+  }
 }

@@ -243,6 +243,9 @@ final class DistributedLoad implements TableLoad {
   private CommitStep prepareCommit(boolean needsConfirmation, QueryContext context) {
     shuffle.awaitSorts(context);
     inputs.finishReports(context);
+    if (!replacedLoads.loadIds().isEmpty() && topology.estimateStreamCount() == 1) {
+      inputs.checkCanReplace();
+    }
     LoadExchange exchange =
         new LoadExchange(
             coordinator.catalog,

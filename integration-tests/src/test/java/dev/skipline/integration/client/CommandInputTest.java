@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import dev.skipline.integration.CommandResult;
-import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.PortBlock;
 import dev.skipline.integration.TestCluster;
 import java.io.File;
@@ -142,7 +141,6 @@ class CommandInputTest {
   }
 
   @Test
-  @ExpectedFailure("D21")
   void inputOfZeroBytesReplacesNoLoad() throws Exception {
     cluster.executeSql("CREATE TABLE emptied (id integer)");
     runScript(

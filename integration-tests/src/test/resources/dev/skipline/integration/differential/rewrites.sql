@@ -52,7 +52,8 @@ SELECT sum(x), max(x) FROM (SELECT price AS x FROM readings WHERE sensor = 2 UNI
 
 -- Variances far from zero
 SELECT var_pop(x) FROM (VALUES (900000001::float8), (900000002), (900000004), (900000005)) v(x)
-SELECT var_pop(shifted), var_samp(shifted) FROM levels
+-- The last bit depends on the order in which the nodes reply.
+SELECT var_pop(shifted)::numeric(20, 13), var_samp(shifted)::numeric(20, 13) FROM levels
 -- A volatile FILTER guards its argument too.
 SELECT sum((SELECT total / samples)) FILTER (WHERE samples <> 0 AND random() < 2) FROM readings
 -- The partial aggregate fails for a row that the join discards.
@@ -96,3 +97,5 @@ SELECT x::text, count(*) OVER (ORDER BY x ASC RANGE BETWEEN 'inf' FOLLOWING AND 
 SELECT x::text, count(*) OVER (ORDER BY x DESC RANGE BETWEEN 'inf' PRECEDING AND 'inf' FOLLOWING) FROM (VALUES ('inf'::float8), ('-inf'), ('nan'), ('5'), (NULL)) v(x)
 SELECT x::text, count(*) OVER (ORDER BY x DESC RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING) FROM (VALUES ('inf'::float8), ('-inf'), ('nan'), ('5'), (NULL)) v(x)
 SELECT x::text, count(*) OVER (ORDER BY x DESC RANGE BETWEEN 'inf' FOLLOWING AND 'inf' FOLLOWING) FROM (VALUES ('inf'::float8), ('-inf'), ('nan'), ('5'), (NULL)) v(x)
+SELECT count(*) FROM (SELECT ARRAY[16777217] EXCEPT SELECT ARRAY[16777216] EXCEPT SELECT ARRAY[1::real]) s
+SELECT total, count(*) OVER (ORDER BY total RANGE (SELECT 2) PRECEDING) FROM readings

@@ -1,5 +1,6 @@
 package dev.skipline.planner.binder;
 
+import java.util.Arrays;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
@@ -379,6 +380,9 @@ final class ExpressionBinder {
     if (left.type().hasBlankPadding()) {
       array = restoreVarchar(node.array(), array);
     }
+    if (PATTERN_OPERATORS.contains(node.operator())) {
+      left = context.factory.padBlanks(left);
+    }
     DataType declaredElement = array.type().elementType();
     // The kernel of "any" cannot trim the elements of an array that varies by row.
     boolean needsTrimming =
@@ -413,9 +417,7 @@ final class ExpressionBinder {
       for (Object element : elements) {
         // Binding the operand anew counts each copy against the statement's size limit.
         comparisons.add(
-            context.createCall(
-                node.operator(),
-                List.of(bindExpression(node.left()), new Constant(element, elementType))));
+            bindOperation(node.operator(), Arrays.asList(bindExpression(node.left()), new Constant(element, elementType))));
       }
     } else {
       Expression element =

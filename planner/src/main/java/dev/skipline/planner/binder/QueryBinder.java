@@ -20,6 +20,7 @@ import dev.skipline.sql.SqlLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -138,8 +139,8 @@ final class QueryBinder {
     List<List<Expression>> rows = operands.stream().map(QueryBinder::listOutputValues).toList();
     return IntStream.range(0, types.size())
         .map(column -> {
-          TypeKind kind = types.get(column).kind();
-          int index = Iterables.indexOf(rows, row -> row.get(column).type().kind() == kind);
+          TypeKind kind = getScalarKind(types.get(column));
+          int index = Iterables.indexOf(rows, row -> getScalarKind(row.get(column).type()) == kind);
           return (kind.isFloatingPoint() || kind == TypeKind.TIMESTAMPTZ)
                   && index
                       > Iterables.indexOf(
@@ -149,6 +150,10 @@ final class QueryBinder {
         })
         .max()
         .orElseThrow();
+  }
+
+  private static TypeKind getScalarKind(DataType type) {
+    return Objects.requireNonNullElse(type.elementType(), type).kind();
   }
 
   private BoundQuery combineOperands(QueryBody.SetOperator operator, List<BoundQuery> operands) {

@@ -7,6 +7,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.function.FunctionProperties;
 import dev.skipline.core.type.DataType;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.PlanExpressions;
@@ -20,6 +21,7 @@ import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -221,6 +223,10 @@ final class SelectBinder {
     }
   }
 
+  private boolean readsNoAggregate(Expression expression) {
+    return Collections.disjoint(Expressions.collectColumns(expression), calls.aggregates.values());
+  }
+
   /** Adds grouping, HAVING, windows and set-returning functions, and adapts the targets to them. */
   private Plan addDeferredCalls(Plan filtered) {
     Expression having =
@@ -241,7 +247,16 @@ final class SelectBinder {
             ? expression -> Expressions.rewrite(expression, this::findGroupKey)
             : UnaryOperator.identity();
     if (having != null) {
-      plan = new Plan.Selection(plan, Expressions.splitConjuncts(groupAdapter.apply(having)));
+      List<Expression> conjuncts = Expressions.splitConjuncts(groupAdapter.apply(having));
+      boolean hasGuardedKey =
+          conjuncts.stream()
+              .dropWhile(this::readsNoAggregate)
+              .anyMatch(
+                  conjunct -> readsNoAggregate(conjunct) && FunctionProperties.canFail(conjunct));
+      plan =
+          hasGuardedKey && !context.getSubqueryResults().tryReordering()
+              ? SubqueryJoins.selectInOrder(plan, conjuncts, context)
+              : new Plan.Selection(plan, conjuncts);
     }
     VolatileWindowKeys windowKeys =
         new VolatileWindowKeys(calls.windows.keySet(), groupAdapter, context.plans);

@@ -7,6 +7,7 @@ import dev.skipline.core.function.FunctionProperties;
 import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.JoinKind;
 import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.sql.Node;
 import dev.skipline.sql.SqlLimits;
 import java.util.ArrayList;
@@ -55,10 +56,9 @@ final class SubqueryJoins {
     List<Node> conjuncts = new ArrayList<>();
     collectConjuncts(predicate, conjuncts, 0);
     Node rest = predicate;
-    SubqueryResults results = binder.context.getSubqueryResults();
+
     boolean hasFilterJoin =
         binder.context.executing
-            && results.allowsReordering()
             && conjuncts.removeIf(conjunct -> bindFilter(conjunct, false, binder));
     if (hasFilterJoin) {
       conjuncts.add(new Node.Literal(Expression.TRUE));
@@ -72,18 +72,26 @@ final class SubqueryJoins {
           (hasFilterJoin || !ordered.isEmpty()) && FunctionProperties.canFail(conjunct);
       (isGuarded || runsAfterScan(conjunct) ? ordered : movable).add(conjunct);
     }
-    if (!ordered.stream().allMatch(this::runsAfterScan)) {
-      if (results.allowsReordering()) {
-        results.recordReordering();
-      } else {
-        // The optimizer does not divide a coalesce.
-        movable.add(
-            binder.context.createCall(
-                "coalesce", List.of(Expressions.combineConjuncts(ordered), Expression.FALSE)));
-        bound = movable;
-      }
+    // Over a join, a conjunct may be the key, without which the join takes quadratic time.
+    if (ordered.stream().allMatch(this::runsAfterScan)
+        || input.containsJoin()
+        || binder.context.getSubqueryResults().tryReordering()) {
+      return new Plan.Selection(joinInput(input), bound);
     }
-    return new Plan.Selection(joinInput(input), bound);
+    // No conjunct moves below a limit.
+    return selectInOrder(
+        new Plan.Limit(new Plan.Selection(joinInput(input), movable), 0, ScanOutput.NO_LIMIT),
+        ordered,
+        binder.context);
+  }
+
+  /** Evaluates {@code conjuncts} as written, since the optimizer does not divide a coalesce. */
+  static Plan selectInOrder(Plan input, List<Expression> conjuncts, BindContext context) {
+    return new Plan.Selection(
+        input,
+        List.of(
+            context.createCall(
+                "coalesce", List.of(Expressions.combineConjuncts(conjuncts), Expression.FALSE))));
   }
 
   private boolean runsAfterScan(Expression conjunct) {

@@ -50,12 +50,9 @@ public final class SubqueryResults {
     return hasSpeculated || hasReordered;
   }
 
-  /** Notes that a conjunct that can fail may run before a subquery that guards it. */
-  void recordReordering() {
-    hasReordered = true;
-  }
-
-  boolean allowsReordering() {
+  /** Returns whether a conjunct that can fail may run before an earlier one, which may guard it. */
+  boolean tryReordering() {
+    hasReordered |= allowsReordering;
     return allowsReordering;
   }
 

@@ -1,5 +1,7 @@
 package dev.skipline.planner.binder;
 
+import dev.skipline.engine.plan.BrokerExpressions;
+import dev.skipline.core.expression.Expressions;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -148,9 +150,9 @@ final class WindowBinder {
     } else if (offset.type().equals(DataType.UNKNOWN)) {
       offset = context.createCast(offset, Parameters.removeModifiers(key.type()));
     }
-    if (context.executing
-        && !context
-            .createCall(">=", List.of(offset, new Constant("0", DataType.UNKNOWN)))
+    // A later pass checks the result of an uncorrelated subquery.
+boolean awaitsSubquery = BrokerExpressions.requiresBroker(offset) && !BrokerExpressions.isVolatile(offset) && Expressions.collectColumns(offset).isEmpty();
+if (context.executing && !awaitsSubquery && !context.createCall(">=", List.of(offset, new Constant("0", DataType.UNKNOWN)))
             .equals(Expression.TRUE)) {
       throw createOffsetError();
     }

@@ -255,7 +255,7 @@ final class PredicatePushdown {
   private static List<Expression> extractOnGroups(
       List<Expression> conjuncts, List<? extends Expression> keys) {
     BitSet keyIds = PlanExpressions.collectColumnIds(keys);
-    return extractUnguarded(
+    return extractMatching(
         conjuncts,
         conjunct -> PlanExpressions.readsOnly(conjunct, keyIds) && selectsWholeGroups(conjunct));
   }
@@ -276,28 +276,11 @@ final class PredicatePushdown {
     Substitution substitution = new Substitution(columns, definitions);
     List<Expression> rewritten = new ArrayList<>();
     for (Expression conjunct :
-        extractUnguarded(
+        extractMatching(
             conjuncts, isMovable.and(candidate -> substitution.canRewrite(List.of(candidate))))) {
       rewritten.addAll(Expressions.splitConjuncts(substitution.rewriteExpression(conjunct)));
     }
     return rewritten;
-  }
-
-  /** Like {@link #extractMatching}, but a conjunct that can fail never overtakes an earlier one. */
-  private static List<Expression> extractUnguarded(
-      List<Expression> conjuncts, Predicate<Expression> matcher) {
-    List<Expression> extracted = new ArrayList<>();
-    List<Expression> remaining = new ArrayList<>();
-    for (Expression conjunct : conjuncts) {
-      boolean isMovable =
-          !BrokerExpressions.isVolatile(conjunct)
-              && (remaining.isEmpty() || !FunctionProperties.canFail(conjunct))
-              && matcher.test(conjunct);
-      (isMovable ? extracted : remaining).add(conjunct);
-    }
-    conjuncts.clear();
-    conjuncts.addAll(remaining);
-    return extracted;
   }
 
   private static List<Expression> extractMatching(

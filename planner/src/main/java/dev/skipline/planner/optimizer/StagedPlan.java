@@ -29,18 +29,13 @@ public final class StagedPlan {
   public StagedPlan(Plan bound, PlanContext context) {
     this.context = context;
     outputs = bound.outputs();
-    hasJoins = containsJoin(bound);
+    hasJoins = bound.containsJoin();
     plan = PredicatePushdown.pushPredicates(bound, List.of());
     if (hasJoins) {
       ForeignKeys.limitDistinctCounts(plan, context);
     }
     estimates = new RowEstimates(context);
     orderJoins();
-  }
-
-  private static boolean containsJoin(Plan plan) {
-    return plan instanceof Plan.Join
-        || plan.getInputs().stream().anyMatch(StagedPlan::containsJoin);
   }
 
   private void orderJoins() {
