@@ -71,7 +71,7 @@ public final class FaultsCommand implements Callable<Integer> {
       startAllHosts(cluster);
       HistoryRecorder recorder =
           new HistoryRecorder(cluster.listUrls(), table, history, options.getRate());
-      recorder.recordDuring(_ -> runRounds(cluster, recorder, history), recorder::runReports);
+      recorder.recordDuring(_ -> runRounds(cluster, history), recorder::runReports);
 
       try {
         cluster.awaitZoneSpread();
@@ -113,7 +113,7 @@ public final class FaultsCommand implements Callable<Integer> {
     return new ProcessBuilder(command).inheritIO().start().waitFor();
   }
 
-  private void runRounds(VirtualCluster cluster, HistoryRecorder recorder, HistoryFile history)
+  private void runRounds(VirtualCluster cluster, HistoryFile history)
       throws IOException, SQLException, InterruptedException {
     SplittableRandom random = new SplittableRandom(options.getSeed());
     for (int round = 0; round < roundCount; round++) {

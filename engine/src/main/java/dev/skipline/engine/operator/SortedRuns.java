@@ -48,10 +48,6 @@ record SortedRuns(int[] runOfRow, int[] starts) {
     }
   }
 
-  int getRunCount() {
-    return starts.length - 1;
-  }
-
   int getStart(int row) {
     return starts[runOfRow[row]];
   }

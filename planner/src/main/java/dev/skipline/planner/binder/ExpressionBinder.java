@@ -1,6 +1,5 @@
 package dev.skipline.planner.binder;
 
-import java.util.Arrays;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
@@ -19,6 +18,7 @@ import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlLimits;
 import dev.skipline.sql.TypeName;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -417,7 +417,9 @@ final class ExpressionBinder {
       for (Object element : elements) {
         // Binding the operand anew counts each copy against the statement's size limit.
         comparisons.add(
-            bindOperation(node.operator(), Arrays.asList(bindExpression(node.left()), new Constant(element, elementType))));
+            bindOperation(
+                node.operator(),
+                Arrays.asList(bindExpression(node.left()), new Constant(element, elementType))));
       }
     } else {
       Expression element =

@@ -1,7 +1,5 @@
 package dev.skipline.planner.binder;
 
-import dev.skipline.engine.plan.BrokerExpressions;
-import dev.skipline.core.expression.Expressions;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
@@ -10,8 +8,10 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
+import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.plan.WindowCall;
 import dev.skipline.sql.Node;
@@ -151,8 +151,14 @@ final class WindowBinder {
       offset = context.createCast(offset, Parameters.removeModifiers(key.type()));
     }
     // A later pass checks the result of an uncorrelated subquery.
-boolean awaitsSubquery = BrokerExpressions.requiresBroker(offset) && !BrokerExpressions.isVolatile(offset) && Expressions.collectColumns(offset).isEmpty();
-if (context.executing && !awaitsSubquery && !context.createCall(">=", List.of(offset, new Constant("0", DataType.UNKNOWN)))
+    boolean awaitsSubquery =
+        BrokerExpressions.requiresBroker(offset)
+            && !BrokerExpressions.isVolatile(offset)
+            && Expressions.collectColumns(offset).isEmpty();
+    if (context.executing
+        && !awaitsSubquery
+        && !context
+            .createCall(">=", List.of(offset, new Constant("0", DataType.UNKNOWN)))
             .equals(Expression.TRUE)) {
       throw createOffsetError();
     }

@@ -69,16 +69,8 @@ public final class StorageNode implements AutoCloseable {
     warmUp.replayScans(client, config.address(), store);
   }
 
-  RpcServer getServer() {
-    return server;
-  }
-
   FileStore getStore() {
     return store;
-  }
-
-  Scrubber getScrubber() {
-    return scrubber;
   }
 
   /** Throws if the node was removed or the catalog refuses its identity. */

@@ -15,15 +15,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Verifies whole files: all of them in a throttled loop, suspected ones at once, and damaged ones
  * again in a loop of their own, because a read error may be temporary.
  */
 public final class Scrubber implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(Scrubber.class);
 
   /** Covers 2 TB in three days. */
   private static final int BYTES_PER_SECOND = 8 << 20;
