@@ -15,3 +15,5 @@ The `sum` of a floating-point key is not derived, since a key stands for all equ
 branch was seen to fail. The case `rollup_not_used_for_documented_aggregates` passes.
 
 **Cost.** None in format.
+
+**Expected failure** for the open part: `KnownIssueTest.viewAnswersSumOfFloatingPointKey`.

@@ -16,3 +16,5 @@ keepalive was checked only with a script that drops a client's packets, which fa
 
 **Remaining.** A dead COPY client behind a proxy that keeps the connection open looks exactly like a waiting one,
 unless it uses `AWAIT_SHARDS`. The same holds for the first 20 s without a proxy.
+
+**Expected failure** for the open part: `KnownIssueTest.shardOfSilentCopyClientDoesNotJoinTheRerun`.

@@ -16,3 +16,5 @@ copy that uses `--replace`, since `--overwrite` was removed.
 **Remaining.** `system.loads` shows such a load as complete until it is resent. Missing stray rows are noticed only
 through the time of the load's first row: not if that row is still expired, shares a part with older rows, or was
 loaded by an earlier release.
+
+**Expected failure** for the open part: `KnownIssueTest.loadShortenedByRetentionIsListedAsIncomplete`.

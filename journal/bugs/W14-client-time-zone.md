@@ -11,3 +11,5 @@ in the URL was ignored.
 Without the fix, only the cases were seen to fail. They pass now.
 
 **Cost.** Scripts that relied on the machine's zone must set one.
+
+**Expected failure** for the open part: `KnownIssueTest.sqlCommandUsesDefaultTimeZoneOfUser`.

@@ -16,3 +16,5 @@ of `SHIFT_JIS_2004` (ASCII there, full-width here). `EUC_JIS_2004` and a few sin
 fail. They pass now.
 
 **Cost.** `--time-zone UTC+3` must become `+03:00`.
+
+**Expected failure** for the open part: `KnownIssueTest.decodesShiftJis2004AsPostgresDoes`.

@@ -7,3 +7,5 @@ Found by a model, as a tester.
 - **Fix.** `VolatileOutputs` moves every volatile output that is not a sort or DISTINCT key above the sort, and puts the limit below volatile projections, also those of a subquery. That covers `pg_terminate_backend`, `set_config` and `pg_sleep` too.
 - **Test.** `SessionTest.volatileOutputRunsOnlyForRowsWithinLimit`.
 - **Differences that remain.** PostgreSQL also calls the function for the rows that OFFSET skips. A volatile function in WHERE still runs for a whole batch.
+
+**Expected failure** for the open part: `KnownIssueTest.volatileFilterRunsOnlyForRowsWithinLimit`.

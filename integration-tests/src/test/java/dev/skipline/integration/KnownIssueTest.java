@@ -1,0 +1,160 @@
+package dev.skipline.integration;
+
+import static dev.skipline.integration.TestCluster.executeSql;
+import static dev.skipline.integration.TestCluster.queryRows;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.HexFormat;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.postgresql.PGConnection;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Reproduces open bugs. The final assertion of each test states the correct behavior. */
+@Execution(ExecutionMode.SAME_THREAD)
+class KnownIssueTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.start(3, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  @ExpectedFailure("D32")
+  void shardOfSilentCopyClientDoesNotJoinTheRerun(@TempDir Path directory) throws Exception {
+    cluster.executeSql("CREATE TABLE rerun (n int)");
+    String beginSql = "BEGIN; SET skipline.load_id = 'a'";
+    Process staleClient =
+        new ProcessBuilder(
+                "psql",
+                "--no-psqlrc",
+                "--command=" + beginSql,
+                "--command=COPY rerun FROM STDIN (SHARD '1/2')",
+                "--command=COMMIT",
+                cluster.getUrl())
+            .redirectInput(Files.writeString(directory.resolve("stale.txt"), "1\n", UTF_8).toFile())
+            .start();
+    try (Connection connection = cluster.connect()) {
+      cluster.waitUntilResult(
+          "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = 'COMMIT'", "1");
+      // The kernel still answers keepalive probes, as a proxy does for a dead client.
+      CommandResult.run("bash", "-c", "kill -STOP " + staleClient.pid()).assertSuccess();
+      // The rerun assigns the row to shard 0, and its shard 1 never starts.
+      executeSql(connection, beginSql + "; SET statement_timeout = '60s'");
+      copyBytes(connection, "COPY rerun FROM STDIN (SHARD '0/2')", "1\n".getBytes(UTF_8));
+      String sqlState = commitTransaction(connection);
+      assertThat(cluster.queryRows("TABLE rerun")).as("rows after SQLSTATE %s", sqlState).isEmpty();
+    } finally {
+      staleClient.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  @ExpectedFailure("N3")
+  void loadShortenedByRetentionIsListedAsIncomplete() throws Exception {
+    cluster.executeSql(
+        "CREATE TABLE expired (day date) WITH (time_column = 'day', retention_days = 30)");
+    LocalDate today = LocalDate.now(ZoneOffset.UTC);
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "SET skipline.load_id = 'a'");
+      TestCluster.copyCsv(
+          connection, "expired", (today + "\n").repeat(200) + today.minusDays(100) + "\n");
+    }
+    cluster.waitUntilResult("SELECT count(*) FROM expired", "200");
+    cluster.executeSql("ALTER TABLE expired SET (retention_days = 396)");
+    assertThat(
+            cluster.queryRows(
+                "SELECT (SELECT count(*) FROM expired), incomplete::text FROM system.loads WHERE table_name = 'expired'"))
+        .containsAnyOf("200|true", "201|false");
+  }
+
+  @Test
+  @ExpectedFailure("W19")
+  void volatileFilterRunsOnlyForRowsWithinLimit() throws Exception {
+    try (Connection connection = cluster.connect()) {
+      executeSql(
+          connection,
+          "SELECT n FROM generate_series(1, 9) n WHERE set_config('application_name', 'row ' || n, false) <> '' LIMIT 1");
+      assertThat(queryRows(connection, "SHOW application_name")).containsExactly("row 1");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("W14")
+  void sqlCommandUsesDefaultTimeZoneOfUser() throws Exception {
+    String user = cluster.queryRows("SELECT current_user").getFirst();
+    cluster.executeSql("ALTER USER " + user + " SET TimeZone = 'Asia/Tokyo'");
+    try {
+      CommandResult psql =
+          CommandResult.run(
+              "psql", "--no-psqlrc", "--csv", "--command=SHOW TimeZone", cluster.getUrl());
+      CommandResult skipline =
+          CommandResult.runSkipline(
+              "sql", "--url", cluster.getUrl(), "--format", "csv", "-c", "SHOW TimeZone");
+      assertThat(skipline.assertSuccess()).isEqualTo(psql.assertSuccess());
+    } finally {
+      cluster.executeSql("ALTER USER " + user + " RESET TimeZone");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("W17")
+  void decodesShiftJis2004AsPostgresDoes() throws Exception {
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "CREATE TABLE decoded (s text)");
+      copyBytes(
+          connection,
+          "COPY decoded FROM STDIN (FORMAT csv, ENCODING 'SHIFT_JIS_2004')",
+          HexFormat.of().parseHex("81b00a"));
+      assertThat(queryRows(connection, "SELECT ascii(s) FROM decoded")).containsExactly("126");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("B7")
+  void viewAnswersSumOfFloatingPointKey() throws Exception {
+    cluster.executeSql("CREATE TABLE gains (gain float8)");
+    cluster.executeSql(
+        "CREATE MATERIALIZED VIEW gain_counts AS SELECT gain, count(*) FROM gains GROUP BY 1");
+    cluster.copyCsv("gains", "0.5\n1.5\n".repeat(25_000));
+    String countProjections = listProjections("SELECT gain, count(*) FROM gains GROUP BY 1");
+    assertThat(listProjections("SELECT sum(gain) FROM gains")).isEqualTo(countProjections);
+  }
+
+  private static void copyBytes(Connection connection, String sql, byte[] input) throws Exception {
+    connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new ByteArrayInputStream(input));
+  }
+
+  /** Returns the SQLSTATE of COMMIT. */
+  private static String commitTransaction(Connection connection) {
+    try {
+      executeSql(connection, "COMMIT");
+      return "00000";
+    } catch (SQLException failure) {
+      return failure.getSQLState();
+    }
+  }
+
+  private static String listProjections(String sql) throws Exception {
+    String plan = String.join("\n", cluster.queryRows("EXPLAIN (ANALYZE, FORMAT JSON) " + sql));
+    return JsonMapper.shared().readTree(plan).get("projections").toString();
+  }
+}
