@@ -27,7 +27,7 @@ class CompatibilityTest {
       " FROM system.removals WHERE 'load-2' = ANY (load_ids)";
 
   @ParameterizedTest
-  @CsvSource({"0.1.0.tar.zst, 1, 5", "protocol-2.tar.zst, 2, 5"})
+  @CsvSource({"0.1.0.tar.zst, 1, 5", "protocol-2.tar.zst, 2, 5", "protocol-4.tar.zst, 4, 6"})
   void opensArchivedDataDirectory(String archiveName, int protocolVersion, String loadVersion)
       throws Exception {
     try (TestCluster cluster = CompatibilityData.extractArchive(archiveName)) {

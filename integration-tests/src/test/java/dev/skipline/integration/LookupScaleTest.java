@@ -136,10 +136,10 @@ class LookupScaleTest {
    */
   private static int countContactedNodes(String sql, int expectedRowCount) throws SQLException {
     assertThat(queryRows(connection, sql)).as(sql).hasSize(expectedRowCount);
-    JsonNode figures;
-    do {
+    JsonNode figures = explainQuery(sql);
+    for (int attempt = 0; attempt < 50 && figures.get("hedges").asInt() > 0; attempt++) {
       figures = explainQuery(sql);
-    } while (figures.get("hedges").asInt() > 0);
+    }
     return figures.get("nodes_contacted").asInt();
   }
 

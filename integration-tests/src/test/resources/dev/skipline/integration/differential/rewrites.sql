@@ -53,7 +53,7 @@ SELECT sum(x), max(x) FROM (SELECT price AS x FROM readings WHERE sensor = 2 UNI
 -- Variances far from zero
 SELECT var_pop(x) FROM (VALUES (900000001::float8), (900000002), (900000004), (900000005)) v(x)
 -- The last bit depends on the order in which the nodes reply.
-SELECT var_pop(shifted)::numeric(20, 13), var_samp(shifted)::numeric(20, 13) FROM levels
+SELECT var_pop(shifted)::numeric(20, 13), var_samp(shifted)::numeric(20, 13), var_pop(shifted) * 0, var_samp(shifted) * 0 FROM levels
 -- A volatile FILTER guards its argument too.
 SELECT sum((SELECT total / samples)) FILTER (WHERE samples <> 0 AND random() < 2) FROM readings
 -- The partial aggregate fails for a row that the join discards.

@@ -2,7 +2,6 @@ package dev.skipline.server.node;
 
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.engine.spill.SpillSpace;
-import dev.skipline.ingest.worker.ColumnProfiler;
 import dev.skipline.ingest.worker.LoadWorker;
 import dev.skipline.ingest.worker.PartFiles;
 import dev.skipline.rpc.NodeConfig;
@@ -41,7 +40,6 @@ public final class StorageNode implements AutoCloseable {
 
     loadWorker = new LoadWorker(config.address(), store, client, server);
     PartFiles.registerHandlers(server, store);
-    ColumnProfiler.registerHandler(server, store);
     membership = new StorageMembership(config, server, client, store);
     reads =
         new ReadService(
