@@ -1,0 +1,128 @@
+# State of every known bug
+
+Models found all of these. Each has a file in [bugs/](bugs). D is lost data, W a wrong answer, S security, C a crash or hang, B another
+broken promise, J and L what the journal and manual admitted, R a bug of the [unreleased tree](choice-of-base.md) (the *base*), and N a
+later find. "Fixed earlier" means that the base had the fix. A *case* is the finder's script, which exits with 0 if it passes, 1 on the
+defect and 2 if its set-up fails. An empty cost was not measured.
+
+| ID | State | Test | Case | Cost |
+|---|---|---|---|---|
+| D1, D2, D5 | fixed earlier | StorageNodeIdentityTest, DriveTest | 01, 08 pass; 03 passes (two earlier set-up failures: machine too slow) |  |
+| D3, D4, D6 | fixed earlier | CatalogRestoreTest, CatalogMemberTest, CatalogSimulationTest | 02, 04-07 pass | see journal |
+| D4, new form (an emptied holder hid its successors from a restore) | fixed | RestoreHistoryTest.emptiedHolderDoesNotHideTheSuccessorsOfItsSet (seen failing; simulation only) | none | such a restore needs nearly all storage nodes |
+| D7, D8, W1, C4, C7 | fixed earlier | StorageNodeIdentityTest, MissingVolumeTest, LostFileTest, FileIdentityTest, LocalReaderTest, RunFileTest | none |  |
+| D9 | fixed earlier | CatalogMemberTest.keepsTheLogWhenTheTermFileIsTruncated | none | none |
+| D10, D16, S1, S2, C15 (drivers) | fixed earlier; tests pass | LoadIdTest, HttpApiTest, ExposedBrokerTest, JdbcOptionsTest, DriverTest | none run |  |
+| D11, C12, C13 shards | fixed earlier, verified | LoadIdTest; LateRowsTest, StagedCommitTest; LoadTest.combinesShardsOfSeparateCommands |  |  |
+| D12 D14 W7 W8 C13 C15 (Parquet) | fixed earlier, verified | LoadCommandTest, HeaderDetectionTest, ParquetEncodingTest | telecom 25/25 (options named by the 4 accepted errors not rerun); files/ as expected, except brotli.parquet: its nested column is refused by name |  |
+| D15 | fixed earlier | GracePeriodTest | none | disk space for 24 hours |
+| D17 | fixed | MediumDamageTest (skipped without mount privilege) | defect, then pass | checks read the disk |
+| D18 | fixed | CommandInputTest.signalToPipelineCommitsNoRows | pass | 200 ms per `sql` COPY |
+| D19 | fixed | CatalogLossTest.membersKeepTheirLogsThroughSyncErrors (seen failing); the cluster ID part has no test | both pass (on the base too, though logs were discarded there) | log is read once more at each opening; bin/test installs gcc |
+| D20 | fixed | CommandInputTest.readsArgumentsAndEnvironmentAsUtf8InAnyLocale | both pass | arguments must be UTF-8 |
+| D21 | fixed | TextMisreadTest.refusesInputAndNamesCause, CommandInputTest.inputOfZeroBytesReplacesNoLoad | both pass | an empty input cannot replace a load |
+| D22, D13 | fixed, by refusal | SessionSafetyTest.retryOfFailedLoadNeedsAllItsSettings, copyInFailedTransactionUsesUpItsSettings | status 2 (it expects no refusal); adapted copy 0 | A retry repeats its SETs. One step of LoadIdTest.failedLoadUsesUpItsSettings asserted the bug and now expects 55000 |
+| D23 | fixed | SessionSafetyTest.timeoutEndsDropThatWaitsForTheCatalog | pass | None measured |
+| D24 | fixed | LoadOutcomeTest.cancelledShardIsNotCommitted | both pass | catalog command |
+| D25 | fixed, with limits below | LoadOutcomeTest.divisionAmongShardsIsNotPartOfTheContent | pass | new digests; a lone differing shard waits 20 s for 23505 |
+| D26 | fixed earlier | RestoreHistoryTest.abandonedMarkerIsNotReplayed | original 2, adapted passes | a restore needs every holder's address |
+| D27 | fixed | RestoreHistoryTest.nodesJoinASecondRestoreThatRanWithoutThem, .singleNodeWithoutMarkersShowsWhichGenerationIsUsed (both seen failing) | pass | the version may jump twice |
+| D28 | fixed | TombstoneExecutorTest (not run without the fix); the leader's check before a drop and the drain race have no test | pass on base and after | a move reads 3 copies, not 1 |
+| D29 | fixed (refused) | CommandInputTest.refusesCopyThatWouldMissItsRows | pass | one COPY FROM STDIN per run |
+| D30 | fixed | ParquetDamageTest.damagedFooterChangesNoRow | pass |  |
+| D31 | fixed | LoadOutcomeTest.delayedStatementKeepsLaterLoadWithTheSameId | status 2 on the base; adapted copy passes with AND without the fix | 55000/40001 for racing replacements |
+| D32 | fixed for `load`; partly for plain COPY | LoadOutcomeTest.shardOfSilentCommandDoesNotJoinTheRerun | pass | COPY option AWAIT_SHARDS; 20 s keepalive during a load |
+| D33, L2 | fixed | RestoreHistoryTest.changeWithoutMarkerIsNotAcknowledgedAndItsBackupIsNotExtended, .nodesJoinASecondRestoreThatRanWithoutThem (seen failing) | pass | DDL fails while all storage nodes are down |
+| D34 | fixed earlier | RestoreHistoryTest.changeWithoutMarkerIsNotAcknowledgedAndItsBackupIsNotExtended | pass | none |
+| D35 | fixed | RestoreHistoryTest.emptyCatalogServesOnceTheForeignNodesAreEmptied (seen failing), CatalogLossTest.emptyCatalogRemembersThatItNeedsARestore | pass | stopping a stray node no longer unblocks an empty catalog |
+| D36 | fixed | RestoreHistoryTest.damagedMarkersAreReplaced (seen failing) | original 2, adapted passes | holders read up to 256 KiB/s |
+| D37 | fixed | LoadOutcomeTest.acknowledgedIndexSurvivesCancellationOfAnotherBuild | pass | IF NOT EXISTS waits for the build |
+| W2, W3, W4 | fixed earlier | RewriteDifferentialTest | none | |
+| W5, W6 | fixed earlier | TimeZoneRulesTest, the differential tests | 13 of 13 pass | |
+| W9 | fixed | SegmentCorruptionTest.changeUnderTheMappingIsNeverReturned | both: defect, then pass | ScanBenchmark, busy machine: range count 0.27 to 0.45 ns/row; grouped sum 1.6-2.1 to 2.2-2.3; 512 KiB per reading thread. Lookups not timed |
+| W10 | fixed (earlier; multi-block frames added) | ParquetDamageTest.readsHadoopLz4Frames | pass |  |
+| W11 | fixed | RequestOutcomeTest.refusedExtendedCopyGetsOneReadyForQuery | pass | The error follows the client's first copy message |
+| W12, J3 | fixed | FilterTranslatorTest.overflowRaisesTheErrorOfTheEvaluator | pass | more planning; an index on a wrapped column may go unused |
+| W13 | fixed earlier | RegexDifferentialTest.chosenPatternsAgree | pass |  |
+| W14 | fixed; a default zone from ALTER USER SET is still overridden (documented, no test) | CommandInputTest.ignoresTimeZoneOfClientMachine | both pass |  |
+| W15 | fixed | TextMisreadTest | three pass | uneven trailing separators refused; 1 wire member |
+| W16 | fixed | TextMisreadTest, ParquetDamageTest.refusesDateOutOfRange | five pass |  |
+| W17 | fixed, except 26 CJK codes | TextMisreadTest.resolvesEncodingAsPostgresDoes | both pass | `UTC+3` refused |
+| W18 | fixed | RestoreHistoryTest.refusesBackupOfAnotherCluster, .backupWithoutNodesNeedsTheMarkers (both seen failing) | original 2, adapted passes | a catalog that never had a storage node needs --accept-data-loss |
+| W19 | fixed | SessionTest.volatileOutputRunsOnlyForRowsWithinLimit | pass |  |
+| W20 FORCE_NULL | fixed | SqlCommandTest.appliesColumnListOptionsOnlyToNamedColumns | its line is ok; the script exits 1 on three HTTP lines |  |
+| W20 (protocol) | fixed | RequestOutcomeTest.repeatedParameterHasOneType, HttpApiTest.refusesStringsThatAreNotText, showReportsNoOlderLoadVersion | pass | One more catalog read |
+| W20 (queries) | fixed; one refusal not attempted | RewriteDifferentialTest, SubqueryGroupKeyTest | not rerun; the refusal remains | |
+| W21 | fixed earlier | RestoreHistoryTest.clientFollowsNeitherASiblingRestoreNorAnotherCluster | new_cluster passes; forced_restore: original 2, adapted passes | such a broker needs a restart |
+| W22 | fixed | ParquetDamageTest, TextMisreadTest.readsLeadingRowsThatExceedOneBlock | both pass | 1 wire member |
+| S3 | fixed | SessionSafetyTest.commitChecksPrivilegesAgain, commitChecksTheUserOfEveryShard | pass | New catalog command |
+| S4 | fixed | AppliedLogTest, SessionSafetyTest.catalogRefusesOversizedDefinitions | pass, also before; adapted copy (replay of 280 MB from f259730 at 256 MiB) 0 | A view's definition is at most 512 KiB |
+| S5 | fixed | ClusterReconfigurationTest.addsOptionsToSavedOptions | pass | edit cluster.json to remove an option |
+| S6 | fixed | DataDirectoryPermissionTest (not run without the fix) | none |  |
+| C1, C2, C3, C5, C6, C10 | fixed earlier | see journal/bugs; C10's index XX000 checked by reading only | seqs_table.parquet not rerun |  |
+| C8 | four forms fixed earlier; moved members OPEN (considered, not built) | CatalogLossTest.membersServeAfterAllMovedToNewAddressesWithTheirDisks (@ExpectedFailure) | 09-12 pass |  |
+| C9 | fixed (readiness was already) | CommandInputTest.serverIgnoresSighup, ClientTlsTest; the rolling-restart snippet is untested | none | One handshake at start |
+| C10, rollup | fixed earlier | RewriteDifferentialTest.rewrittenQueriesMatch (read, not run) | No case | None |
+| C11 | fixed earlier | AccessPathTest.rollupErrorLeavesItsLoadUncovered (passes) | No case | Uncovered loads are scanned |
+| C14 | stall and read-only drive fixed earlier; refusals not reproduced (no test) | DriveTest, LoadFailoverTest | none |  |
+| C16 | fixed earlier | ConsoleTest | none | |
+| C17 | fixed | MaterializedViewTest.deepestViewsSurviveLoadsAndRestart, CatalogCodecTest.encodesDeepExpressionsAndLongMapKeys | 0; upgrade of a blocked cluster 0 | None |
+| C18 | fixed | DistributedScanTest.failsWhenEveryReplicaIsSilent, .readsLostReplicaThatAnswersAgain | pass | error for down, silent replicas takes up to 1 s |
+| C19 | fixed (cases earlier, two more of the kind now) | RetainedMemoryTest.statisticsRetainNoGroupingKey, .suspendedResultIsChargedEvenIfItIsCached | 3 pass | cached results are charged per reader |
+| C20 | fixed earlier | MarkerHolderTest.servesWithoutTheNodeThatStoppedLast | pass | none |
+| C21 | fixed | MaterializedViewTest.sketchesOfManyGroupsFitTheHeap, .textFunctionCoversCompactedLoads, .statesThatOverflowWhenMergedDoNotBlockCompaction | All five 0 (sketch_view as a stricter copy); upgrade 0 | One more sort above 8 MiB of groups; fewer concurrent rollup builds; slower backfill with sketches. Not measured |
+| C22 | fixed (cases earlier, one more now) | RetainedMemoryTest.correlatedSubqueryChargesItsOuterValues | 2 pass |  |
+| C23 | fixed; catalog calls inside a running load or commit keep their own 10-30 s timeouts | CancellationTest.timeoutEndsWaitForCatalog | 2 pass | a virtual thread per statement |
+| C24 | fixed | LoadOutcomeTest.everyShardReportsAPermanentRefusal | both pass |  |
+| C25 | fixed (all three) | RoleRepairTest.campaignsAgainAfterAFailedWriteOfTheTerm; CatalogLeadershipTest.replacesALeaderWhoseDiskHangs; StallDetectorTest; ConfigurationFileTest; MemberChangeTest.memberWithADamagedConfigurationRecoversFromTheOthers | 3 pass | One more durable write per election; reflection into Ratis |
+| C26 | fixed | MemberChangeTest.storageNodeLearnsMembersWithoutAFailover, .addedMembersVoteOnceTheChangeReturns; RoleRepairTest.votesBeforeItsLogListsIt | Adapted copies (an unadded member is 503). storage_nodes_miss: pass. added_member: the first fix timed out once and failed once; with the second (a234245) it passes, in one run of three trials | A heartbeat field; set-members waits for every running member |
+| C27 | fixed | RepairSchedulingTest.electionsDoNotRestartTheRepairDelay | elections: defect, then pass; both nearly_full pass on base |  |
+| C28 | fixed earlier | SessionSafetyTest.viewOfTwoTimeZonesIsListedInAnyZone | 0 |  |
+| C29, J6 | fixed | LeaderConnectivityTest, ConnectivityMonitorTest | pass; new script: pass | Two new calls, one per follower and second |
+| C30 | fixed | MemberChangeTest.refusesASecondNameOfAMember | pass | One call per added member |
+| C31 | fixed | LoadOutcomeTest.refusesLongIdsOfRemovedLoads | pass |  |
+| B1 (load) | not reproduced; close order corrected | none | passes before and after |  |
+| B1 (broker) | fixed | BrokerShutdownTest | pass |  |
+| B2 | fixed | ClusterReconfigurationTest.restartsAndStartsWithoutDrainedNode | pass |  |
+| B3 (memory parts) | fixed earlier | RetainedMemoryTest.join*, .topGroups* | 3 pass |  |
+| B3 (guards) | fixed in WHERE and HAVING; otherwise open after a failed attempt | ConjunctOrderTest | not rerun | a failing query may run three times |
+| B4 | fixed | SessionTest.acceptsDeallocateBetweenDefinitionAndCommit, showsPasswordEncryptionForPsql | both 0 |  |
+| B5 "healed" | fixed | RepairSchedulingTest.clusterIsNotHealedBeforeItHasTheRaisedReplicaCount | check 1 clean; script exited 1 at 37c183f on checks 2 and 3 (metrics) |  |
+| B5 (log) | fixed | RequestOutcomeTest.disconnectDuringResultIsRecordedAsFailure | pass |  |
+| B5 (dead broker, /metrics) | fixed | CatalogLeadershipTest.reportsADeadBrokerAcrossAFailover, .reportsALostCatalogWithinTheScrapeTimeout | pass | A retired broker is "down" for an hour |
+| B6 | fixed (no load over 256 shards was run to its commit) | CommandInputTest | pass |  |
+| B7 | fixed, except sum of a floating-point key | MaterializedViewTest.viewAnswersAggregatesOfKeysAndCaseBranches | 0 | None |
+| B8 | fixed | LoadOutcomeTest.indexBuildThatCannotBeUndoneReportsUnknownOutcome, idleLoadDoesNotKeepUnusedNodeFromDraining | both pass (the index case also on the base) | one RPC |
+| J1, J4 | see W9; D19 and C25 | | | |
+| J2; J9 (two tests) | fixed | SharedCacheTest, ReadFailureTest | none |  |
+| J5 | reproduced, fixed | PartialPartitionTest.brokerRelaysForNodeThatNoPeerReaches | own script: defect, then pass | broker relays |
+| J7 | drain reproduced and fixed; lost runs fixed earlier; slow replacement not reproduced | LoadFailoverTest | own script: defect, then pass |  |
+| J8 | fixed | SessionSafetyTest.droppedUserCannotFinishCopyAndIsDisconnected, QueryLogTest.nextProcessLogsStatementsThatRanAtCrash (no real crash) | none | One synced file per second |
+| J9 SegmentCorruptionTest | fixed | SegmentCorruptionTest.mutatedSegmentsFailOnlyFormatAndBoundsChecks | none |  |
+| J9 (HistoryChecker, SecuredClusterTest, differential tests) | not attempted | | | |
+| L1 | kept, since its removal caused R1 | CatalogRollbackTest | none | availability |
+| L3 | not attempted | | | |
+| R1 | fixed | RecoveryStepTest.restartedMemberWaitsForTheAbsentOne (seen failing), CatalogMemberTest.twoMembersWaitForWhatOnlyTheThirdHas | none | L1 returns; five members, most of them empty, wait for all five |
+| R2 | fixed; open for results over half the broker's free spill quota | StageRecoveryTest.dividedWindowNumbersEachRowOnceDespiteAKill (unchanged), .lossOfNondeterministicOutputAfterTheFirstRowChangesNoRow; ResultFailoverTest (one @ExpectedFailure) | none | first row waits for a copy on the broker's disk |
+| R3 | fixed. The journal shows that the base already had the fix for CI's failure (class loading without descriptors). Same kind, new: zstd/Snappy native loading | DescriptorExhaustionTest (seen failing); FileIdentityTest passed every run | none | two libraries unpacked at start |
+| R4 | not reproduced (30 clients, all within 0.7 s) | CancellationTest with -Dcancellation.clientCount=30 | none |  |
+| N1 | fixed | ContentDigestsTest (only the case seen failing) | pass | a third input hash |
+| N2 | fixed | LoadOutcomeTest.restoresInReverseOrderKeepUnrelatedLoad | pass |  |
+| N3 | fixed, with limits below | LoadOutcomeTest.resendAfterLongerRetentionLoadsTheExpiredRows | adapted (--replace), pass |  |
+| N4 | fixed | LoadOutcomeTest.reloadAfterRestoreFillsAddedColumn | adapted, pass |  |
+| N5 | fixed | LoadOutcomeTest.resendsTwoLoadsWithLostFilesAndMergedProjections; removalWithLostFileDoesNotReplaceIntactLoad (run only with the fix) | pass |  |
+| N6 | fixed | LoadOutcomeTest.concurrentOverwritesOfAnUnusedIdSucceedOrMayBeRepeated (run only with the fix) | pass | loser gets 40001 |
+| N10 | fixed, with one remainder | MaterializedViewTest.pgDumpKeepsTheTimeZoneOfAView, EarlierViewTest.optionsHaveTheZoneOfTheStoredKeys | 0 | New option WITH (timezone) |
+| N11 | fixed | MaterializedViewTest.viewHasCharColumns | 0 | None |
+| N12, N13 | fixed | RewriteDifferentialTest, SqlFeatureDifferentialTest | not rerun | |
+| N14 | fixed | RetainedMemoryTest.groupsThatGrowWhenDecodedAreStreamed | pass | such a merge uses one thread |
+| N23, N24 | not attempted | none | defect | |
+| Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
+| Leads: stale `incomplete` flag; grace_period = 0.4 | not attempted |  |  |  |
+| leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |
+| Lead: hung read | fixed | DistributedScanTest.repeatsHungRequestOnAnotherReplica, .repeatsHungStageTaskOnAnotherNode | none | a very slow scan may be repeated |
+| Lead: one node's error | fixed | DistributedScanTest.internalErrorFailsQueryOnlyIfEveryReplicaRaisesIt | none |  |
+| Lead: DistributedMerge | fixed | ReadFailureTest.brokerMergesOneTaskAtATimeIfNoNodeReachesAnother | none |  |
+| LargeValueScanTest (CI) | fixed | LargeValueScanTest.sortsAndAggregatesWideRows | none | smaller blocks above 128 expressions |
+| Leads: StoredSource, replace_load_id (by reading), correlated IN list | not reproduced |  |  |  |
+| Lead: first_value 53200 | not attempted; a limit in docs/sql.md |  |  |  |
