@@ -116,7 +116,8 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N11 | fixed | MaterializedViewTest.viewHasCharColumns | 0 | None |
 | N12, N13 | fixed | RewriteDifferentialTest, SqlFeatureDifferentialTest | not rerun | |
 | N14 | fixed | RetainedMemoryTest.groupsThatGrowWhenDecodedAreStreamed | pass | such a merge uses one thread |
-| N23, N24 | not attempted | none | defect | |
+| N23, N25 | not attempted | none | defect | |
+| N24 | fixed | RestoreHistoryTest.refusesUncheckedBackupWhileKnownNodesAreStopped | not rerun | a forced restore needs one known node |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
 | Leads: stale `incomplete` flag; grace_period = 0.4 | not attempted |  |  |  |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |
