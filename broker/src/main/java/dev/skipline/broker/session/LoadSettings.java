@@ -10,8 +10,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The values of the settings that apply to one load only. */
-record LoadSettings(@Nullable String loadId, List<String> replacedLoadIds) {
+/**
+ * The values of the settings that apply to one load only.
+ *
+ * @param assignedSettings those of {@link #SETTINGS} that are not empty
+ */
+record LoadSettings(
+    @Nullable String loadId, List<String> replacedLoadIds, List<Setting> assignedSettings) {
   static final List<Setting> SETTINGS =
       List.of(Setting.LOAD_ID, Setting.REPLACE_LOAD_ID, Setting.REPLACE_LOAD_IDS);
   static final int MAX_LIST_LENGTH = 1 << 16;
@@ -23,7 +28,21 @@ record LoadSettings(@Nullable String loadId, List<String> replacedLoadIds) {
     replacedIds.add(settings.getValue(Setting.REPLACE_LOAD_ID));
     replacedIds.remove("");
     return new LoadSettings(
-        Strings.emptyToNull(settings.getValue(Setting.LOAD_ID)), List.copyOf(replacedIds));
+        Strings.emptyToNull(settings.getValue(Setting.LOAD_ID)),
+        List.copyOf(replacedIds),
+        SETTINGS.stream().filter(setting -> !settings.getValue(setting).isEmpty()).toList());
+  }
+
+  /** Returns these settings, of which a retry need not assign {@code setting}. */
+  LoadSettings withoutAssignment(Setting setting) {
+    return new LoadSettings(
+        loadId,
+        replacedLoadIds,
+        assignedSettings.stream().filter(other -> !other.equals(setting)).toList());
+  }
+
+  boolean hasSameIds(LoadSettings other) {
+    return Objects.equals(loadId, other.loadId) && replacedLoadIds.equals(other.replacedLoadIds);
   }
 
   /** Accepts the empty string, or a text array without NULL or empty elements. */
@@ -48,13 +67,13 @@ record LoadSettings(@Nullable String loadId, List<String> replacedLoadIds) {
 
   /**
    * Returns whether a load with these settings may be a retry of {@code failed} that lacks its ID
-   * or its replacement. Either could leave the rows in the table twice.
+   * or a replacement setting. Either could leave the rows in the table twice.
    */
   boolean mayBeIncompleteRetryOf(LoadSettings failed) {
     return (loadId == null && failed.loadId != null)
         || (Objects.equals(loadId, failed.loadId)
-            && replacedLoadIds.isEmpty()
-            && !failed.replacedLoadIds.isEmpty());
+            && !assignedSettings.containsAll(failed.assignedSettings)
+            && !Set.copyOf(replacedLoadIds).containsAll(failed.replacedLoadIds));
   }
 
   /** Replacing a load also removes rows. */

@@ -157,8 +157,7 @@ final class Transaction {
   void setValue(Setting setting, @Nullable String value, boolean local) {
     String newValue = value == null ? defaults.getValue(setting) : value;
     if (failedLoad != null && newValue.isEmpty() && LoadSettings.SETTINGS.contains(setting)) {
-      failedLoad =
-          setting == Setting.LOAD_ID ? null : new LoadSettings(failedLoad.loadId(), List.of());
+      failedLoad = setting == Setting.LOAD_ID ? null : failedLoad.withoutAssignment(setting);
     }
     boolean lasts =
         !local
@@ -211,7 +210,7 @@ final class Transaction {
               table,
               getSettings());
     } else if (pending.table.id() != table.id()
-        || !LoadSettings.of(pending.settings).equals(loadSettings)) {
+        || !LoadSettings.of(pending.settings).hasSameIds(loadSettings)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "the COPY statements of a transaction form one load and must have the same table and load ID");

@@ -6,6 +6,7 @@ import dev.skipline.server.node.Role;
 import dev.skipline.server.node.ServerCommand;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -60,7 +61,7 @@ record ClusterLayout(List<LocalNode> nodes, List<String> jvmOptions, List<String
     ClusterLayout layout =
         new ClusterLayout(
             updated,
-            mergeOptions(jvmOptions, options.jvmOptions(), ClusterLayout::getJvmOptionKey),
+            mergeJvmOptions(jvmOptions, options.jvmOptions()),
             mergeOptions(
                 serverOptions, options.serverOptions(), ClusterLayout::getServerOptionKey));
     layout.checkOptionPrefixes(layout.jvmOptions);
@@ -86,9 +87,18 @@ record ClusterLayout(List<LocalNode> nodes, List<String> jvmOptions, List<String
         .toList();
   }
 
-  /** The JVM lets the last of two flags win, except that it refuses two collectors. */
+  /** Unlock flags come first, since the JVM needs them before the flags that they unlock. */
+  static List<String> mergeJvmOptions(List<String> saved, List<String> added) {
+    return mergeOptions(saved, added, ClusterLayout::getJvmOptionKey).stream()
+        .sorted(Comparator.comparing(option -> !option.matches(".*-XX:[+-]Unlock.*")))
+        .toList();
+  }
+
+  /** Omits the value of a size, -XX flag or property. All collectors have the same key. */
   private static String getJvmOptionKey(String option) {
-    return option.replaceFirst("-XX:\\+Use\\w+GC$", "-XX:+UseGC");
+    return option
+        .replaceFirst("-XX:\\+Use\\w+GC$", "-XX:+UseGC")
+        .replaceFirst("^((?:\\w[\\w-]*:)?-(?:Xm[nsx]|Xss|XX:\\w+=|D[^=]+)).*", "$1");
   }
 
   /** A further value of a repeatable option, such as a drive, replaces no other. */

@@ -1,6 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
 import dev.skipline.catalog.state.LoadDigests;
+import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.core.type.TimeZones;
 import dev.skipline.core.type.ZoneOffsets;
 import dev.skipline.formats.InputOptions;
@@ -8,12 +9,15 @@ import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
 import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the digests of shards and loads. The legacy variants reproduce the digests of earlier
@@ -27,18 +31,41 @@ final class ContentDigests {
   private ContentDigests() {}
 
   /**
+   * Returns the time zones that the digests of {@code record} may cover in place of UTC, because an
+   * earlier {@code sql} command used its machine's. Each zone costs one more hash of the input.
+   */
+  static List<String> listLegacyClientZones(@Nullable LoadRecord record) {
+    if (record == null) {
+      return List.of();
+    }
+    if (record.origin() != null) {
+      return record.supersededDigests().isEmpty() ? List.of() : List.of("Etc/UTC");
+    }
+    return Stream.concat(
+            ZoneId.getAvailableZoneIds().stream().sorted(),
+            IntStream.rangeClosed(-12, 14).mapToObj(hours -> ZoneOffset.ofHours(hours).getId()))
+        .toList();
+  }
+
+  /**
    * Returns the options that an earlier release hashed for the same command: if the statement named
-   * the time zone, and if the session supplied it.
+   * the time zone, if the session supplied it, and if a UTC session had one of {@code clientZones}.
    */
   static List<Map<String, String>> listLegacyOptions(
-      Map<String, String> options, InputOptions.Format format) {
+      Map<String, String> options, InputOptions.Format format, List<String> clientZones) {
     Map<String, String> withNamedZone = new TreeMap<>(options);
     if (format == InputOptions.Format.PARQUET) {
       withNamedZone.keySet().removeAll(LEGACY_CSV_OPTIONS);
     }
     Map<String, String> withSessionZone = new TreeMap<>(withNamedZone);
     withSessionZone.computeIfPresent("timezone", (_, name) -> formatLegacyZone(name));
-    return List.of(withNamedZone, withSessionZone);
+    List<Map<String, String>> variants = new ArrayList<>(List.of(withNamedZone, withSessionZone));
+    for (String zone : clientZones) {
+      Map<String, String> withClientZone = new TreeMap<>(withSessionZone);
+      withClientZone.replace("timezone", "UTC", zone);
+      variants.add(withClientZone);
+    }
+    return variants;
   }
 
   private static String formatLegacyZone(String name) {

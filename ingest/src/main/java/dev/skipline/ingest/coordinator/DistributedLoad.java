@@ -73,6 +73,9 @@ final class DistributedLoad implements TableLoad {
   /** Those of this transaction, and of the others whose runs it has received. */
   private final List<String> fileNames = new ArrayList<>();
 
+  /** Chosen at the first input, since all inputs must have the same digest variants. */
+  private List<String> legacyClientZones = List.of();
+
   private @Nullable String uniqueIdPrefix;
   private long reportedRowCount;
   private boolean isUsable = true;
@@ -165,6 +168,19 @@ final class DistributedLoad implements TableLoad {
     if (options.containsKey("file_name")) {
       fileNames.add(inputOptions.fileName());
     }
+    // The load command, which names its files, has never used its machine's time zone.
+    if (requestedLoadId != null
+        && inputs.getDigests().isEmpty()
+        && fileNames.isEmpty()
+        && topology.estimateStreamCount() == 1) {
+      legacyClientZones =
+          ContentDigests.listLegacyClientZones(
+              coordinator
+                  .catalog
+                  .getCachedState()
+                  .getLoads(job.getSchema().id())
+                  .get(requestedLoadId));
+    }
     InputReport report = new InputReport(inputOptions.fileName());
     Map<String, String> contentOptions = new TreeMap<>(options);
     contentOptions.keySet().removeAll(TRANSPORT_OPTIONS);
@@ -174,7 +190,9 @@ final class DistributedLoad implements TableLoad {
         new DigestingStream(
             input,
             contentOptions + columnIds,
-            ContentDigests.listLegacyOptions(contentOptions, inputOptions.format()).stream()
+            ContentDigests.listLegacyOptions(
+                    contentOptions, inputOptions.format(), legacyClientZones)
+                .stream()
                 .map(legacy -> legacy + columnIds)
                 .toList());
     try (MemoryReservation buffers = new MemoryReservation(context.getMemory())) {

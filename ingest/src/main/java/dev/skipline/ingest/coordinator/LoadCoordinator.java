@@ -99,6 +99,8 @@ public final class LoadCoordinator {
         RemovalTargets.resolveIds(catalog.getCachedState(), table.id(), replacedLoadIds);
     if (loadId != null) {
       checkLoadId(loadId);
+      LegacyLoadIds.checkNotLoaded(
+          loadId, replacedLoadIds, catalog.getCachedState().getLoads(table.id()));
       new LossRecovery(catalog, client, table.id()).prepareResend(loadId);
     }
     WriteJob job = new WriteJob(catalog, client, table.id(), false);

@@ -31,6 +31,10 @@ class ContentDigestsTest {
           timezone=:CET | {timezone=CET}
           timezone=Europe/Moscow | {timezone=+03:00}
           timezone=<+00>0 | {timezone=UTC}
+          timezone=UTC | {timezone=Etc/UTC}
+          timezone=UTC | {timezone=GMT}
+          timezone=UTC | {timezone=Europe/Berlin}
+          timezone=UTC | {timezone=-05:00}
           """)
   void reproducesTheDigestOfEarlierReleases(String optionText, String legacyText)
       throws IOException {
@@ -44,7 +48,11 @@ class ContentDigestsTest {
         new DigestingStream(
             new ByteArrayInputStream(bytes),
             options.toString(),
-            ContentDigests.listLegacyOptions(options, InputOptions.parse(options).format()).stream()
+            ContentDigests.listLegacyOptions(
+                    options,
+                    InputOptions.parse(options).format(),
+                    ContentDigests.listLegacyClientZones(LegacyLoadIdsTest.createLegacyRecord("x")))
+                .stream()
                 .map(Object::toString)
                 .toList());
     List<String> variants =

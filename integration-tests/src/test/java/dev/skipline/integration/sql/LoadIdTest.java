@@ -88,6 +88,19 @@ class LoadIdTest extends SqlTestBase {
     assertThat(queryRows("SELECT 1 FROM system.loads WHERE load_id = 'bad'")).isEmpty();
   }
 
+  @Test
+  void retryNeedsBothReplacementSettings() throws Exception {
+    executeSql("CREATE TABLE partial_retry (n int)");
+    copyLoad("partial_retry", "x", "", "1\n");
+    copyLoad("partial_retry", "y", "", "2\n");
+    executeSql("SET skipline.replace_load_ids = '{y}'");
+    assertRefused("22P02", () -> copyLoad("partial_retry", "z", "x", "bad\n"));
+    assertRefused("55000", () -> copyLoad("partial_retry", "z", "x", "3\n"));
+    executeSql("SET skipline.replace_load_ids = '{y}'");
+    copyLoad("partial_retry", "z", "x", "3\n");
+    assertThat(queryRows("TABLE partial_retry")).containsExactly("3");
+  }
+
   private void assertOnlyUnrelatedLoadSucceeds(String csv) throws Exception {
     assertRefused("55000", () -> TestCluster.copyCsv(admin, "failed", csv));
     executeSql("RESET skipline.load_id");
