@@ -127,7 +127,7 @@ final class LoadEditor {
 
   void recordLoads(List<LoadRecord> removedLoads, List<LoadRecord> restoredLoads) {
     removedLoads.forEach(load -> loads = loads.plus(load.loadId(), load.markRemoved()));
-    restoredLoads.forEach(this::putLoad);
+    restoredLoads.forEach(load -> putLoad(load.markRestored(editor.loadVersion)));
     restoredLoads.forEach(this::failDelayedRemovals);
     Commit.NewLoad load = commit.load();
     if (load != null) {
@@ -169,6 +169,7 @@ final class LoadEditor {
         List.of(),
         false,
         load.uniqueFile() == null ? null : load.uniqueFile().digest(),
-        load.origin());
+        load.origin(),
+        0);
   }
 }

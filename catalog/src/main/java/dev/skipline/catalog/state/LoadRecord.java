@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param incomplete whether a file with its rows was lost; the same content then replaces it
  * @param fileDigest the digest of a load that is a {@link UniqueFile}
  * @param origin null if an earlier release committed it
+ * @param restoreVersion the load version of its latest restore; 0 if none is recorded
  */
 public record LoadRecord(
     String loadId,
@@ -44,7 +45,8 @@ public record LoadRecord(
     List<String> supersededDigests,
     boolean incomplete,
     @Nullable String fileDigest,
-    @Nullable LoadOrigin origin) {
+    @Nullable LoadOrigin origin,
+    long restoreVersion) {
   public LoadRecord {
     supersededDigests = requireNonNullElse(supersededDigests, List.of());
   }
@@ -121,11 +123,15 @@ public record LoadRecord(
   }
 
   LoadRecord markIncomplete() {
-    return copyWith(removed, lastColumnId, supersededDigests, true);
+    return copyWith(removed, lastColumnId, supersededDigests, true, restoreVersion);
+  }
+
+  LoadRecord markRestored(long version) {
+    return copyWith(removed, lastColumnId, supersededDigests, incomplete, version);
   }
 
   LoadRecord markRemoved() {
-    return copyWith(true, lastColumnId, supersededDigests, incomplete);
+    return copyWith(true, lastColumnId, supersededDigests, incomplete, restoreVersion);
   }
 
   /** Returns this load as the successor of {@code previous}, whose late retries it must refuse. */
@@ -136,7 +142,7 @@ public record LoadRecord(
     if (previous.digest.equals(digest) && previous.lastColumnId > lastColumnId) {
       digests.add(qualifyDigest(previous.lastColumnId));
     }
-    return copyWith(false, lastColumnId, List.copyOf(digests), incomplete);
+    return copyWith(false, lastColumnId, List.copyOf(digests), incomplete, restoreVersion);
   }
 
   /** Identifies this content as read under the columns up to {@code readLastColumnId}. */
@@ -145,7 +151,11 @@ public record LoadRecord(
   }
 
   private LoadRecord copyWith(
-      boolean removed, int lastColumnId, List<String> supersededDigests, boolean incomplete) {
+      boolean removed,
+      int lastColumnId,
+      List<String> supersededDigests,
+      boolean incomplete,
+      long restoreVersion) {
     return new LoadRecord(
         loadId,
         loadNumber,
@@ -160,6 +170,7 @@ public record LoadRecord(
         supersededDigests,
         incomplete,
         fileDigest,
-        origin);
+        origin,
+        restoreVersion);
   }
 }

@@ -1,8 +1,10 @@
 package dev.skipline.catalog.state;
 
+import com.google.common.collect.Sets;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Part;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -64,6 +66,7 @@ final class RemovalEditor {
   void finishRestoration(Restoration restoration, List<Part> retainedParts) {
     Removal removal = restoration.removal();
     editor.retained = editor.retained.deleteRemoval(removal);
+    linkDescendants(removal);
     restoration.mixedParts().forEach(editor::releasePart);
     restoration.discardedParts().forEach(editor::releasePart);
     List<Part> remaining = new ArrayList<>(restoration.remainingParts());
@@ -74,6 +77,42 @@ final class RemovalEditor {
     if (!remaining.isEmpty()) {
       putRemoval(removal, remaining);
     }
+  }
+
+  /**
+   * Makes the loads of {@code restored} successors of the replaced loads that descend from them.
+   * {@link #addSuccessors} does that only if the restore removes a live load.
+   */
+  private void linkDescendants(Removal restored) {
+    if (!restored.listSuccessors(editor.previous).isEmpty()) {
+      return;
+    }
+    for (Removal removal : editor.retained.removals().values()) {
+      if (removal.kind() == Removal.Kind.REPLACEMENT
+          && containsAnyLoad(removal, restored.successorNumbers())) {
+        Set<Long> numbers = new TreeSet<>(removal.successorNumbers());
+        restored.loads().forEach(load -> numbers.add(load.loadNumber()));
+        editor.retained =
+            editor.retained.putRemoval(
+                removal.copyWith(List.copyOf(numbers), removal.parts(), removal.remainingMillis()));
+      }
+    }
+  }
+
+  /** Returns whether two removals had separate successors until one commit replaced both. */
+  private boolean hasSeparateLineage(Removal first, Removal second) {
+    Set<Long> firstNumbers = Set.copyOf(first.successorNumbers());
+    Set<Long> secondNumbers = Set.copyOf(second.successorNumbers());
+    return !containsAnyLoad(first, secondNumbers)
+        && !containsAnyLoad(second, firstNumbers)
+        && editor.retained.removals().values().stream()
+            .anyMatch(removal ->
+                containsAnyLoad(removal, Sets.difference(firstNumbers, secondNumbers))
+                    && containsAnyLoad(removal, Sets.difference(secondNumbers, firstNumbers)));
+  }
+
+  private static boolean containsAnyLoad(Removal removal, Collection<Long> loadNumbers) {
+    return removal.loads().stream().anyMatch(load -> loadNumbers.contains(load.loadNumber()));
   }
 
   /** Stores {@code removal} with {@code parts} as its parts. */
@@ -95,9 +134,15 @@ final class RemovalEditor {
    * not make the unrelated ones successors.
    */
   void addSuccessors(List<Long> loadNumbers, List<Long> successorNumbers) {
+    Removal restored =
+        editor.previous.retained().removals().values().stream()
+            .filter(removal -> containsAnyLoad(removal, successorNumbers))
+            .findFirst()
+            .orElse(null);
     for (Removal removal : editor.retained.removals().values()) {
       Set<Long> numbers = new TreeSet<>(removal.successorNumbers());
-      if (!Collections.disjoint(numbers, loadNumbers)) {
+      if (!Collections.disjoint(numbers, loadNumbers)
+          && (restored == null || !hasSeparateLineage(removal, restored))) {
         if (numbers.containsAll(loadNumbers)) {
           loadNumbers.forEach(numbers::remove);
         }

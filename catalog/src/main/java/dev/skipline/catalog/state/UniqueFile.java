@@ -12,6 +12,13 @@ import java.util.NavigableMap;
  * @param loadDigests the digests that a load of this file with the same options may have
  */
 public record UniqueFile(String idPrefix, String digest, List<String> loadDigests) {
+  /** Returns whether {@code load} has {@code idPrefix} and was read from this file. */
+  public boolean matchesLoad(LoadRecord load) {
+    // A load without a file digest is recognized if it had the same options.
+    return load.loadId().startsWith(idPrefix)
+        && (digest.equals(load.fileDigest()) || loadDigests.contains(load.digest()));
+  }
+
   /**
    * Throws DUPLICATE_FILE if another of {@code loads} holds the rows of {@code load}, and
    * UNIQUE_VIOLATION if one held them until they were removed or lost.
@@ -26,9 +33,7 @@ public record UniqueFile(String idPrefix, String digest, List<String> loadDigest
       if (!other.loadId().startsWith(idPrefix)) {
         break;
       }
-      // A load without a file digest is recognized if it had the same options.
-      boolean isSameFile =
-          digest.equals(other.fileDigest()) || loadDigests.contains(other.digest());
+      boolean isSameFile = matchesLoad(other);
       if (isSameFile && !other.removed() && !other.incomplete()) {
         throw SqlException.of(
             SqlState.DUPLICATE_FILE, "the content is already loaded as \"%s\"", other.loadId());

@@ -374,7 +374,8 @@ final class DistributedLoad implements TableLoad {
             listMemberWriteIds());
     if (uniqueFile != null) {
       // The commit checks this too, but only after the parts are built.
-      uniqueFile.checkNotLoaded(load, exchange.readState().getLoads(job.getSchema().id()));
+      new LossRecovery(coordinator.catalog, coordinator.client, job.getSchema().id())
+          .checkNotLoaded(exchange.readState(), uniqueFile, load);
     }
     authorizations.forEach(context::addAuthorization);
     List<Part> parts = shuffle.buildParts((_, _) -> List.of(job.getWriteId()), true, context);

@@ -6,8 +6,10 @@ import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.files.MissingFile;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.Removal;
+import dev.skipline.catalog.state.UniqueFile;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.ingest.rewrite.Retention;
@@ -57,6 +59,32 @@ record LossRecovery(CatalogClient catalog, RpcClient client, long tableId) {
       if ((!missingFiles.isEmpty() || Retention.lacksKeptRows(table, load)) && !load.incomplete()) {
         markIncomplete(Set.of(load.loadNumber()));
       }
+    }
+  }
+
+  /**
+   * Like {@link UniqueFile#checkNotLoaded}, but a load that retention shortened is no duplicate.
+   */
+  void checkNotLoaded(CatalogState state, UniqueFile file, Commit.NewLoad load) {
+    try {
+      file.checkNotLoaded(load, state.getLoads(tableId));
+    } catch (SqlException failure) {
+      if (failure.getState() != SqlState.DUPLICATE_FILE) {
+        throw failure;
+      }
+      List<LoadRecord> holders =
+          state.getLoads(tableId).values().stream()
+              .filter(other -> !other.removed() && !other.incomplete() && file.matchesLoad(other))
+              .toList();
+      if (holders.stream()
+          .allMatch(other -> Retention.lacksKeptRows(state.getTable(tableId), other))) {
+        throw new SqlException(
+            SqlState.UNIQUE_VIOLATION,
+            "load \"%s\" has the content of load \"%s\", from which retention removed rows; load the file under that ID"
+                .formatted(load.loadId(), holders.getFirst().loadId()),
+            failure);
+      }
+      throw failure;
     }
   }
 

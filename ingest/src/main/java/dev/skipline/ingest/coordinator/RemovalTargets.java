@@ -13,8 +13,10 @@ import java.util.Set;
  * statement cannot remove a later load with the same ID.
  *
  * @param loads the live loads that had {@code loadIds} when the statement began
+ * @param loadVersion the load version at which {@code loads} were resolved
  */
-record RemovalTargets(long tableId, List<String> loadIds, List<LoadRecord> loads) {
+record RemovalTargets(
+    long tableId, List<String> loadIds, List<LoadRecord> loads, long loadVersion) {
   static RemovalTargets resolveIds(CatalogState state, long tableId, List<String> loadIds) {
     return new RemovalTargets(
         tableId,
@@ -23,7 +25,8 @@ record RemovalTargets(long tableId, List<String> loadIds, List<LoadRecord> loads
             .map(state.getLoads(tableId)::get)
             .filter(Objects::nonNull)
             .filter(load -> !load.removed())
-            .toList());
+            .toList(),
+        state.loadVersion());
   }
 
   List<Long> listLoadNumbers() {
@@ -38,7 +41,7 @@ record RemovalTargets(long tableId, List<String> loadIds, List<LoadRecord> loads
   void checkTargets(CatalogState state, List<String> removedIds, SqlState errorState) {
     Set<Long> loadNumbers = Set.copyOf(listLoadNumbers());
     for (LoadRecord load : resolveIds(state, tableId, removedIds).loads) {
-      if (!loadNumbers.contains(load.loadNumber())) {
+      if (!loadNumbers.contains(load.loadNumber()) || load.restoreVersion() > loadVersion) {
         throw SqlException.of(
             errorState,
             "load \"%s\" was committed or restored after this statement began; repeat the statement to remove that load",

@@ -35,6 +35,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -367,7 +368,13 @@ public final class WriteJob implements AutoCloseable {
     while (true) {
       NodeView view = nodes;
       try {
-        Set<Integer> failedIds = Set.copyOf(failures.keySet());
+        Set<Integer> failedIds = new HashSet<>(failures.keySet());
+        // A node that a drain removed still accepts files, but the commit does not count them.
+        Set<Integer> memberIds = catalog.getCachedState().nodes().keySet();
+        view.writable.stream()
+            .map(StorageNodeInfo::id)
+            .filter(id -> !memberIds.contains(id))
+            .forEach(failedIds::add);
         return bucket == null
             ? view.placement.chooseReplicas(byteCount, failedIds)
             : view.buckets.chooseReplicas(bucket, failedIds);

@@ -1,0 +1,155 @@
+package dev.skipline.integration;
+
+import static dev.skipline.integration.TestCluster.executeSql;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Loads and restores after the removal of loads, expired rows or storage nodes. */
+@Execution(ExecutionMode.SAME_THREAD)
+class RemovalLineageTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.start(6, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void restoreKeepsLoadOfSeparateLineage() throws Exception {
+    cluster.executeSql("CREATE TABLE merged (name text)");
+    commitLoad("merged", "a", "", "a");
+    commitLoad("merged", "c", "", "c");
+    commitLoad("merged", "b", "a", "b");
+    commitLoad("merged", "d", "c", "d");
+    commitLoad("merged", "e", "b,d", "e");
+    restoreRemoval("merged", "'c' = ANY (load_ids)");
+    restoreRemoval("merged", "'a' = ANY (load_ids)");
+    assertThat(cluster.queryRows("TABLE merged")).containsExactlyInAnyOrder("a", "c");
+    restoreRemoval("merged", "'b' = ANY (load_ids)");
+    assertThat(cluster.queryRows("TABLE merged")).containsExactlyInAnyOrder("b", "d");
+    restoreRemoval("merged", "'e' = ANY (load_ids)");
+    assertThat(cluster.queryRows("TABLE merged")).containsExactly("e");
+  }
+
+  @Test
+  void delayedDropKeepsRestoredLoad() throws Exception {
+    cluster.executeSql("CREATE TABLE delayed (n int)");
+    commitLoad("delayed", "a", "", "1");
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "BEGIN; ALTER TABLE delayed DROP LOAD 'a'");
+      cluster.executeSql("ALTER TABLE delayed DROP LOAD 'a'");
+      restoreRemoval("delayed", "true");
+      assertThatThrownBy(() -> executeSql(connection, "COMMIT"))
+          .hasMessageContaining("restored after this statement began");
+    }
+    assertThat(cluster.queryRows("TABLE delayed")).containsExactly("1");
+    cluster.executeSql("ALTER TABLE delayed DROP LOAD 'a'");
+    assertThat(cluster.queryRows("TABLE delayed")).isEmpty();
+  }
+
+  @Test
+  void openLoadAvoidsDrainedNodes() throws Exception {
+    cluster.executeSql("CREATE TABLE drained (ts timestamptz) WITH (time_column = 'ts')");
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "BEGIN");
+      TestCluster.copyCsv(connection, "drained", "");
+      StorageFaults faults = new StorageFaults(cluster);
+      for (int index = 1; index <= 3; index++) {
+        faults.runAdmin("drain", faults.readStorageNodeId("storage-" + index));
+      }
+      cluster.waitUntilResult("SELECT count(*) FROM system.nodes WHERE role = 'storage'", "3");
+      TestCluster.copyCsv(
+          connection,
+          "drained",
+          IntStream.range(0, 8800)
+              .mapToObj(row -> formatDay(row % 220) + "\n")
+              .collect(Collectors.joining()));
+      executeSql(connection, "COMMIT");
+    }
+    assertThat(cluster.queryRows("SELECT count(*) FROM drained")).containsExactly("8800");
+  }
+
+  @Test
+  void movedFileIsNotSkippedAfterRetention(@TempDir Path directory) throws Exception {
+    cluster.executeSql("CREATE TABLE moved (ts timestamptz) WITH (time_column = 'ts')");
+    Path original = Files.writeString(directory.resolve("a.csv"), "ts\n" + formatDay(100) + "\n");
+    runLoad("moved", "--per-file", original).assertSuccess();
+    expireRows("moved");
+    Path moved = Files.move(original, directory.resolve("b.csv"));
+    assertThat(runLoad("moved", "--per-file", moved).errors())
+        .contains("retention removed rows", "(SQLSTATE 23505)");
+    runLoad("moved", "--load-id", original, moved).assertSuccess();
+    assertThat(cluster.queryRows("SELECT count(*) FROM moved")).containsExactly("1");
+  }
+
+  @Test
+  @ExpectedFailure("N17")
+  void restoreAfterRefusedResendLeavesLoadComplete() throws Exception {
+    cluster.executeSql("CREATE TABLE refused (ts timestamptz) WITH (time_column = 'ts')");
+    commitLoad("refused", "a", "", formatDay(100));
+    expireRows("refused");
+    assertThatThrownBy(() -> commitLoad("refused", "a", "", formatDay(90)))
+        .hasMessageContaining("different content");
+    restoreRemoval("refused", "true");
+    assertThat(
+            cluster.queryRows(
+                "SELECT load_id FROM system.loads WHERE table_name = 'refused' AND incomplete"))
+        .isEmpty();
+  }
+
+  private static String formatDay(int ageDays) {
+    return LocalDate.now(ZoneOffset.UTC).minusDays(ageDays).toString();
+  }
+
+  private static void expireRows(String table) throws Exception {
+    cluster.executeSql("ALTER TABLE " + table + " SET (retention_days = 39)");
+    cluster.waitUntilResult("SELECT count(*) FROM " + table, "0");
+    cluster.executeSql("ALTER TABLE " + table + " SET (retention_days = 396)");
+  }
+
+  private static void restoreRemoval(String table, String condition) throws Exception {
+    String sql =
+        "SELECT max(removal_id) FROM system.removals WHERE table_name = '%s' AND %s"
+            .formatted(table, condition);
+    cluster.executeSql("RESTORE REMOVAL " + cluster.queryRows(sql).getFirst());
+  }
+
+  private static void commitLoad(String table, String loadId, String replacedIds, String row)
+      throws Exception {
+    try (Connection connection = cluster.connect()) {
+      executeSql(
+          connection,
+          "SET skipline.load_id = '%s'; SET skipline.replace_load_ids = '{%s}'"
+              .formatted(loadId, replacedIds));
+      TestCluster.copyCsv(connection, table, row + "\n");
+    }
+  }
+
+  private static CommandResult runLoad(String table, Object... arguments) throws Exception {
+    return CommandResult.runSkipline(
+        Stream.concat(
+                Stream.of("load", "--url", cluster.getUrl(), "--table", table),
+                Stream.of(arguments).map(Object::toString))
+            .toArray(String[]::new));
+  }
+}
