@@ -116,6 +116,14 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N11 | fixed | MaterializedViewTest.viewHasCharColumns | 0 | None |
 | N12, N13 | fixed | RewriteDifferentialTest, SqlFeatureDifferentialTest | not rerun | |
 | N14 | fixed | RetainedMemoryTest.groupsThatGrowWhenDecodedAreStreamed | pass | such a merge uses one thread |
+| N15 | fixed while the common removal exists | RemovalLineageTest.restoreKeepsLoadOfSeparateLineage | not rerun | |
+| N16 | fixed | RemovalLineageTest.delayedDropKeepsRestoredLoad | not rerun | a catalog field |
+| N17 | the skipped file is refused; the stale flag not attempted | RemovalLineageTest | not rerun | |
+| N18 | fixed | RemovalLineageTest.openLoadAvoidsDrainedNodes | not rerun | |
+| N19 | fixed until the ID is overwritten | ContentDigestsTest | rows correct | a COPY under an earlier release's ID is hashed about 630 times |
+| N20 | fixed, by refusal | LegacyLoadIdsTest | rows correct; it expects no refusal | |
+| N21 | fixed | ClusterLayoutTest | pass | |
+| N22 | fixed, except after a rolled-back RESET | LoadIdTest.retryNeedsBothReplacementSettings | defect, for that form | |
 | N23, N25 | not attempted | none | defect | |
 | N24 | fixed | RestoreHistoryTest.refusesUncheckedBackupWhileKnownNodesAreStopped | not rerun | a forced restore needs one known node |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |

@@ -11,3 +11,6 @@ Found by a model, as a tester.
 Inferring the types of all statements was rejected: it would refuse `SELECT date_trunc($1, t) ... GROUP BY date_trunc($2, t)`, which runs with literals. HTTP parameters stay literals, as documented.
 
 The cost is one more catalog read for such a prepared statement, and for SHOW over HTTP.
+
+**Regression.** Inferring the types refused statements that bind only with their values, such as SQLAlchemy's index reflection
+(`CatalogClientTest`). Those keep their values as literals, so a repeated parameter can still have two types there.

@@ -79,10 +79,17 @@ record CatalogRestore(
           clusterId,
           otherClusterId);
     }
-    if (backup != null && nodeIncarnationId == null && request.acceptDataLoss() && !isSameCluster && !current.recovery().foreignNodes().isEmpty()) {
-throw SqlException.of(SqlState.IO_ERROR, "cannot check that the backup is of this cluster: start one of the storage nodes %s, or empty the catalog again if all are lost", current.recovery().foreignNodes());
-}
-List<Source> sources = listSources(id -> id.equals(nodeIncarnationId));
+    if (backup != null
+        && nodeIncarnationId == null
+        && request.acceptDataLoss()
+        && !isSameCluster
+        && !current.recovery().foreignNodes().isEmpty()) {
+      throw SqlException.of(
+          SqlState.IO_ERROR,
+          "cannot check that the backup is of this cluster: start one of the storage nodes %s, or empty the catalog again if all are lost",
+          current.recovery().foreignNodes());
+    }
+    List<Source> sources = listSources(id -> id.equals(nodeIncarnationId));
     List<Reply> replies = reader.collectPromises(sources, 0);
     RollForward found = reader.rollForward(CatalogState.EMPTY, replies);
     for (CatalogState base : new CatalogState[] {backup, isSameCluster ? current : null}) {

@@ -144,21 +144,23 @@ class RestoreHistoryTest {
 
   @Test
   void refusesUncheckedBackupWhileKnownNodesAreStopped() {
-nodes.forEach(node -> node.replaceDisk(new SimulatedStorageNode.Disk()));
-loseCatalog(nodes);
-assertThat(createTable("current")).isTrue();
-loseCatalog(nodes);
-nodes.forEach(SimulatedStorageNode::stop);
-members.forEach(Member::stop);
-members.forEach(Member::start);
-runSteps();
-assertThatThrownBy(() -> restoreCatalog(backup, true)).hasMessageContaining("start one of the storage nodes");
-startNodes(nodes);
-restoreCatalog(null, false);
-assertThat(getServedState().tables()).containsOnlyKeys("current");
-}
+    nodes.forEach(node -> node.replaceDisk(new SimulatedStorageNode.Disk()));
+    loseCatalog(nodes);
+    assertThat(createTable("current")).isTrue();
+    loseCatalog(nodes);
+    nodes.forEach(SimulatedStorageNode::stop);
+    members.forEach(Member::stop);
+    members.forEach(Member::start);
+    runSteps();
+    assertThatThrownBy(() -> restoreCatalog(backup, true))
+        .hasMessageContaining("start one of the storage nodes");
+    startNodes(nodes);
+    restoreCatalog(null, false);
+    assertThat(getServedState().tables()).containsOnlyKeys("current");
+  }
 
-@Test void backupWithoutNodesNeedsTheMarkers() {
+  @Test
+  void backupWithoutNodesNeedsTheMarkers() {
     loseCatalog(List.of());
     assertThatThrownBy(() -> restoreCatalog(backupWithoutNodes, false))
         .hasMessageContaining("cannot restore without data loss");

@@ -104,6 +104,21 @@ final class PreparedStatement {
     return description;
   }
 
+  /** An untyped value acts as a literal, which would take another type in each of its uses. */
+  private void inferRepeatedTypes(Session session) {
+    if (!hasRepeatedParameter || !List.of(parameterTypes).contains(DataType.UNKNOWN)) {
+      return;
+    }
+    try {
+      inferTypes(session);
+    } catch (SqlException failure) {
+      // Some statements bind only with their values. Execution reports any error that remains.
+      if (!failure.getState().getCode().startsWith("42")) {
+        throw failure;
+      }
+    }
+  }
+
   /** Checks that {@code columns} have the names and types that the statement first had. */
   void checkResultColumns(@Nullable List<Column> columns) {
     if (firstColumns == null || columns == null) {
@@ -134,14 +149,13 @@ final class PreparedStatement {
           count,
           parameterTypes.length);
     }
+    inferRepeatedTypes(session);
     boolean[] isBinary = formats.expand(count);
     TextFormat textFormat = new TextFormat(session.getTimeZone());
     List<Expression.Constant> parameters = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       byte[] bytes = body.readValue();
-      // An untyped value acts as a literal, which would take another type in each of its uses.
-      if (((bytes != null && isBinary[index]) || hasRepeatedParameter)
-          && parameterTypes[index].kind() == TypeKind.UNKNOWN) {
+      if (bytes != null && isBinary[index] && parameterTypes[index].kind() == TypeKind.UNKNOWN) {
         inferTypes(session);
       }
       Expression.Constant bound =
