@@ -185,6 +185,13 @@
   </build>
 
   <profiles>
+    <!-- Its own output directory lets bin/test run the unit tests beside the integration tests. -->
+    <profile>
+      <id>unit</id>
+      <build>
+        <directory>${project.basedir}/target/unit</directory>
+      </build>
+    </profile>
     <!-- Used by the coverage mode of bin/test. All modules append to one file of counts, so each
          report includes what the tests of later modules ran. -->
     <profile>

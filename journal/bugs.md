@@ -60,6 +60,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | S5 | fixed | ClusterReconfigurationTest.addsOptionsToSavedOptions | pass | edit cluster.json to remove an option |
 | S6 | fixed | DataDirectoryPermissionTest (not run without the fix) | none |  |
 | C1, C2, C3, C5, C6, C10 | fixed earlier | see journal/bugs; C10's index XX000 checked by reading only | seqs_table.parquet not rerun |  |
+| C1 (stalled readers) | open: failed once under CPU overload; cause not found | BrokerMemoryTest.stalledReadersOfWideRowsAllFinish | none | |
 | C8 | four forms fixed earlier; moved members OPEN (considered, not built) | CatalogLossTest.membersServeAfterAllMovedToNewAddressesWithTheirDisks (@ExpectedFailure) | 09-12 pass |  |
 | C9 | fixed (readiness was already) | CommandInputTest.serverIgnoresSighup, ClientTlsTest; the rolling-restart snippet is untested | none | One handshake at start |
 | C10, rollup | fixed earlier | RewriteDifferentialTest.rewrittenQueriesMatch (read, not run) | No case | None |

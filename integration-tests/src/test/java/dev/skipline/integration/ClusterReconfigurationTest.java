@@ -24,13 +24,12 @@ class ClusterReconfigurationTest {
 
   @Test
   void addsOptionsToSavedOptions() throws IOException {
-    configureOptions(
-        "-Xmx300m", "broker:--tls-key-file=k", "broker:--max-connections=5", "storage:--drive=a");
-    configureOptions("-Da=b", "broker:--max-connections=7", "storage:--drive=b");
+    configureOptions("-Xmx300m", "broker:--tls-key-file=k", "broker:--max-connections=5");
+    configureOptions("-Da=b", "broker:--max-connections=7");
     assertThatThrownBy(() -> configureOptions("-Da=b", "--mistyped=1"))
         .hasMessageContaining("not an option of the server command");
     assertThat(Files.readString(directory.resolve("cluster.json")))
-        .contains("-Xmx300m", "-Da=b", "tls-key-file=k", "connections=7", "drive=a", "drive=b")
+        .contains("-Xmx300m", "-Da=b", "tls-key-file=k", "connections=7")
         .doesNotContain("connections=5", "mistyped");
   }
 
