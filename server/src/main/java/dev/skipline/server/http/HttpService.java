@@ -1,6 +1,7 @@
 package dev.skipline.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Bytes;
@@ -10,6 +11,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.server.session.BrokerServices;
 import dev.skipline.sql.ErrorPositions;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -136,6 +138,11 @@ public final class HttpService implements AutoCloseable {
     var _ =
         Uninterruptibles.awaitTerminationUninterruptibly(
             handlerThreads, Duration.ofNanos(drainDeadlineNanos - System.nanoTime()));
+    // The event loops would drop pending responses. An empty write completes after earlier ones.
+    var _ =
+        connections
+            .writeAndFlush(Unpooled.EMPTY_BUFFER)
+            .awaitUninterruptibly(drainDeadlineNanos - System.nanoTime(), NANOSECONDS);
     eventLoops.shutdownGracefully(0, CLOSE_TIMEOUT.toSeconds(), SECONDS).awaitUninterruptibly();
   }
 
