@@ -104,10 +104,7 @@ final class RoutedNode {
   /** Returns the relative cost of sending the node more work. Probes it if it seems unhealthy. */
   double estimateCost(long nowNanos) {
     if (unreachable || isSilent()) {
-      if (nowNanos - probeNanos > RoutingPolicy.PROBE_INTERVAL_NANOS) {
-        probeNanos = nowNanos;
-        sendProbe();
-      }
+      sendProbeIfDue(nowNanos);
       return isLost() ? LOST_COST : 2 * UNHEALTHY_COST;
     }
     return down ? UNHEALTHY_COST : estimateLoadCost(nowNanos) * drawSlowStartPenalty();
@@ -165,6 +162,14 @@ final class RoutedNode {
   /** Opens the connection if necessary, and records whether the node answers, and its load. */
   void sendProbe() {
     var _ = startProbe();
+  }
+
+  /** Like {@link #sendProbe}, at most once per interval. */
+  void sendProbeIfDue(long nowNanos) {
+    if (nowNanos - probeNanos > RoutingPolicy.PROBE_INTERVAL_NANOS) {
+      probeNanos = nowNanos;
+      sendProbe();
+    }
   }
 
   /** Like {@link #sendProbe}; the result completes normally once the outcome is recorded. */

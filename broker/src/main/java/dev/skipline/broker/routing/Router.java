@@ -138,7 +138,11 @@ public final class Router {
         bestWeight = weight;
       }
     }
-    return best != null && best.isReachable() ? best : null;
+    if (best != null && !best.isReachable()) {
+      best.sendProbeIfDue(System.nanoTime());
+      return null;
+    }
+    return best;
   }
 
   /** Returns null for a node that has left the cluster. */

@@ -1,5 +1,6 @@
 package dev.skipline.broker.routing;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -97,6 +98,21 @@ class SharedCacheTest {
         }
       }
       assertThat(rescannedRows).isPositive();
+    }
+  }
+
+  @Test
+  void cacheNodeIsUsedAgainAfterFailedProbe() throws Exception {
+    try (ReadCluster cluster =
+        new ReadCluster(directory, 1, 10, ReadProtocol.HELD_RESULT_TIMEOUT)) {
+      for (int nodeId = 0; nodeId < ReadCluster.SERVER_COUNT; nodeId++) {
+        RoutedNode node = requireNonNull(cluster.router.findNode(nodeId));
+        cluster.pauseNode(nodeId);
+        node.startProbe().join();
+        cluster.resumeNode(nodeId);
+        assertThat(node.isReachable()).isFalse();
+      }
+      SynchronousCacheStorage.waitUntil(() -> cluster.router.findCacheNode(0) != null);
     }
   }
 
