@@ -18,6 +18,7 @@ import dev.skipline.worker.read.ReadProtocol.Reply;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -57,7 +58,9 @@ final class Dispatcher<T> implements AutoCloseable {
       return false;
     }
 
-    /** Returns the bytes being fetched at which no further fetch starts. */
+    /**
+     * Returns the most bytes that concurrent fetches may total. A larger result is fetched alone.
+     */
     default long getMaxFetchBytes() {
       return 64 << 20;
     }
@@ -124,9 +127,7 @@ final class Dispatcher<T> implements AutoCloseable {
       while (running.size() < maxRequestCount && !unsent.isEmpty()) {
         sendAttempt(unsent.removeFirst());
       }
-      while (fetchBytes < protocol.getMaxFetchBytes() && !unfetched.isEmpty()) {
-        fetchResult(unfetched.removeFirst());
-      }
+      startFetches();
       checkState(!running.isEmpty(), "%s tasks have no request", remainingTaskCount);
       Attempt<T> attempt = pollReply();
       Accepted<T> accepted =
@@ -251,6 +252,35 @@ final class Dispatcher<T> implements AutoCloseable {
                         result.usage().diskWaitNanos(), RoutingPolicy.MAX_NORMAL_DISK_WAIT_NANOS));
           }
         });
+  }
+
+  private void startFetches() {
+    while (!unfetched.isEmpty()) {
+      long byteCount = requireNonNull(unfetched.getFirst().held).sumBytes();
+      if (fetchBytes == 0 || fetchBytes + byteCount <= protocol.getMaxFetchBytes()) {
+        fetchResult(unfetched.removeFirst());
+      } else if (!tryReplaceStalledFetch()) {
+        return;
+      }
+    }
+  }
+
+  /** Ends a fetch from an unresponsive node whose hedge has a result, which is fetched next. */
+  private boolean tryReplaceStalledFetch() {
+    for (Attempt<T> stalled : running) {
+      if (stalled.fetchBytes == 0 || !stalled.node.isUnresponsive()) {
+        continue;
+      }
+      for (Attempt<T> hedge : unfetched) {
+        if (hedge.node.isReachable() && !Collections.disjoint(hedge.tasks, stalled.tasks)) {
+          unfetched.remove(hedge);
+          unfetched.addFirst(hedge);
+          retryAttempt(stalled, _ -> false, null);
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private void fetchResult(Attempt<T> attempt) {

@@ -74,6 +74,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   private final Dispatcher<ScanTask> dispatcher;
   private final Deque<Partial> partials = new ArrayDeque<>();
   private final MemoryReservation rowMemory;
+  private final MemoryReservation inlineReplyMemory;
   private final SharedFilters filters;
   private final ArraySender arrays;
   private final MemoryReservation requestMemory;
@@ -122,6 +123,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     this.output = output;
     this.context = context;
     rowMemory = new MemoryReservation(context.getMemory());
+    inlineReplyMemory = new MemoryReservation(context.getMemory());
     remainingChunks = new long[tasks.isEmpty() ? 0 : tasks.getLast().resultGroup() + 1];
     long certainRows = 0;
     for (ScanTask task : tasks) {
@@ -275,6 +277,8 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
       if (exceedsGroupLimit) {
         return null;
       }
+      // The consumer charges what it keeps of the previous page.
+      rowMemory.setBytes(0);
       Dispatcher.Accepted<ScanTask> accepted = dispatcher.awaitReply();
       if (accepted == null && combineRemotePartials()) {
         continue;
@@ -460,8 +464,9 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
   /** Charges the page being read, and replies of a similar size that may queue behind it. */
   private void chargeRows(ScanResult result) {
     long byteCount = result.partials().stream().mapToLong(Batch::sumBytes).sum();
-    rowMemory.setBytes(
-        byteCount + dispatcher.getRunningCount() * Math.min(2 * byteCount, getMaxInlineBytes()));
+    rowMemory.setBytes(byteCount);
+    inlineReplyMemory.setBytes(
+        dispatcher.getRunningCount() * Math.min(2 * byteCount, getMaxInlineBytes()));
   }
 
   @Override
@@ -472,6 +477,7 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
     remoteResults.close();
     partials.clear();
     rowMemory.close();
+    inlineReplyMemory.close();
     requestMemory.close();
     arrays.close();
   }

@@ -11,6 +11,8 @@ import dev.skipline.core.filter.Filter;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.TextVector;
+import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
@@ -23,6 +25,7 @@ import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.rpc.ClusterSecret;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.PausableProxy;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcServer;
 import dev.skipline.rpc.TaskRequest;
@@ -44,8 +47,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -58,6 +63,7 @@ import org.junit.jupiter.api.Timeout;
 class DistributedScanTest {
   private static final int SERVER_COUNT = 6;
   private static final int CHUNKS_PER_SEGMENT = 3;
+  private static final long HELD_PAGE_BYTES = 7 << 20;
   private static final ScanOutput OUTPUT =
       new ScanOutput.Rows(List.of(), List.of(), ScanOutput.NO_LIMIT);
 
@@ -70,7 +76,8 @@ class DistributedScanTest {
     OVERLOADED,
     LOSES_HELD_RESULT,
     INTERNAL_ERROR,
-    HUNG
+    HUNG,
+    HELD_PAGES
   }
 
   private final ClusterSecret secret = new ClusterSecret("0123456789abcdef0123456789abcdef");
@@ -80,8 +87,12 @@ class DistributedScanTest {
   private final Map<UUID, ScanResult> heldResults = new ConcurrentHashMap<>();
   private final List<RpcServer> servers = new ArrayList<>();
   private final List<NodeAddress> addresses = new ArrayList<>();
-  private final QueryContext context =
-      new QueryContext(true, false, new MemoryBudget("query", 1 << 20, null));
+  private volatile Callable<?> fetchListener = () -> null;
+  private QueryContext context = createContext(1 << 20);
+
+  private static QueryContext createContext(long limitBytes) {
+    return new QueryContext(true, false, new MemoryBudget("query", limitBytes, null));
+  }
 
   @BeforeEach
   void startNodes() {
@@ -95,6 +106,7 @@ class DistributedScanTest {
       server.registerBlocking(
           ReadProtocol.FETCH_RESULT,
           resultId -> {
+            fetchListener.call();
             if (!heldResults.containsKey(resultId)) {
               throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "connection closed");
             }
@@ -134,25 +146,35 @@ class DistributedScanTest {
             .flatMapToLong(scan ->
                 Arrays.stream(scan.chunks())
                     .mapToLong(chunk -> (long) CHUNKS_PER_SEGMENT * scan.segment().index() + chunk))
-            .limit(behavior == Behavior.PAGED ? 2 : Long.MAX_VALUE)
+            .limit(
+                behavior == Behavior.PAGED || behavior == Behavior.HELD_PAGES ? 2 : Long.MAX_VALUE)
             .toArray();
+    long heldBytes = behavior == Behavior.HELD_PAGES ? HELD_PAGE_BYTES : 1000;
+    int rowBytes = (int) heldBytes / chunkIds.length;
+    Vector padding =
+        new TextVector(
+            chunkIds.length,
+            new byte[(int) heldBytes],
+            IntStream.range(0, chunkIds.length).map(row -> row * rowBytes).toArray(),
+            IntStream.rangeClosed(1, chunkIds.length).map(row -> row * rowBytes).toArray(),
+            null);
     ScanResult result =
         new ScanResult(
-            List.of(List.of(new Batch(chunkIds.length, List.of(LongVector.of(chunkIds))))),
+            List.of(List.of(new Batch(chunkIds.length, List.of(LongVector.of(chunkIds), padding)))),
             chunkIds.length,
             ScanStatistics.ZERO);
     ReadProtocol.RetainedResult held =
         new ReadProtocol.RetainedResult(
-            UUID.randomUUID(), new long[] {1000}, false, ScanStatistics.ZERO);
+            UUID.randomUUID(), new long[] {heldBytes}, false, ScanStatistics.ZERO);
     if (behavior == Behavior.DELAYED) {
       Thread.sleep(48);
     }
-    if (behavior == Behavior.HELD) {
+    if (behavior == Behavior.HELD || behavior == Behavior.HELD_PAGES) {
       heldResults.put(held.resultId(), result);
     }
     return switch (behavior) {
       case HEALTHY, PAGED, DELAYED -> new ReadProtocol.Scanned(result);
-      case HELD, LOSES_HELD_RESULT -> held;
+      case HELD, HELD_PAGES, LOSES_HELD_RESULT -> held;
       case MISSING_FILES ->
           new ReadProtocol.Unreadable(scans.getLast().segment(), "file is missing");
       case INTERNAL_ERROR -> throw new IllegalStateException("injected failure");
@@ -205,6 +227,31 @@ class DistributedScanTest {
       assertEachChunkIsReadOnce(replicaSets);
     }
     assertThat(context.getStatistics().getCount(QueryStatistics.Counter.RETRIES)).isPositive();
+  }
+
+  /** A fetch takes twice the bytes of its page, so the limit leaves none for a second page. */
+  @Test
+  void rowStreamIsChargedForOnePageAtATime() {
+    context = createContext(3 * HELD_PAGE_BYTES - (1 << 20));
+    behaviors.putAll(Map.of(0, Behavior.HELD_PAGES, 1, Behavior.HELD_PAGES));
+    assertEachChunkIsReadOnce(List.of(List.of(0)));
+    assertEachChunkIsReadOnce(List.of(List.of(0), List.of(1)));
+  }
+
+  /** Without a hedge, the fetch would end only when its connection times out. */
+  @Test
+  void hedgeReplacesFetchFromPausedNode() throws Exception {
+    context = createContext(3 * HELD_PAGE_BYTES - (1 << 20));
+    behaviors.putAll(Map.of(0, Behavior.HELD_PAGES, 1, Behavior.HELD_PAGES));
+    try (PausableProxy proxy = new PausableProxy(addresses.getFirst().port())) {
+      addresses.set(0, proxy.getAddress());
+      publishNodes();
+      preferFirstNode();
+      fetchListener = Executors.callable(proxy::pauseTraffic);
+      assertEachChunkIsReadOnce(List.of(List.of(0, 1)));
+      assertThat(Duration.ofNanos(client.getBulkSilenceNanos(proxy.getAddress())))
+          .isLessThan(Duration.ofSeconds(15));
+    }
   }
 
   @Test
