@@ -93,6 +93,7 @@ public final class JoinInputCache {
       }
       if (rows != null) {
         context.getStatistics().addCount(QueryStatistics.Counter.CACHE_HITS, 1);
+        TableReader.recordTableSize(query.table(), context);
         return rows;
       }
       rows = reader.get();

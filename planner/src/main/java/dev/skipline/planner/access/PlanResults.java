@@ -16,6 +16,7 @@ import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -59,10 +60,29 @@ public final class PlanResults {
                       .hashBytes(
                           RecordCodec.encode(
                               Definition.class, new Definition(SemanticsVersion.CURRENT, plan))));
-          return cache.readThrough(
-              new ResultCache.Key(new ResultCache.Plan(digest), partIds), source, context);
+          AtomicBoolean isMiss = new AtomicBoolean();
+          BatchCursor cursor =
+              cache.readThrough(
+                  new ResultCache.Key(new ResultCache.Plan(digest), partIds),
+                  () -> {
+                    isMiss.set(true);
+                    return source.get();
+                  },
+                  context);
+          if (!isMiss.get()) {
+            recordTableSizes(plan);
+          }
+          return cursor;
         },
         context.getCancellation());
+  }
+
+  /** Records the totals that the scans of {@code plan} would have recorded. */
+  private void recordTableSizes(Plan plan) {
+    if (plan instanceof Plan.RemoteScan scan) {
+      TableReader.recordTableSize(tables.apply(scan.table()), context);
+    }
+    plan.getInputs().forEach(this::recordTableSizes);
   }
 
   /** Adds the parts that {@code plan} can read, and returns whether they decide its result. */

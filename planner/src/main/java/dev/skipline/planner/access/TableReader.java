@@ -12,6 +12,7 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -78,10 +79,14 @@ public final class TableReader {
         _ -> 0);
   }
 
-  private List<PartRead> selectBaseReads() {
-    PartSet base = query.table().getParts(Projection.BASE_ID);
+  static void recordTableSize(Table table, QueryContext context) {
+    PartSet base = table.getParts(Projection.BASE_ID);
     context.getStatistics().addCount(Counter.CHUNKS_TOTAL, base.getChunkCount());
     context.getStatistics().addCount(Counter.ROWS_TOTAL, base.getRowCount());
+  }
+
+  private List<PartRead> selectBaseReads() {
+    recordTableSize(query.table(), context);
     return timePlanning(() -> pruner.selectParts(Projection.BASE_ID, filter));
   }
 
