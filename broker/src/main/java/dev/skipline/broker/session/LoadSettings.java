@@ -76,6 +76,11 @@ record LoadSettings(
             && !Set.copyOf(replacedLoadIds).containsAll(failed.replacedLoadIds));
   }
 
+  /** Returns what a retry must assign after a load with these settings has failed too. */
+  LoadSettings selectRequiredSettings(@Nullable LoadSettings failed) {
+    return failed != null && mayBeIncompleteRetryOf(failed) ? failed : this;
+  }
+
   /** Replacing a load also removes rows. */
   User.Privilege getRequiredPrivilege() {
     return replacedLoadIds.isEmpty() ? User.Privilege.LOAD : User.Privilege.ADMIN;

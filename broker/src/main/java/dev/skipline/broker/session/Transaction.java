@@ -23,11 +23,29 @@ import org.jspecify.annotations.Nullable;
  */
 final class Transaction {
 
-  /** The settings that remain after COMMIT, and those in effect, which include SET LOCAL. */
-  private record SettingState(Settings lasting, Settings effective) {
-    SettingState clearLoadSettings() {
+  /**
+   * The settings that remain after COMMIT, and those in effect, which include SET LOCAL. Each has
+   * the cleared settings of a failed load, until a load commits or the client resets them.
+   */
+  private record SettingState(
+      Settings lasting,
+      Settings effective,
+      @Nullable LoadSettings lastingFailedLoad,
+      @Nullable LoadSettings failedLoad) {
+    SettingState discardLocalValues() {
+      return new SettingState(lasting, lasting, lastingFailedLoad, lastingFailedLoad);
+    }
+
+    SettingState clearFailedLoad() {
+      return new SettingState(lasting, effective, null, null);
+    }
+
+    SettingState recordFailedLoad(LoadSettings attempted) {
       return new SettingState(
-          LoadSettings.clearValues(lasting), LoadSettings.clearValues(effective));
+          LoadSettings.clearValues(lasting),
+          LoadSettings.clearValues(effective),
+          attempted.selectRequiredSettings(lastingFailedLoad),
+          attempted.selectRequiredSettings(failedLoad));
     }
   }
 
@@ -39,7 +57,7 @@ final class Transaction {
   private Settings defaults;
   private final SavepointStack<Savepoint> savepoints = new SavepointStack<>();
   private TransactionStatus status = TransactionStatus.IDLE;
-  private Settings committed;
+  private SettingState committed;
   private SettingState settings;
   private final Database database;
   private @Nullable PendingLoad pending;
@@ -50,9 +68,6 @@ final class Transaction {
   /** The settings of the first COPY since the last load ended; null without one. */
   private @Nullable LoadSettings attemptedLoad;
 
-  /** The cleared settings of a failed load, until a load commits or the client resets them. */
-  private @Nullable LoadSettings failedLoad;
-
   private @Nullable Instant startTime;
 
   /** What every statement of a REPEATABLE READ transaction reads, from the first on. */
@@ -62,8 +77,8 @@ final class Transaction {
     this.database = database;
     this.cursors = cursors;
     this.defaults = defaults;
-    committed = defaults;
-    settings = new SettingState(defaults, defaults);
+    committed = new SettingState(defaults, defaults, null, null);
+    settings = committed;
   }
 
   TransactionStatus getStatus() {
@@ -156,9 +171,6 @@ final class Transaction {
   /** Changes a setting; a null {@code value} restores its value at the start of the session. */
   void setValue(Setting setting, @Nullable String value, boolean local) {
     String newValue = value == null ? defaults.getValue(setting) : value;
-    if (failedLoad != null && newValue.isEmpty() && LoadSettings.SETTINGS.contains(setting)) {
-      failedLoad = setting == Setting.LOAD_ID ? null : failedLoad.withoutAssignment(setting);
-    }
     boolean lasts =
         !local
             && setting != Setting.TRANSACTION_READ_ONLY
@@ -166,17 +178,31 @@ final class Transaction {
     settings =
         new SettingState(
             lasts ? settings.lasting.withValue(setting, newValue) : settings.lasting,
-            settings.effective.withValue(setting, newValue));
+            settings.effective.withValue(setting, newValue),
+            lasts
+                ? updateFailedLoad(settings.lastingFailedLoad, setting, newValue)
+                : settings.lastingFailedLoad,
+            updateFailedLoad(settings.failedLoad, setting, newValue));
+  }
+
+  /** Returns what a retry must assign once {@code setting} has {@code value}. */
+  private static @Nullable LoadSettings updateFailedLoad(
+      @Nullable LoadSettings failedLoad, Setting setting, String value) {
+    if (failedLoad == null || !value.isEmpty()) {
+      return failedLoad;
+    }
+    return setting == Setting.LOAD_ID ? null : failedLoad.withoutAssignment(setting);
   }
 
   void resetSettings() {
-    failedLoad = null;
     settings =
         new SettingState(
             defaults,
             defaults.withValue(
                 Setting.TRANSACTION_READ_ONLY,
-                getSettings().getValue(Setting.TRANSACTION_READ_ONLY)));
+                getSettings().getValue(Setting.TRANSACTION_READ_ONLY)),
+            null,
+            null);
   }
 
   void beginBlock() {
@@ -199,6 +225,7 @@ final class Transaction {
   TableLoad joinLoad(TableSchema table, List<Column> columns) {
     LoadSettings loadSettings = LoadSettings.of(getSettings());
     if (pending == null) {
+      LoadSettings failedLoad = settings.failedLoad;
       if (failedLoad != null && loadSettings.mayBeIncompleteRetryOf(failedLoad)) {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -233,7 +260,8 @@ final class Transaction {
     PendingLoad current = requireNonNull(pending);
     long loadVersion = current.load.commit(context);
     attemptedLoad = null;
-    failedLoad = null;
+    committed = committed.clearFailedLoad();
+    settings = settings.clearFailedLoad();
     defaults = LoadSettings.clearValues(defaults);
     for (Setting setting : LoadSettings.SETTINGS) {
       // Another value was set after the last COPY, for the next load.
@@ -247,9 +275,9 @@ final class Transaction {
   /** Ends the transaction, aborting its load unless {@link #commitChange} succeeded. */
   void end(boolean keepsSettings) {
     if (keepsSettings) {
-      committed = settings.lasting;
+      committed = settings.discardLocalValues();
     }
-    settings = new SettingState(committed, committed);
+    settings = committed;
     status = TransactionStatus.IDLE;
     startTime = null;
     savepoints.clear();
@@ -308,16 +336,14 @@ final class Transaction {
   }
 
   private void discardChanges() {
-    if (attemptedLoad != null) {
-      if (failedLoad == null || !attemptedLoad.mayBeIncompleteRetryOf(failedLoad)) {
-        failedLoad = attemptedLoad;
-      }
+    LoadSettings attempted = attemptedLoad;
+    if (attempted != null) {
       attemptedLoad = null;
       defaults = LoadSettings.clearValues(defaults);
-      committed = LoadSettings.clearValues(committed);
-      settings = settings.clearLoadSettings();
+      committed = committed.recordFailedLoad(attempted);
+      settings = settings.recordFailedLoad(attempted);
       savepoints.updateStates(
-          saved -> new Savepoint(saved.settings.clearLoadSettings(), saved.inputCount));
+          saved -> new Savepoint(saved.settings.recordFailedLoad(attempted), saved.inputCount));
     }
     PendingLoad closing = pending;
     pending = null;

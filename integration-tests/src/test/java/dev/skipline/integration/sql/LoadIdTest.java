@@ -101,6 +101,24 @@ class LoadIdTest extends SqlTestBase {
     assertThat(queryRows("TABLE partial_retry")).containsExactly("3");
   }
 
+  @Test
+  void undoneResetDoesNotAllowLoadWithoutId() throws Exception {
+    executeSql("CREATE TABLE undone_reset (n int)");
+    assertRefused("22P02", () -> copyLoad("undone_reset", "x", "", "bad\n"));
+    for (String sql :
+        List.of(
+            "BEGIN; RESET skipline.load_id; ROLLBACK",
+            "BEGIN; RESET ALL; ROLLBACK",
+            "BEGIN; SAVEPOINT s; RESET skipline.load_id; ROLLBACK TO s; COMMIT",
+            "BEGIN; SET LOCAL skipline.load_id = ''; COMMIT")) {
+      executeSql(sql);
+      assertRefused("55000", () -> TestCluster.copyCsv(admin, "undone_reset", "1\n"));
+    }
+    executeSql("BEGIN; RESET skipline.load_id; COMMIT");
+    TestCluster.copyCsv(admin, "undone_reset", "1\n");
+    assertThat(queryRows("TABLE undone_reset")).containsExactly("1");
+  }
+
   private void assertOnlyUnrelatedLoadSucceeds(String csv) throws Exception {
     assertRefused("55000", () -> TestCluster.copyCsv(admin, "failed", csv));
     executeSql("RESET skipline.load_id");
