@@ -18,6 +18,7 @@ import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
+import dev.skipline.ingest.rewrite.Retention;
 import dev.skipline.planner.database.VirtualTable;
 import dev.skipline.storage.part.BucketLayout;
 import dev.skipline.storage.part.Part;
@@ -44,7 +45,11 @@ record SystemTables(CatalogClient catalog, FileClient files) {
     }
   }
 
-  private record LoadRow(String tableName, LoadRecord load) {
+  private record LoadRow(Table table, LoadRecord load) {
+    String tableName() {
+      return table.schema().name();
+    }
+
     @Nullable Object readOrigin(Function<LoadOrigin, @Nullable Object> getValue) {
       return load.origin() == null ? null : getValue.apply(load.origin());
     }
@@ -211,7 +216,10 @@ record SystemTables(CatalogClient catalog, FileClient files) {
         .addColumn("row_count", DataType.BIGINT, row -> row.load().rowCount())
         .addColumn("byte_count", DataType.BIGINT, row -> row.load().byteCount())
         .addColumn("removed", DataType.BOOLEAN, row -> row.load().removed() ? 1L : 0L)
-        .addColumn("incomplete", DataType.BOOLEAN, row -> row.load().incomplete() ? 1L : 0L)
+        .addColumn(
+            "incomplete",
+            DataType.BOOLEAN,
+            row -> Retention.isIncomplete(row.table(), row.load()) ? 1L : 0L)
         .addColumn(
             "first_event_time", DataType.TIMESTAMPTZ, row -> row.readOrigin(LoadOrigin::firstTime))
         .addColumn(
@@ -244,10 +252,9 @@ record SystemTables(CatalogClient catalog, FileClient files) {
 
   private static Stream<LoadRow> streamLoads(CatalogState state) {
     return state.tables().values().stream()
-        .map(Table::schema)
         .flatMap(table ->
-            state.getLoads(table.id()).values().stream()
-                .map(load -> new LoadRow(table.name(), load)));
+            state.getLoads(table.schema().id()).values().stream()
+                .map(load -> new LoadRow(table, load)));
   }
 
   private static VirtualTable defineRemovals() {

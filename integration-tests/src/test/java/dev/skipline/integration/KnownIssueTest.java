@@ -10,8 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.HexFormat;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,25 +63,6 @@ class KnownIssueTest {
     } finally {
       staleClient.destroyForcibly().waitFor();
     }
-  }
-
-  @Test
-  @ExpectedFailure("N3")
-  void loadShortenedByRetentionIsListedAsIncomplete() throws Exception {
-    cluster.executeSql(
-        "CREATE TABLE expired (day date) WITH (time_column = 'day', retention_days = 30)");
-    LocalDate today = LocalDate.now(ZoneOffset.UTC);
-    try (Connection connection = cluster.connect()) {
-      executeSql(connection, "SET skipline.load_id = 'a'");
-      TestCluster.copyCsv(
-          connection, "expired", (today + "\n").repeat(200) + today.minusDays(100) + "\n");
-    }
-    cluster.waitUntilResult("SELECT count(*) FROM expired", "200");
-    cluster.executeSql("ALTER TABLE expired SET (retention_days = 396)");
-    assertThat(
-            cluster.queryRows(
-                "SELECT (SELECT count(*) FROM expired), incomplete::text FROM system.loads WHERE table_name = 'expired'"))
-        .containsAnyOf("200|true", "201|false");
   }
 
   @Test

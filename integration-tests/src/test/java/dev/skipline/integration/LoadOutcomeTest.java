@@ -122,6 +122,26 @@ class LoadOutcomeTest {
   }
 
   @Test
+  void rerunSupersedesShardThatWaitsInCommit() throws Exception {
+    cluster.executeSql("CREATE TABLE superseded (n int)");
+    String waitingSql =
+        "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = 'COMMIT'";
+    CompletableFuture<String> staleState =
+        startStatement(openShard("superseded", 0, 2, "1"), "COMMIT");
+    cluster.waitUntilResult(waitingSql, "1");
+    // Shards that begin within 2 s of a COMMIT belong to its attempt.
+    Thread.sleep(8000);
+    CompletableFuture<String> firstState =
+        startStatement(openShard("superseded", 1, 2, "1"), "COMMIT");
+    Thread.sleep(2000);
+    Connection second = openShard("superseded", 0, 2, "2");
+    assertThat(staleState.join()).isEqualTo("57014");
+    assertThat(startStatement(second, "COMMIT").join()).isEqualTo(SUCCESS);
+    assertThat(firstState.join()).isEqualTo(SUCCESS);
+    assertThat(cluster.queryRows("TABLE superseded ORDER BY n")).containsExactly("1", "2");
+  }
+
+  @Test
   void delayedStatementKeepsLaterLoadWithTheSameId() throws Exception {
     cluster.executeSql("CREATE TABLE delayed (n int)");
     assertThat(commitLoad("delayed", "a", "", "1")).isEqualTo(SUCCESS);

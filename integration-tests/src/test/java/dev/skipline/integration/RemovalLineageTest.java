@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -103,7 +104,6 @@ class RemovalLineageTest {
   }
 
   @Test
-  @ExpectedFailure("N17")
   void restoreAfterRefusedResendLeavesLoadComplete() throws Exception {
     cluster.executeSql("CREATE TABLE refused (ts timestamptz) WITH (time_column = 'ts')");
     commitLoad("refused", "a", "", formatDay(100));
@@ -111,10 +111,64 @@ class RemovalLineageTest {
     assertThatThrownBy(() -> commitLoad("refused", "a", "", formatDay(90)))
         .hasMessageContaining("different content");
     restoreRemoval("refused", "true");
-    assertThat(
-            cluster.queryRows(
-                "SELECT load_id FROM system.loads WHERE table_name = 'refused' AND incomplete"))
-        .isEmpty();
+    assertThat(listIncompleteLoads("refused")).isEmpty();
+  }
+
+  @Test
+  void restoreKeepsLoadOfSeparateLineageAfterPurge() throws Exception {
+    cluster.executeSql("CREATE TABLE purged (name text)");
+    commitLoad("purged", "a", "", "a");
+    commitLoad("purged", "c", "", "c");
+    commitLoad("purged", "b", "a", "b");
+    commitLoad("purged", "d", "c", "d");
+    commitLoad("purged", "e", "b,d", "e");
+    cluster.executeSql("PURGE REMOVAL " + findRemovalId("purged", "'b' = ANY (load_ids)"));
+    restoreRemoval("purged", "'c' = ANY (load_ids)");
+    restoreRemoval("purged", "'a' = ANY (load_ids)");
+    assertThat(cluster.queryRows("TABLE purged")).containsExactlyInAnyOrder("a", "c");
+    restoreRemoval("purged", "'e' = ANY (load_ids)");
+    assertThat(cluster.queryRows("TABLE purged")).containsExactly("e");
+  }
+
+  @Test
+  void droppedLoadReturnsIndependentOfTheLoadThatItReplaced() throws Exception {
+    cluster.executeSql("CREATE TABLE forked (name text)");
+    commitLoad("forked", "a", "", "a");
+    commitLoad("forked", "b", "a", "b");
+    cluster.executeSql("ALTER TABLE forked DROP LOAD 'b'");
+    restoreRemoval("forked", "'a' = ANY (load_ids)");
+    restoreRemoval("forked", "'b' = ANY (load_ids)");
+    commitLoad("forked", "c", "a", "c");
+    restoreRemoval("forked", "'a' = ANY (load_ids)");
+    assertThat(cluster.queryRows("TABLE forked")).containsExactlyInAnyOrder("a", "b");
+  }
+
+  @Test
+  void loadIsIncompleteWhileItLacksStrayRowsThatRetentionKeeps() throws Exception {
+    cluster.executeSql(
+        "CREATE TABLE stray (day date) WITH (time_column = 'day', retention_days = 30)");
+    String rows = (formatDay(0) + "\n").repeat(200) + formatDay(100) + "\n" + formatDay(900);
+    commitLoad("stray", "a", "", rows);
+    cluster.waitUntilResult("SELECT count(*) FROM stray", "200");
+    assertThat(listIncompleteLoads("stray")).isEmpty();
+
+    // The load's first row stays expired.
+    cluster.executeSql("ALTER TABLE stray SET (retention_days = 396)");
+    assertThat(listIncompleteLoads("stray")).containsExactly("a");
+    commitLoad("stray", "a", "", rows);
+    cluster.waitUntilResult("SELECT count(*) FROM stray", "201");
+    assertThat(listIncompleteLoads("stray")).isEmpty();
+
+    cluster.executeSql("ALTER TABLE stray SET (retention_days = 1000)");
+    assertThat(listIncompleteLoads("stray")).containsExactly("a");
+    restoreRemoval("stray", "true");
+    assertThat(cluster.queryRows("SELECT count(*) FROM stray")).containsExactly("202");
+    assertThat(listIncompleteLoads("stray")).isEmpty();
+  }
+
+  private static List<String> listIncompleteLoads(String table) throws Exception {
+    return cluster.queryRows(
+        "SELECT load_id FROM system.loads WHERE table_name = '" + table + "' AND incomplete");
   }
 
   private static String formatDay(int ageDays) {
@@ -128,10 +182,14 @@ class RemovalLineageTest {
   }
 
   private static void restoreRemoval(String table, String condition) throws Exception {
+    cluster.executeSql("RESTORE REMOVAL " + findRemovalId(table, condition));
+  }
+
+  private static String findRemovalId(String table, String condition) throws Exception {
     String sql =
         "SELECT max(removal_id) FROM system.removals WHERE table_name = '%s' AND %s"
             .formatted(table, condition);
-    cluster.executeSql("RESTORE REMOVAL " + cluster.queryRows(sql).getFirst());
+    return cluster.queryRows(sql).getFirst();
   }
 
   private static void commitLoad(String table, String loadId, String replacedIds, String row)

@@ -72,6 +72,7 @@ public record Commit(
    * @param contentDigests the {@linkplain LoadDigests#computeContentDigest content digests} that
    *     this release and earlier ones give its input
    * @param memberWriteIds the other writes whose rows it includes
+   * @param reloadsExpiredRows whether the live load with its ID lacks rows that retention now keeps
    */
   public record NewLoad(
       String loadId,
@@ -80,7 +81,8 @@ public record Commit(
       @Nullable UniqueFile uniqueFile,
       @Nullable LoadOrigin origin,
       List<String> contentDigests,
-      List<Long> memberWriteIds) {
+      List<Long> memberWriteIds,
+      boolean reloadsExpiredRows) {
     public NewLoad {
       contentDigests = requireNonNullElse(contentDigests, List.of());
       memberWriteIds = requireNonNullElse(memberWriteIds, List.of());
@@ -94,7 +96,19 @@ public record Commit(
 
     public NewLoad withOrigin(LoadOrigin newOrigin) {
       return new NewLoad(
-          loadId, digest, lastColumnId, uniqueFile, newOrigin, contentDigests, memberWriteIds);
+          loadId,
+          digest,
+          lastColumnId,
+          uniqueFile,
+          newOrigin,
+          contentDigests,
+          memberWriteIds,
+          reloadsExpiredRows);
+    }
+
+    public NewLoad withReloadOfExpiredRows() {
+      return new NewLoad(
+          loadId, digest, lastColumnId, uniqueFile, origin, contentDigests, memberWriteIds, true);
     }
   }
 
@@ -133,7 +147,7 @@ public record Commit(
   }
 
   public Commit withLoad(String loadId, String digest) {
-    return withLoad(new NewLoad(loadId, digest, 0, null, null, List.of(), List.of()));
+    return withLoad(new NewLoad(loadId, digest, 0, null, null, List.of(), List.of(), false));
   }
 
   public Commit withLoad(@Nullable NewLoad newLoad) {

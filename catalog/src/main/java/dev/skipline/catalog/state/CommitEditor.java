@@ -118,20 +118,20 @@ final class CommitEditor {
     loads.recordOutcomes(editor.loadVersion);
     if (restoration != null) {
       removals.finishRestoration(restoration, commit.retainedParts());
+      loads.recordRestoredStrayRows(restoration);
     }
     if (commit.retention() && !removed.isEmpty()) {
-      retainExpiredRows(removed);
-    } else if (removedLoads.isEmpty()) {
+      retainExpiredRows(removed, loads);
+    } else if (removedLoads.isEmpty() || loads.isReload()) {
+      // A reload has all rows of the incomplete load, so there is nothing to restore.
       removed.forEach(editor::releasePart);
-    } else if (loads.isReload()) {
-      // The new load has all rows of the incomplete one, so there is nothing to restore.
-      removed.forEach(editor::releasePart);
-      removals.addSuccessors(listLoadNumbers(removedLoads), List.of(commit.writeId()));
     } else {
       retainLoads(
           removedLoads,
           removed,
-          commit.load() != null ? List.of(commit.writeId()) : listLoadNumbers(restoredLoads));
+          commit.load() == null && restoredLoads.isEmpty()
+              ? Removal.Kind.DROP_LOAD
+              : Removal.Kind.REPLACEMENT);
     }
     return editor.loadVersion;
   }
@@ -168,7 +168,7 @@ final class CommitEditor {
   }
 
   /** Stray parts are rewritten: the commit has their kept and their expired rows in new parts. */
-  private void retainExpiredRows(List<Part> removed) {
+  private void retainExpiredRows(List<Part> removed, LoadEditor loads) {
     List<Part> strayParts = removed.stream().filter(Part::isStray).toList();
     checkPrecondition(
         PartSets.countBaseRows(strayParts)
@@ -180,12 +180,22 @@ final class CommitEditor {
     commit.retainedParts().forEach(editor::assignPart);
     List<Part> retained = new ArrayList<>(commit.retainedParts());
     removed.stream().filter(part -> !part.isStray()).forEach(retained::add);
-    removals.addRemoval(Removal.Kind.RETENTION, table.schema(), List.of(), List.of(), retained);
+    long removalId =
+        removals.addRemoval(Removal.Kind.RETENTION, table.schema(), List.of(), retained);
+    for (Part part : commit.retainedParts()) {
+      loads.recordExpiredStrayRows(
+          Set.copyOf(part.loadNumbers()), removalId, (int) computeLastDay(part));
+    }
+  }
+
+  private long computeLastDay(Part part) {
+    TypeKind kind =
+        table.schema().getColumn(requireNonNull(table.schema().timeColumnId())).type().kind();
+    return Math.floorDiv(part.maxTime(), kind == TypeKind.DATE ? 1 : Timestamps.MICROS_PER_DAY);
   }
 
   /** Retains the rows of {@code loads}, and releases the removed parts that hold other rows too. */
-  private void retainLoads(
-      List<LoadRecord> loads, List<Part> removed, List<Long> successorNumbers) {
+  private void retainLoads(List<LoadRecord> loads, List<Part> removed, Removal.Kind kind) {
     Set<Long> loadNumbers = Set.copyOf(listLoadNumbers(loads));
     List<Part> retained = new ArrayList<>();
     for (Part part : removed) {
@@ -208,12 +218,7 @@ final class CommitEditor {
           "some rows of loads %s would not be retained",
           commit.removedLoadIds());
     }
-    removals.addRemoval(
-        successorNumbers.isEmpty() ? Removal.Kind.DROP_LOAD : Removal.Kind.REPLACEMENT,
-        table.schema(),
-        loads,
-        successorNumbers,
-        retained);
+    removals.addRemoval(kind, table.schema(), loads, retained);
   }
 
   private List<Part> resolveRemovedParts() {
@@ -289,13 +294,7 @@ final class CommitEditor {
       Table changed, int day, Set<Long> removedLoads, Set<Long> restoredLoads) {
     if (commit.retention()) {
       checkExpired(day);
-      for (Part part : commit.retainedParts()) {
-        TypeKind kind =
-            table.schema().getColumn(requireNonNull(table.schema().timeColumnId())).type().kind();
-        long lastDay =
-            Math.floorDiv(part.maxTime(), kind == TypeKind.DATE ? 1 : Timestamps.MICROS_PER_DAY);
-        checkExpired(lastDay);
-      }
+      commit.retainedParts().forEach(part -> checkExpired(computeLastDay(part)));
       return;
     }
     Set<Long> expected = collectLoadNumbers(table, Projection.BASE_ID, day);

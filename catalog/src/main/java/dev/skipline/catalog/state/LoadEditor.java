@@ -9,6 +9,10 @@ import dev.skipline.storage.part.Part;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 
@@ -49,6 +53,7 @@ final class LoadEditor {
     return original != null
             && original.isRepeatedBy(
                 load::matchesDigest, load.lastColumnId(), commit.removedLoadIds(), loads)
+            && !isReload()
         ? original.loadVersion()
         : null;
   }
@@ -103,10 +108,45 @@ final class LoadEditor {
 
   static void markIncomplete(StateEditor editor, CatalogCommand.MarkIncomplete command) {
     long tableId = editor.previous.getTable(command.tableId()).schema().id();
-    PSortedMap<String, LoadRecord> loads = editor.previous.getLoads(tableId);
-    for (LoadRecord load : editor.previous.getLoads(tableId).values()) {
-      if (command.loadNumbers().contains(load.loadNumber())) {
-        loads = loads.plus(load.loadId(), load.markIncomplete());
+    updateLoads(editor, tableId, command.loadNumbers(), LoadRecord::markIncomplete);
+  }
+
+  /** Records that retention took stray rows of days up to {@code lastDay} from some loads. */
+  void recordExpiredStrayRows(Set<Long> loadNumbers, long removalId, int lastDay) {
+    updateLoads(
+        editor,
+        commit.tableId(),
+        loadNumbers,
+        load -> {
+          Map<Long, Integer> lastDays = new TreeMap<>(Map.of(removalId, lastDay));
+          load.expiredStrayDays()
+              .forEach((id, day) ->
+                  lastDays.merge(
+                      editor.retained.removals().containsKey(id) ? id : 0, day, Math::max));
+          return load.withExpiredStrayDays(lastDays);
+        });
+  }
+
+  void recordRestoredStrayRows(Restoration restoration) {
+    updateLoads(
+        editor,
+        commit.tableId(),
+        restoration.loadNumbers(),
+        load -> {
+          Map<Long, Integer> lastDays = new TreeMap<>(load.expiredStrayDays());
+          return lastDays.remove(restoration.removal().id()) == null
+              ? load
+              : load.withExpiredStrayDays(lastDays);
+        });
+  }
+
+  private static void updateLoads(
+      StateEditor editor, long tableId, Set<Long> loadNumbers, UnaryOperator<LoadRecord> update) {
+    PSortedMap<String, LoadRecord> loads =
+        editor.loads.getOrDefault(tableId, editor.previous.getLoads(tableId));
+    for (LoadRecord load : loads.values()) {
+      if (loadNumbers.contains(load.loadNumber())) {
+        loads = loads.plus(load.loadId(), update.apply(load));
       }
     }
     editor.loads = editor.loads.minus(tableId).plus(tableId, loads);
@@ -127,13 +167,28 @@ final class LoadEditor {
 
   void recordLoads(List<LoadRecord> removedLoads, List<LoadRecord> restoredLoads) {
     removedLoads.forEach(load -> loads = loads.plus(load.loadId(), load.markRemoved()));
-    restoredLoads.forEach(load -> putLoad(load.markRestored(editor.loadVersion)));
-    restoredLoads.forEach(this::failDelayedRemovals);
+    if (!restoredLoads.isEmpty()) {
+      restoreLoads(restoredLoads);
+    }
     Commit.NewLoad load = commit.load();
     if (load != null) {
-      putLoad(createRecord(load));
+      putLoad(createRecord(load, removedLoads));
     }
     editor.loads = editor.loads.minus(commit.tableId()).plus(commit.tableId(), loads);
+  }
+
+  /** A dropped load that returns beside a live relative gets new roots for those they share. */
+  private void restoreLoads(List<LoadRecord> restoredLoads) {
+    Set<Long> liveRoots =
+        LoadRecord.collectRoots(loads.values().stream().filter(load -> !load.removed()).toList());
+    for (LoadRecord load : restoredLoads) {
+      List<Long> roots = new ArrayList<>();
+      for (long root : load.listRoots()) {
+        roots.add(liveRoots.contains(root) ? editor.nextId++ : root);
+      }
+      putLoad(load.markRestored(editor.loadVersion, List.copyOf(roots)));
+      failDelayedRemovals(load);
+    }
   }
 
   private void putLoad(LoadRecord load) {
@@ -150,7 +205,7 @@ final class LoadEditor {
         loads.plus(load.loadId(), supersedes ? load.supersedeLoad(requireNonNull(previous)) : load);
   }
 
-  private LoadRecord createRecord(Commit.NewLoad load) {
+  private LoadRecord createRecord(Commit.NewLoad load, List<LoadRecord> replacedLoads) {
     List<Part> parts =
         commit.addedParts().stream()
             .filter(part -> part.loadNumbers().contains(commit.writeId()))
@@ -170,6 +225,11 @@ final class LoadEditor {
         false,
         load.uniqueFile() == null ? null : load.uniqueFile().digest(),
         load.origin(),
-        0);
+        0,
+        null,
+        editor.entry.hasRulesVersion(1)
+            ? List.copyOf(LoadRecord.collectRoots(replacedLoads))
+            : List.of(),
+        Map.of());
   }
 }

@@ -30,6 +30,12 @@ import org.jspecify.annotations.Nullable;
  * @param fileDigest the digest of a load that is a {@link UniqueFile}
  * @param origin null if an earlier release committed it
  * @param restoreVersion the load version of its latest restore; 0 if none is recorded
+ * @param legacyDigest the digest that an earlier release stored under this ID, if this load has
+ *     superseded it
+ * @param rootNumbers identify the original loads that it stands in for, directly or through other
+ *     replacements; empty if it is an original. No two live loads of a table share a root.
+ * @param expiredStrayDays by the ID of a retention's removal, an upper bound of the event days of
+ *     the stray rows that it took from this load. Removals that no longer exist may have the ID 0.
  */
 public record LoadRecord(
     String loadId,
@@ -46,8 +52,13 @@ public record LoadRecord(
     boolean incomplete,
     @Nullable String fileDigest,
     @Nullable LoadOrigin origin,
-    long restoreVersion) {
+    long restoreVersion,
+    @Nullable String legacyDigest,
+    List<Long> rootNumbers,
+    Map<Long, Integer> expiredStrayDays) {
   public LoadRecord {
+    rootNumbers = requireNonNullElse(rootNumbers, List.of());
+    expiredStrayDays = requireNonNullElse(expiredStrayDays, Map.of());
     supersededDigests = requireNonNullElse(supersededDigests, List.of());
   }
 
@@ -117,21 +128,64 @@ public record LoadRecord(
     return allDays;
   }
 
-  /** Returns whether {@code load}, which has this record's ID, restores its lost rows. */
+  /**
+   * Returns whether {@code load}, which has this record's ID, restores its lost or expired rows.
+   */
   public boolean isReloadedBy(Commit.NewLoad load) {
-    return incomplete && !removed && load.matchesDigest(digest);
+    return (incomplete || load.reloadsExpiredRows()) && !removed && load.matchesDigest(digest);
+  }
+
+  /** Returns the digest that an earlier release stored under this ID, if any. */
+  public @Nullable String findLegacyDigest() {
+    return origin == null ? digest : legacyDigest;
+  }
+
+  List<Long> listRoots() {
+    return rootNumbers.isEmpty() ? List.of(loadNumber) : rootNumbers;
+  }
+
+  static Set<Long> collectRoots(List<LoadRecord> loads) {
+    Set<Long> roots = new TreeSet<>();
+    loads.forEach(load -> roots.addAll(load.listRoots()));
+    return roots;
   }
 
   LoadRecord markIncomplete() {
-    return copyWith(removed, lastColumnId, supersededDigests, true, restoreVersion);
+    return copyWith(
+        removed,
+        supersededDigests,
+        true,
+        restoreVersion,
+        legacyDigest,
+        rootNumbers,
+        expiredStrayDays);
   }
 
-  LoadRecord markRestored(long version) {
-    return copyWith(removed, lastColumnId, supersededDigests, incomplete, version);
+  LoadRecord markRestored(long version, List<Long> roots) {
+    return copyWith(
+        removed, supersededDigests, incomplete, version, legacyDigest, roots, expiredStrayDays);
   }
 
   LoadRecord markRemoved() {
-    return copyWith(true, lastColumnId, supersededDigests, incomplete, restoreVersion);
+    return copyWith(
+        true,
+        supersededDigests,
+        incomplete,
+        restoreVersion,
+        legacyDigest,
+        rootNumbers,
+        expiredStrayDays);
+  }
+
+  LoadRecord withExpiredStrayDays(Map<Long, Integer> lastDays) {
+    return copyWith(
+        removed,
+        supersededDigests,
+        incomplete,
+        restoreVersion,
+        legacyDigest,
+        rootNumbers,
+        lastDays);
   }
 
   /** Returns this load as the successor of {@code previous}, whose late retries it must refuse. */
@@ -142,7 +196,14 @@ public record LoadRecord(
     if (previous.digest.equals(digest) && previous.lastColumnId > lastColumnId) {
       digests.add(qualifyDigest(previous.lastColumnId));
     }
-    return copyWith(false, lastColumnId, List.copyOf(digests), incomplete, restoreVersion);
+    return copyWith(
+        false,
+        List.copyOf(digests),
+        incomplete,
+        restoreVersion,
+        previous.findLegacyDigest(),
+        rootNumbers,
+        expiredStrayDays);
   }
 
   /** Identifies this content as read under the columns up to {@code readLastColumnId}. */
@@ -152,10 +213,12 @@ public record LoadRecord(
 
   private LoadRecord copyWith(
       boolean removed,
-      int lastColumnId,
       List<String> supersededDigests,
       boolean incomplete,
-      long restoreVersion) {
+      long restoreVersion,
+      @Nullable String legacyDigest,
+      List<Long> rootNumbers,
+      Map<Long, Integer> expiredStrayDays) {
     return new LoadRecord(
         loadId,
         loadNumber,
@@ -171,6 +234,9 @@ public record LoadRecord(
         incomplete,
         fileDigest,
         origin,
-        restoreVersion);
+        restoreVersion,
+        legacyDigest,
+        rootNumbers,
+        expiredStrayDays);
   }
 }

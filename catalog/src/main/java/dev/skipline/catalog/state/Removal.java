@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
  * @param id never reused
  * @param schema the table's definition at the time of the removal
  * @param loads the removed loads; for a dropped table, all its load records
- * @param successorNumbers the loads that replaced {@code loads}, directly or through other loads
  * @param parts parts of the {@link RetainedPartSet} that hold the removed rows and no others. The
  *     base layout is complete; a projection may lack any (day, load) pair.
  * @param remainingMillis the rest of the grace period
@@ -23,7 +22,6 @@ public record Removal(
     long timeMillis,
     long loadVersion,
     List<LoadRecord> loads,
-    List<Long> successorNumbers,
     List<PartReference> parts,
     long remainingMillis) {
   /** The cause of a removal. */
@@ -45,15 +43,16 @@ public record Removal(
 
   /** Returns the live loads that stand in for the removed ones, which a restore removes. */
   public List<LoadRecord> listSuccessors(CatalogState state) {
-    return successorNumbers.isEmpty()
-        ? List.of()
-        : state.getLoads(schema.id()).values().stream()
-            .filter(load -> !load.removed() && successorNumbers.contains(load.loadNumber()))
-            .toList();
+    if (kind != Kind.REPLACEMENT) {
+      return List.of();
+    }
+    Set<Long> roots = LoadRecord.collectRoots(loads);
+    return state.getLoads(schema.id()).values().stream()
+        .filter(load -> !load.removed() && load.listRoots().stream().anyMatch(roots::contains))
+        .toList();
   }
 
-  Removal copyWith(List<Long> successorNumbers, List<PartReference> parts, long remainingMillis) {
-    return new Removal(
-        id, kind, schema, timeMillis, loadVersion, loads, successorNumbers, parts, remainingMillis);
+  Removal copyWith(List<PartReference> parts, long remainingMillis) {
+    return new Removal(id, kind, schema, timeMillis, loadVersion, loads, parts, remainingMillis);
   }
 }

@@ -1,14 +1,9 @@
 package dev.skipline.catalog.state;
 
-import com.google.common.collect.Sets;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Part;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 
 /** Creates, ages and purges the removals of the {@link RetainedPartSet}. */
 final class RemovalEditor {
@@ -25,28 +20,20 @@ final class RemovalEditor {
 
   /**
    * Takes over {@code parts}, whose replicas are assigned, after the load version has grown.
-   *
-   * @param successorNumbers the loads that take the place of {@code loads}
+   * Returns the removal's ID, or 0 without a grace period.
    */
-  void addRemoval(
-      Removal.Kind kind,
-      TableSchema schema,
-      List<LoadRecord> loads,
-      List<Long> successorNumbers,
-      List<Part> parts) {
-    if (!successorNumbers.isEmpty()) {
-      addSuccessors(loads.stream().map(LoadRecord::loadNumber).toList(), successorNumbers);
-    }
+  long addRemoval(Removal.Kind kind, TableSchema schema, List<LoadRecord> loads, List<Part> parts) {
+    long removalId = 0;
     if (retainsRows()) {
+      removalId = editor.nextId++;
       putRemoval(
           new Removal(
-              editor.nextId++,
+              removalId,
               kind,
               schema,
               editor.entry.timeMillis(),
               editor.loadVersion,
               loads,
-              successorNumbers,
               List.of(),
               editor.retained.gracePeriodMillis()),
           parts);
@@ -56,6 +43,7 @@ final class RemovalEditor {
         purgeTable(schema.id());
       }
     }
+    return removalId;
   }
 
   /**
@@ -66,7 +54,6 @@ final class RemovalEditor {
   void finishRestoration(Restoration restoration, List<Part> retainedParts) {
     Removal removal = restoration.removal();
     editor.retained = editor.retained.deleteRemoval(removal);
-    linkDescendants(removal);
     restoration.mixedParts().forEach(editor::releasePart);
     restoration.discardedParts().forEach(editor::releasePart);
     List<Part> remaining = new ArrayList<>(restoration.remainingParts());
@@ -79,42 +66,6 @@ final class RemovalEditor {
     }
   }
 
-  /**
-   * Makes the loads of {@code restored} successors of the replaced loads that descend from them.
-   * {@link #addSuccessors} does that only if the restore removes a live load.
-   */
-  private void linkDescendants(Removal restored) {
-    if (!restored.listSuccessors(editor.previous).isEmpty()) {
-      return;
-    }
-    for (Removal removal : editor.retained.removals().values()) {
-      if (removal.kind() == Removal.Kind.REPLACEMENT
-          && containsAnyLoad(removal, restored.successorNumbers())) {
-        Set<Long> numbers = new TreeSet<>(removal.successorNumbers());
-        restored.loads().forEach(load -> numbers.add(load.loadNumber()));
-        editor.retained =
-            editor.retained.putRemoval(
-                removal.copyWith(List.copyOf(numbers), removal.parts(), removal.remainingMillis()));
-      }
-    }
-  }
-
-  /** Returns whether two removals had separate successors until one commit replaced both. */
-  private boolean hasSeparateLineage(Removal first, Removal second) {
-    Set<Long> firstNumbers = Set.copyOf(first.successorNumbers());
-    Set<Long> secondNumbers = Set.copyOf(second.successorNumbers());
-    return !containsAnyLoad(first, secondNumbers)
-        && !containsAnyLoad(second, firstNumbers)
-        && editor.retained.removals().values().stream()
-            .anyMatch(removal ->
-                containsAnyLoad(removal, Sets.difference(firstNumbers, secondNumbers))
-                    && containsAnyLoad(removal, Sets.difference(secondNumbers, firstNumbers)));
-  }
-
-  private static boolean containsAnyLoad(Removal removal, Collection<Long> loadNumbers) {
-    return removal.loads().stream().anyMatch(load -> loadNumbers.contains(load.loadNumber()));
-  }
-
   /** Stores {@code removal} with {@code parts} as its parts. */
   private void putRemoval(Removal removal, List<Part> parts) {
     editor.retained =
@@ -123,37 +74,7 @@ final class RemovalEditor {
             .replaceParts(removal.schema().id(), List.of(), parts)
             .putRemoval(
                 removal.copyWith(
-                    removal.successorNumbers(),
-                    parts.stream().map(PartReference::of).toList(),
-                    removal.remainingMillis()));
-  }
-
-  /**
-   * Makes the successors of {@code loadNumbers} successors of what those loads replaced. A load
-   * that is replaced together with unrelated ones stays listed, so that a restore of them all does
-   * not make the unrelated ones successors.
-   */
-  void addSuccessors(List<Long> loadNumbers, List<Long> successorNumbers) {
-    Removal restored =
-        editor.previous.retained().removals().values().stream()
-            .filter(removal -> containsAnyLoad(removal, successorNumbers))
-            .findFirst()
-            .orElse(null);
-    for (Removal removal : editor.retained.removals().values()) {
-      Set<Long> numbers = new TreeSet<>(removal.successorNumbers());
-      if (!Collections.disjoint(numbers, loadNumbers)
-          && (restored == null || !hasSeparateLineage(removal, restored))) {
-        if (numbers.containsAll(loadNumbers)) {
-          loadNumbers.forEach(numbers::remove);
-        }
-        if (Collections.disjoint(numbers, successorNumbers)) {
-          numbers.addAll(successorNumbers);
-        }
-        editor.retained =
-            editor.retained.putRemoval(
-                removal.copyWith(List.copyOf(numbers), removal.parts(), removal.remainingMillis()));
-      }
-    }
+                    parts.stream().map(PartReference::of).toList(), removal.remainingMillis()));
   }
 
   void ageRemovals(CatalogCommand.AgeRemovals command) {
@@ -163,8 +84,7 @@ final class RemovalEditor {
         purgeRemoval(removal.id());
       } else if (editor.retained.removals().containsKey(removal.id())) {
         editor.retained =
-            editor.retained.putRemoval(
-                removal.copyWith(removal.successorNumbers(), removal.parts(), remainingMillis));
+            editor.retained.putRemoval(removal.copyWith(removal.parts(), remainingMillis));
       }
     }
   }

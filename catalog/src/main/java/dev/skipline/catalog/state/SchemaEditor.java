@@ -82,7 +82,6 @@ final class SchemaEditor {
             Removal.Kind.DROP_TABLE,
             schema,
             List.copyOf(editor.previous.getLoads(schema.id()).values()),
-            List.of(),
             PartSets.listParts(table.partsByProjection()));
   }
 

@@ -1,7 +1,10 @@
 package dev.skipline.ingest.coordinator;
 
+import com.google.common.collect.Sets;
 import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.type.TimeZones;
 import dev.skipline.core.type.ZoneOffsets;
 import dev.skipline.formats.InputOptions;
@@ -12,8 +15,10 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,6 +33,9 @@ final class ContentDigests {
   private static final Set<String> LEGACY_CSV_OPTIONS =
       Set.of("null", "date_order", "decimal_separator");
 
+  /** A search for the inputs of a legacy shard hashes every subset of the load's inputs. */
+  private static final int MAX_SEARCHED_INPUT_COUNT = 20;
+
   private ContentDigests() {}
 
   /**
@@ -35,11 +43,8 @@ final class ContentDigests {
    * earlier {@code sql} command used its machine's. Each zone costs one more hash of the input.
    */
   static List<String> listLegacyClientZones(@Nullable LoadRecord record) {
-    if (record == null) {
+    if (record == null || record.findLegacyDigest() == null) {
       return List.of();
-    }
-    if (record.origin() != null) {
-      return record.supersededDigests().isEmpty() ? List.of() : List.of("Etc/UTC");
     }
     return Stream.concat(
             ZoneId.getAvailableZoneIds().stream().sorted(),
@@ -112,6 +117,63 @@ final class ContentDigests {
     return IntStream.range(0, shards.getFirst().variants().size())
         .mapToObj(index -> LoadDigests.sumDigests(selectVariant(shards, index)))
         .toList();
+  }
+
+  /**
+   * Returns {@link #sumShards}, and the content digest of the legacy load of {@code record} if its
+   * shards divided the same {@code inputs} differently. Throws UNIQUE_VIOLATION if that load was
+   * removed and there are too many inputs to tell.
+   */
+  static List<String> listContentDigests(
+      List<ContentDigest> shards, List<ContentDigest> inputs, @Nullable LoadRecord record) {
+    List<String> digests = new ArrayList<>(sumShards(shards));
+    String legacyDigest = record == null ? null : record.findLegacyDigest();
+    if (record == null
+        || legacyDigest == null
+        || digests.contains(LoadDigests.computeContentDigest(record.digest()))
+        || digests.contains(LoadDigests.computeContentDigest(legacyDigest))) {
+      return digests;
+    }
+    List<String> legacyShards = LoadDigests.splitShards(legacyDigest);
+    if (legacyShards.size() == 1 || inputs.size() <= MAX_SEARCHED_INPUT_COUNT) {
+      if (IntStream.range(1, digests.size())
+          .mapToObj(index -> selectVariant(inputs, index))
+          .distinct()
+          .anyMatch(variant -> canFormLegacyShards(variant, legacyShards))) {
+        digests.add(LoadDigests.computeContentDigest(legacyDigest));
+      }
+    } else if (record.removed() || !record.digest().equals(legacyDigest)) {
+      throw SqlException.of(
+          SqlState.UNIQUE_VIOLATION,
+          "load ID \"%s\" had a sharded load of an earlier release, which was removed or replaced and cannot be compared with over %d files; use another load ID",
+          record.loadId(),
+          MAX_SEARCHED_INPUT_COUNT);
+    }
+    return digests;
+  }
+
+  /** Returns whether some division of {@code inputDigests} gives {@code shardDigests}. */
+  private static boolean canFormLegacyShards(List<String> inputDigests, List<String> shardDigests) {
+    Set<Integer> remaining =
+        new TreeSet<>(IntStream.range(0, inputDigests.size()).boxed().toList());
+    for (int shard = 0; shard < shardDigests.size(); shard++) {
+      String expected = shardDigests.get(shard);
+      Set<Set<Integer>> candidates =
+          shard == shardDigests.size() - 1
+              ? Set.of(Set.copyOf(remaining))
+              : Sets.powerSet(remaining);
+      Optional<Set<Integer>> match =
+          candidates.stream()
+              .filter(indexes ->
+                  hashLegacyDigests(indexes.stream().map(inputDigests::get).toList())
+                      .equals(expected))
+              .findFirst();
+      if (match.isEmpty()) {
+        return false;
+      }
+      remaining.removeAll(match.get());
+    }
+    return true;
   }
 
   static List<ContentDigest> listDigests(List<SortedInput> inputs) {

@@ -60,6 +60,7 @@ final class DistributedLoad implements TableLoad {
   private final WriteJob job;
   private final @Nullable String requestedLoadId;
   private final RemovalTargets replacedLoads;
+  private final long startNanos = System.nanoTime();
   private final Shuffle shuffle;
   private final SplitUploader uploader;
   private final LoadInputs inputs = new LoadInputs();
@@ -156,6 +157,11 @@ final class DistributedLoad implements TableLoad {
       QueryContext context) {
     job.checkWritable();
     setTopology(LoadTopology.removeOptions(options));
+    if (inputs.getDigests().isEmpty()
+        && topology.shard().count() > 1
+        && topology.stream().index() == 0) {
+      createExchange().supersedeEarlierAttempt();
+    }
     boolean isUnique = InputOptions.removeBoolean(options, "unique_file");
     uniqueIdPrefix = options.remove("unique_id_prefix");
     if (uniqueIdPrefix != null
@@ -264,16 +270,7 @@ final class DistributedLoad implements TableLoad {
     if (!replacedLoads.loadIds().isEmpty() && topology.estimateStreamCount() == 1) {
       inputs.checkCanReplace();
     }
-    LoadExchange exchange =
-        new LoadExchange(
-            coordinator.catalog,
-            coordinator.client,
-            job.listRelays(),
-            job.getSchema(),
-            job.getWriteId(),
-            requestedLoadId != null ? requestedLoadId : UUID.randomUUID().toString(),
-            replacedLoads.loadIds(),
-            topology.shard());
+    LoadExchange exchange = createExchange();
     CommitStep step;
     try {
       step = gatherStreams(exchange, needsConfirmation, context);
@@ -288,6 +285,19 @@ final class DistributedLoad implements TableLoad {
         return resolveFailure(exchange, SqlException.from(failure));
       }
     };
+  }
+
+  private LoadExchange createExchange() {
+    return new LoadExchange(
+        coordinator.catalog,
+        coordinator.client,
+        job.listRelays(),
+        job.getSchema(),
+        job.getWriteId(),
+        startNanos,
+        requestedLoadId != null ? requestedLoadId : UUID.randomUUID().toString(),
+        replacedLoads.loadIds(),
+        topology.shard());
   }
 
   /**
@@ -305,7 +315,8 @@ final class DistributedLoad implements TableLoad {
   private CommitStep gatherStreams(
       LoadExchange exchange, boolean needsConfirmation, QueryContext context) {
     LoadTopology.Position stream = topology.stream();
-    SortedInput input = describeInput(stream, inputs.getDigests(), inputs.getUniqueFiles(), false);
+    SortedInput input =
+        describeInput(stream, inputs.getDigests(), List.of(), inputs.getUniqueFiles(), false);
     List<SortedInput> streams =
         stream.count() == 1
             ? List.of(input)
@@ -316,11 +327,16 @@ final class DistributedLoad implements TableLoad {
       return commitContext -> exchange.awaitCommit(streams.getFirst().writeId(), commitContext);
     }
     streams.forEach(this::addRuns);
-    ContentDigest digest = ContentDigests.combineInputs(ContentDigests.listDigests(streams));
+    List<ContentDigest> inputDigests = ContentDigests.listDigests(streams);
+    ContentDigest digest = ContentDigests.combineInputs(inputDigests);
     return gatherShards(
         exchange,
         describeInput(
-            topology.shard(), List.of(digest), listUniqueFiles(streams), needsConfirmation),
+            topology.shard(),
+            List.of(digest),
+            inputDigests,
+            listUniqueFiles(streams),
+            needsConfirmation),
         context);
   }
 
@@ -335,7 +351,8 @@ final class DistributedLoad implements TableLoad {
     List<SortedInput> shards =
         shard.count() == 1
             ? List.of(input)
-            : exchange.gatherInputs("", shard, input, exchange::isLoadIdTaken, context);
+            : exchange.gatherInputs(
+                LoadExchange.SHARD_GROUP, shard, input, exchange::isLoadIdTaken, context);
     if (shards == null) {
       // An earlier attempt of this shard has committed meanwhile.
       return gatherShards(exchange, input, context);
@@ -354,7 +371,15 @@ final class DistributedLoad implements TableLoad {
     LoadInputs.checkDistinct(uniqueFiles);
     List<ContentDigest> shardDigests = ContentDigests.listDigests(shards);
     String digest = ContentDigests.formatLoadDigest(shardDigests);
-    List<String> contentDigests = ContentDigests.sumShards(shardDigests);
+    List<String> contentDigests =
+        ContentDigests.listContentDigests(
+            shardDigests,
+            shards.stream().flatMap(shard -> shard.inputDigests().stream()).toList(),
+            coordinator
+                .catalog
+                .getCachedState()
+                .getLoads(job.getSchema().id())
+                .get(exchange.loadId()));
     // The legacy digests of equal files in two partitions are equal.
     UniqueFile uniqueFile =
         uniqueIdPrefix == null || uniqueFiles.isEmpty()
@@ -371,7 +396,8 @@ final class DistributedLoad implements TableLoad {
             uniqueFile,
             null,
             contentDigests,
-            listMemberWriteIds());
+            listMemberWriteIds(),
+            false);
     if (uniqueFile != null) {
       // The commit checks this too, but only after the parts are built.
       new LossRecovery(coordinator.catalog, coordinator.client, job.getSchema().id())
@@ -413,6 +439,7 @@ final class DistributedLoad implements TableLoad {
   private SortedInput describeInput(
       LoadTopology.Position position,
       List<ContentDigest> digests,
+      List<ContentDigest> inputDigests,
       List<FileDigest> uniqueFiles,
       boolean needsConfirmation) {
     TableSchema schema = job.getSchema();
@@ -422,6 +449,7 @@ final class DistributedLoad implements TableLoad {
             schema.columns().stream().map(Column::id).toList(),
             schema.projections().stream().map(Projection::id).toList()),
         digests,
+        inputDigests,
         uniqueFiles,
         position.index() == 0 ? List.of() : shuffle.listRuns(),
         Map.copyOf(brokersByWriteId),

@@ -51,19 +51,23 @@ final class GatherCalls implements AutoCloseable {
     return result;
   }
 
+  /** Returns the nodes on which the members of {@code key} may meet, in order. */
+  static List<NodeAddress> rankNodes(CatalogState state, List<String> key) {
+    int seed = key.hashCode();
+    return state.nodes().values().stream()
+        .filter(StorageNodeInfo::isWritable)
+        .sorted(
+            Comparator.comparingInt(
+                node -> Hashing.murmur3_32_fixed(seed).hashInt(node.id()).asInt()))
+        .limit(MAX_NODE_COUNT)
+        .map(StorageNodeInfo::address)
+        .toList();
+  }
+
   /** Calls the nodes that are due, as {@code state} ranks them. */
   void startCalls(CatalogState state) {
     long dueCount = 1 + (System.nanoTime() - startNanos) / HEDGE_DELAY.toNanos();
-    int seed = request.key().hashCode();
-    List<NodeAddress> nodes =
-        state.nodes().values().stream()
-            .filter(StorageNodeInfo::isWritable)
-            .sorted(
-                Comparator.comparingInt(
-                    node -> Hashing.murmur3_32_fixed(seed).hashInt(node.id()).asInt()))
-            .limit(Math.min(dueCount, MAX_NODE_COUNT))
-            .map(StorageNodeInfo::address)
-            .toList();
+    List<NodeAddress> nodes = rankNodes(state, request.key()).stream().limit(dueCount).toList();
     if (nodes.isEmpty()) {
       throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "no storage node accepts files");
     }

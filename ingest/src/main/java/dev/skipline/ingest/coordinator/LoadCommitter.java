@@ -13,6 +13,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.ingest.rewrite.Retention;
 import dev.skipline.ingest.rewrite.RewritePlan;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
@@ -72,9 +73,16 @@ final class LoadCommitter {
   }
 
   private Commit prepareLoad(
-      CatalogState state, Commit.NewLoad load, List<Part> loadParts, RemovalTargets replacedLoads) {
+      CatalogState state,
+      Commit.NewLoad newLoad,
+      List<Part> loadParts,
+      RemovalTargets replacedLoads) {
     List<Part> parts = adaptToSchema(state, loadParts);
-    LoadRecord original = state.getLoads(job.getSchema().id()).get(load.loadId());
+    LoadRecord original = state.getLoads(job.getSchema().id()).get(newLoad.loadId());
+    Commit.NewLoad load =
+        original != null && Retention.lacksKeptRows(getTable(state), original)
+            ? newLoad.withReloadOfExpiredRows()
+            : newLoad;
     List<String> removedIds = new ArrayList<>(replacedLoads.loadIds());
     if (original == null || original.removed()) {
       // A load that overwrites its own ID may be the first with it.

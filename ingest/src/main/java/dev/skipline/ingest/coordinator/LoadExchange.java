@@ -11,6 +11,8 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.ingest.rewrite.Retention;
+import dev.skipline.ingest.worker.WriteProtocol;
 import dev.skipline.ingest.worker.WriteProtocol.GatherRequest;
 import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
 import dev.skipline.planner.database.QueryContext;
@@ -33,6 +35,7 @@ import org.slf4j.LoggerFactory;
  * on a storage node (see {@link GatherCalls}), and learn the outcome from the catalog alone.
  *
  * @param writeId the write of this transaction
+ * @param startNanos the time of its first COPY
  */
 record LoadExchange(
     CatalogClient catalog,
@@ -40,9 +43,12 @@ record LoadExchange(
     List<NodeAddress> relays,
     TableSchema schema,
     long writeId,
+    long startNanos,
     String loadId,
     List<String> replacedLoadIds,
     LoadTopology.Position shard) {
+
+  static final String SHARD_GROUP = "";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(LoadExchange.class);
 
@@ -63,6 +69,22 @@ record LoadExchange(
    * The time in which all shards must repeat a committed load whose files they divide differently.
    */
   private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Starts to fail an earlier attempt of this shard that waits in COMMIT. */
+  void supersedeEarlierAttempt() {
+    var request =
+        new WriteProtocol.SupersedeRequest(createKey(SHARD_GROUP), shard.index(), writeId);
+    for (NodeAddress node : GatherCalls.rankNodes(catalog.getCachedState(), request.key())) {
+      var _ =
+          client
+              .getRelayRouter()
+              .call(node, WriteProtocol.SUPERSEDE, request, CONFIRMATION_TIMEOUT);
+    }
+  }
+
+  private List<String> createKey(String group) {
+    return List.of(Long.toString(schema.id()), loadId, group);
+  }
 
   /**
    * Waits for all members of {@code group} and returns their inputs in order, or null as soon as
@@ -112,12 +134,21 @@ record LoadExchange(
       SortedInput input,
       Predicate<CatalogState> stopsWaiting,
       QueryContext context) {
-    List<String> key = List.of(Long.toString(schema.id()), loadId, group);
+    Long shardAgeMillis =
+        group.equals(SHARD_GROUP)
+            ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
+            : null;
     try (GatherCalls calls =
         new GatherCalls(
             client.getRelayRouter(),
             relays,
-            new GatherRequest(key, position.index(), position.count(), input, replacedLoadIds),
+            new GatherRequest(
+                createKey(group),
+                position.index(),
+                position.count(),
+                input,
+                replacedLoadIds,
+                shardAgeMillis),
             GATHER_TIMEOUT.multipliedBy(2))) {
       calls.startCalls(readState());
       while (!awaitCompletion(calls.getResult(), context)) {
@@ -234,7 +265,9 @@ record LoadExchange(
   /** Returns whether a complete load has the ID, so that a sharded load can only repeat it. */
   boolean isLoadIdTaken(CatalogState state) {
     LoadRecord load = state.getLoads(schema.id()).get(loadId);
-    return load != null && !load.removed() && !load.incomplete();
+    return load != null
+        && !load.removed()
+        && !Retention.isIncomplete(state.getTable(schema.id()), load);
   }
 
   /**

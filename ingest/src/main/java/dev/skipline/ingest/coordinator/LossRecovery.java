@@ -29,9 +29,8 @@ import java.util.stream.Collectors;
 /** Discards the lost files of one table, or prepares the loads that replace them. */
 record LossRecovery(CatalogClient catalog, RpcClient client, long tableId) {
   /**
-   * Marks the load {@code loadId} as incomplete if one of its files is lost, or a shorter retention
-   * removed some of its rows, so that resending it loads it again. Throws if a resend could neither
-   * confirm nor replace its rows.
+   * Marks the load {@code loadId} as incomplete if one of its files is lost, so that resending it
+   * loads it again. Throws if a resend could neither confirm nor replace its rows.
    */
   void prepareResend(String loadId) {
     try (CatalogLease lease = catalog.readState()) {
@@ -56,7 +55,7 @@ record LossRecovery(CatalogClient catalog, RpcClient client, long tableId) {
             loadId,
             table.schema().name());
       }
-      if ((!missingFiles.isEmpty() || Retention.lacksKeptRows(table, load)) && !load.incomplete()) {
+      if (!missingFiles.isEmpty() && !load.incomplete()) {
         markIncomplete(Set.of(load.loadNumber()));
       }
     }

@@ -57,25 +57,18 @@ public final class Retention {
     PartSet base = table.getParts(Projection.BASE_ID);
     Predicate<Part> holdsLoad = part -> part.loadNumbers().contains(load.loadNumber());
     long firstKeptDay = schema.retentionDays() == 0 ? Long.MIN_VALUE : findFirstKeptDay(schema);
-    if (load.days().stream()
-        .anyMatch(day ->
-            day >= firstKeptDay
-                && !Part.isStrayDay(day)
-                && base.getDayParts(day).stream().noneMatch(holdsLoad))) {
-      return true;
-    }
-    // The record does not list the days of stray rows, but retention removes the oldest row first.
-    Long firstTime = load.origin() == null ? null : load.origin().firstTime();
-    if (firstTime == null || Math.floorDiv(firstTime, Timestamps.MICROS_PER_DAY) < firstKeptDay) {
-      return false;
-    }
-    TypeKind kind = schema.getColumn(requireNonNull(schema.timeColumnId())).type().kind();
-    long firstValue = kind == TypeKind.DATE ? firstTime / Timestamps.MICROS_PER_DAY : firstTime;
-    return load.days().contains(Part.STRAY_DAY)
-        && load.listDays(table).stream()
-            .filter(day -> day != Part.NO_DAY)
-            .flatMap(day -> base.getDayParts(day).stream())
-            .noneMatch(holdsLoad.and(part -> part.minTime() <= firstValue));
+    return !load.removed()
+        && (load.expiredStrayDays().values().stream().anyMatch(day -> day >= firstKeptDay)
+            || load.days().stream()
+                .anyMatch(day ->
+                    day >= firstKeptDay
+                        && !Part.isStrayDay(day)
+                        && base.getDayParts(day).stream().noneMatch(holdsLoad)));
+  }
+
+  /** Returns whether {@code load} has lost rows, or expired rows that a resend would add. */
+  public static boolean isIncomplete(Table table, LoadRecord load) {
+    return load.incomplete() || lacksKeptRows(table, load);
   }
 
   void removeExpiredRows(Table table) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * coordinator -> node  UPLOAD  stores the bytes of an input split
  * coordinator -> node  SORT    decodes a split into a sorted run per projection; returns key samples
  * coordinator -> node  GATHER  passes the runs of a load's other connections to its first
+ * coordinator -> node  SUPERSEDE  fails the waiting GATHER of an earlier attempt of a shard
  * coordinator -> node  BUILD   merges one key range of all runs into segments, and replicates them
  * node        -> node  FETCH   returns that key range of the callee's runs
  * coordinator -> node  VERIFY  checks that the runs were not corrupted on disk
@@ -46,6 +47,8 @@ public final class WriteProtocol {
       new RpcMethod<>("write.sort", SortRequest.class, SortResult.class).asBulk();
   public static final RpcMethod<GatherRequest, GatherResult> GATHER =
       new RpcMethod<>("write.gather", GatherRequest.class, GatherResult.class).asBulk();
+  public static final RpcMethod<SupersedeRequest, Empty> SUPERSEDE =
+      new RpcMethod<>("write.supersede", SupersedeRequest.class, Empty.class).asBulk();
   static final RpcMethod<BuildRequest, BuildResult> BUILD =
       new RpcMethod<>("write.build", BuildRequest.class, BuildResult.class).asBulk();
   public static final RpcMethod<FetchRequest, FetchResult> FETCH =
@@ -191,6 +194,7 @@ public final class WriteProtocol {
    * @param writeId the write that stays open until the load has committed or failed
    * @param schemaIds the column IDs and the projection IDs with which the runs were written
    * @param digests of each input of a stream, or of a whole shard
+   * @param inputDigests of each input of a shard; empty for a stream
    * @param uniqueFiles the inputs that no other input of the load may equal
    * @param brokersByWriteId the brokers that keep the input of the runs
    * @param needsConfirmation whether its client has yet to send COMMIT
@@ -199,6 +203,7 @@ public final class WriteProtocol {
       long writeId,
       List<List<Integer>> schemaIds,
       List<ContentDigest> digests,
+      List<ContentDigest> inputDigests,
       List<FileDigest> uniqueFiles,
       List<RunSummary> runs,
       Map<Long, NodeAddress> brokersByWriteId,
@@ -210,6 +215,7 @@ public final class WriteProtocol {
           writeId,
           schemaIds,
           digests,
+          List.of(),
           List.of(),
           List.of(),
           Map.of(),
@@ -231,9 +237,19 @@ public final class WriteProtocol {
 
   /**
    * Waits until {@code count} requests with the same {@code key} and distinct indexes are pending.
+   *
+   * @param shardAgeMillis the time since the first COPY of a shard; null in other groups
    */
   public record GatherRequest(
-      List<String> key, int index, int count, SortedInput input, List<String> replacedLoadIds) {}
+      List<String> key,
+      int index,
+      int count,
+      SortedInput input,
+      List<String> replacedLoadIds,
+      @Nullable Long shardAgeMillis) {}
+
+  /** Says that write {@code writeId} has begun to send member {@code index} of {@code key}. */
+  public record SupersedeRequest(List<String> key, int index, long writeId) {}
 
   /** The inputs by index. They have runs only in the response to index 0. */
   public record GatherResult(List<SortedInput> inputs) {}

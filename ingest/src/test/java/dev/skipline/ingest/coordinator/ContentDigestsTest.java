@@ -2,16 +2,22 @@ package dev.skipline.ingest.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.base.Splitter;
+import dev.skipline.catalog.state.LoadDigests;
+import dev.skipline.catalog.state.LoadOrigin;
+import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.formats.InputOptions;
+import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -60,6 +66,82 @@ class ContentDigestsTest {
                 List.of(stream.finishDigests(List.of("2=north")).interpreted()))
             .variants();
     assertThat(variants).contains(expected).first().isNotEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ab cd, ac bd, true",
+    "ab cd, dcba, true",
+    "abcd, a b cd, true",
+    "a ab c, aa bc, true",
+    "ab cd, ac be, false",
+    "ab cd, ac b, false",
+    "ab cd, ac bde, false"
+  })
+  void recognizesAnotherDivisionOfLegacyLoad(String legacyShards, String shards, boolean expected) {
+    assertThat(matchesOverwrittenLoad(legacyShards, shards)).isEqualTo(expected);
+  }
+
+  @Test
+  void refusesLoadWithTooManyInputsToCompare() {
+    assertThat(matchesOverwrittenLoad("abcdefghij klmnopqrstu", "abcdefghij klmnopqrstu")).isTrue();
+    assertThatThrownBy(
+            () -> matchesOverwrittenLoad("abcdefghij klmnopqrstu", "abcdefghijk lmnopqrstu"))
+        .hasMessageContaining("use another load ID");
+  }
+
+  @Test
+  void overwrittenIdKeepsItsLegacyClientZones() {
+    assertThat(ContentDigests.listLegacyClientZones(createOverwrittenRecord("1")))
+        .contains("Europe/Berlin");
+  }
+
+  /** Each word of the parameters is a shard, and each letter an input. */
+  private static boolean matchesOverwrittenLoad(String legacyShards, String shards) {
+    String legacyDigest =
+        LoadDigests.joinShards(
+            createShards(legacyShards).stream().map(shard -> shard.variants().get(1)).toList());
+    return ContentDigests.listContentDigests(
+            createShards(shards),
+            createInputs(shards.replace(" ", "")),
+            createOverwrittenRecord(legacyDigest))
+        .contains(LoadDigests.computeContentDigest(legacyDigest));
+  }
+
+  private static List<ContentDigest> createShards(String words) {
+    return Splitter.on(' ')
+        .splitToStream(words)
+        .map(word -> ContentDigests.combineInputs(createInputs(word)))
+        .toList();
+  }
+
+  private static List<ContentDigest> createInputs(String letters) {
+    return letters
+        .chars()
+        .mapToObj(letter -> new ContentDigest(List.of("1" + letter, "2" + letter)))
+        .toList();
+  }
+
+  private static LoadRecord createOverwrittenRecord(String legacyDigest) {
+    return new LoadRecord(
+        "x",
+        1,
+        "0",
+        1,
+        1,
+        1,
+        0,
+        List.of(),
+        false,
+        1,
+        List.of(legacyDigest),
+        false,
+        null,
+        LoadOrigin.of(null, null, null, List.of()),
+        0,
+        legacyDigest,
+        List.of(),
+        Map.of());
   }
 
   private static String formatDigest(HashStream128 hash) {
