@@ -14,6 +14,10 @@ files was rejected: a rerun that omits a file would have succeeded.
 **Cost.** New digests; see [N1](N1-digests-after-upgrade.md). A lone shard with other content waits 20 s for its
 23505.
 
-**Remaining.** A live load that is repeated with another division gets 23505 if the shards finish over 20 s apart;
-nothing changes. A sharded load of an earlier release is recognized only if each shard's set of files is the same, in
-any order of shards, because its stored digest cannot be divided.
+**Loads of earlier releases.** Their shard digests cannot be divided, so shard 0 searches the subsets of the new load's
+files for them (`ContentDigests.listContentDigests`). With over 20 files that is too slow, and the load gets 23505 if
+the sharded load was removed or replaced, even if its content is new. It then needs another ID. Tests:
+`ContentDigestsTest.recognizesAnotherDivisionOfLegacyLoad` and `refusesLoadWithTooManyInputsToCompare`.
+
+**Limit.** A live load that is repeated with another division gets 23505 if the shards finish over 20 s apart, or if an
+earlier release stored it. Nothing changes.

@@ -14,7 +14,14 @@ keepalive was checked only with a script that drops a client's packets, which fa
 
 **Cost.** One more round of messages per sharded load. A load ends if its client's network fails for 20 s.
 
-**Remaining.** A dead COPY client behind a proxy that keeps the connection open looks exactly like a waiting one,
-unless it uses `AWAIT_SHARDS`. The same holds for the first 20 s without a proxy.
+**Second fix, for clients without `AWAIT_SHARDS`.** The first COPY of a shard fails an earlier attempt of that shard that
+waits in COMMIT. If a shard had waited over 2 s when another began, `InputGatherer` also holds the group until 25 s after
+that beginning, so that the keepalive expires or the rerun's shard arrives. Test:
+`LoadOutcomeTest.rerunSupersedesShardThatWaitsInCommit`. Cost: that delay, and one new call.
+
+**Remaining.** A dead client's shard still joins a rerun that starts within 2 s of its COMMIT, or whose own shard of that
+index starts over 25 s after the others while a proxy keeps the dead connection open. No full fix exists: the protocol
+has no message that a client answers during COMMIT, so the server receives the same bytes as from a live shard, which
+must commit. Requiring `AWAIT_SHARDS` was rejected, since it breaks every released client of `SHARD`.
 
 **Expected failure** for the open part: `KnownIssueTest.shardOfSilentCopyClientDoesNotJoinTheRerun`.

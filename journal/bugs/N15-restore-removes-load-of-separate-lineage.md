@@ -5,12 +5,16 @@ only a.
 
 **Cause.** The restore of c removed e, a successor of a, and so made c a successor of a.
 
-**Fix.** A restore does not change the successors of a removal whose lineage was separate until one commit replaced
-both. A restore that removes no load now links its loads to their replaced descendants, so that restoring e removes
-both a and c.
+**Failed attempt.** Each removal kept a list of successors, and a restore inferred from the other removals which lists to
+change. That failed once the removal of b and d was purged. A second tester found that it also left a load beside its
+replacement: b replaces a, c replaces b, c is dropped, and b and a are restored.
 
-**Test.** `RemovalLineageTest.restoreKeepsLoadOfSeparateLineage`. Only the tester's script ran without the fix.
+**Fix.** Each load records its *roots*, the original loads that it stands in for: b has a, and e has a and c. Restoring a
+replacement removes the live loads that share a root with it. A dropped load that is restored beside a live relative gets
+new roots. The successor lists are gone.
 
-**Cost.** None measured.
+**Tests.** `RemovalLineageTest`: `restoreKeepsLoadOfSeparateLineage`, `restoreKeepsLoadOfSeparateLineageAfterPurge`,
+`restoreRemovesSuccessorAfterLatestVersionWasDropped` and `droppedLoadReturnsIndependentOfTheLoadThatItReplaced`. Only
+scripts ran without the fix.
 
-**Remaining.** By the code, the lineages are told apart only while the removal of b and d exists.
+**Cost.** One number per original load in the record of a replacement.

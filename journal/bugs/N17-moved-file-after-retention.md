@@ -7,8 +7,9 @@ expired rows. It now fails with 23505 and names the ID under which to load the f
 
 **Test.** `RemovalLineageTest.movedFileIsNotSkippedAfterRetention`. Only the tester's script ran without the fix.
 
-**Open, not attempted.** A refused load with other content under the ID marks the load as incomplete, because
-`prepareResend` runs before the content is known. Restoring the retention's removal returns every row but does not
-clear the flag. **Expected failure:** `RemovalLineageTest.restoreAfterRefusedResendLeavesLoadComplete`.
+**Second fix.** A refused load with other content under the ID marked the load as incomplete, because `prepareResend`
+runs before the content is known, and a restore did not clear the flag. Retention no longer sets that flag: the state is
+computed from the table, and the resend's commit says that it reloads expired rows.
+`RemovalLineageTest.restoreAfterRefusedResendLeavesLoadComplete` was an expected failure and now passes, as does the case.
 
-**Cost.** None.
+**Cost.** One field in a commit.

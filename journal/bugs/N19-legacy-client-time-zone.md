@@ -8,8 +8,14 @@ N1's legacy variants covered only `UTC`, not even `Etc/UTC`.
 **Fix.** If an earlier release committed the load ID, a single-stream COPY without `FILE_NAME` in UTC is also hashed
 under every zone ID and whole-hour offset (`ContentDigests.listLegacyClientZones`).
 
-**Limit.** Once this release has overwritten the ID, its earlier content is recognized only under `UTC` and `Etc/UTC`.
+The first fix lost track of this once the ID was overwritten. `LoadRecord.legacyDigest` now passes from load to load.
 
-**Test.** `ContentDigestsTest.reproducesTheDigestOfEarlierReleases`. Only the case was seen to fail without the fix.
+**Regression.** A model, as a tester, found that a live load read in `Asia/Tokyo` counted as repeated by the same bytes
+in UTC, so a correction of the zone was acknowledged and ignored. The two cannot be told from the unchanged `sql`
+command. In a table with a date or timestamp column, a live load now matches only under zones equal to UTC, and the
+others get 23505.
 
-**Cost.** Such a COPY is hashed about 630 times. One under an overwritten ID is hashed once more. Not measured.
+**Tests.** `ContentDigestsTest`: `reproducesTheDigestOfEarlierReleases`, `overwrittenIdKeepsItsLegacyClientZones` and
+`liveLoadWithTimesIsNotRepeatedInAnotherZone`. Only scripts were seen to fail without the fixes.
+
+**Cost.** Such a COPY is hashed about 630 times, for as long as its ID is reused. Not measured.

@@ -8,9 +8,10 @@
 **Fix.** A retry must assign each setting that the failed load had, or name all its replaced IDs. Values may differ,
 so that a mistyped ID can be corrected.
 
-**Unchanged.** `RESET skipline.load_id` ends the refusal even if its transaction is rolled back. The documentation
-says that running it does; the tester called this second trigger arguable.
+**Second trigger.** `RESET skipline.load_id` ended the refusal even if it was rolled back. So did `RESET ALL` and
+`SET LOCAL`. The failed load is now part of the transaction's setting state, which rollbacks and savepoints restore.
 
-**Test.** `LoadIdTest.retryNeedsBothReplacementSettings`. Only the case was seen to fail without the fix.
+**Tests.** `LoadIdTest.retryNeedsBothReplacementSettings` and `undoneResetDoesNotAllowLoadWithoutId`. Only the case was
+seen to fail without the fixes. It passes.
 
 **Cost.** None.

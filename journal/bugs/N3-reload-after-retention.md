@@ -11,10 +11,10 @@ the load. Refusing every load with expired rows was rejected: the retry of a loa
 **Test.** `LoadOutcomeTest.resendAfterLongerRetentionLoadsTheExpiredRows` failed without the fix. The case passes in a
 copy that uses `--replace`, since `--overwrite` was removed.
 
-**Cost.** None.
+**Second fix.** `system.loads` showed such a load as complete, and missing stray rows were noticed only through the
+time of the load's first row. A retention commit now records the last day of the stray rows that it takes from each
+load, a restore clears that, and `system.loads` and a resend share one check, `Retention.isIncomplete`. Test:
+`RemovalLineageTest.loadIsIncompleteWhileItLacksStrayRowsThatRetentionKeeps`, which replaces an expected failure.
 
-**Remaining.** `system.loads` shows such a load as complete until it is resent. Missing stray rows are noticed only
-through the time of the load's first row: not if that row is still expired, shares a part with older rows, or was
-loaded by an earlier release.
-
-**Expected failure** for the open part: `KnownIssueTest.loadShortenedByRetentionIsListedAsIncomplete`.
+**Cost.** One field in a load's record. The recorded day is that of a part, which other loads may share, so a load can
+be listed although its own expired rows are still past the retention. Resending it is harmless.

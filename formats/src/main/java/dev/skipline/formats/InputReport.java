@@ -77,7 +77,7 @@ public final class InputReport {
     isEmptyInput = true;
   }
 
-  /** Returns whether the input has zero bytes. */
+  /** Returns whether the input has zero bytes, apart from an end-of-data marker. */
   public synchronized boolean isEmptyInput() {
     return isEmptyInput;
   }

@@ -26,10 +26,10 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
       SplitSink sink)
       throws IOException {
     InputBlockReader reader = new InputBlockReader(input, options.fileName());
-    if (reader.getLength() == 0) {
+    TextDialect dialect = bufferLeadingRecords(reader, options.dialect());
+    if (new TextSplitter(dialect).findEndOfData(reader.getBytes(), reader.getLength()) == 0) {
       report.markEmptyInput();
     }
-    TextDialect dialect = bufferLeadingRecords(reader, options.dialect());
     TextHeader header =
         TextHeader.read(reader.getBytes(), reader.getLength(), dialect, columns, options, report);
     if (header.skippedRecords().byteCount() == reader.getLength()

@@ -131,6 +131,18 @@ class RemovalLineageTest {
   }
 
   @Test
+  void restoreRemovesSuccessorAfterLatestVersionWasDropped() throws Exception {
+    cluster.executeSql("CREATE TABLE reverted (name text)");
+    commitLoad("reverted", "a", "", "a");
+    commitLoad("reverted", "b", "a", "b");
+    commitLoad("reverted", "c", "b", "c");
+    cluster.executeSql("ALTER TABLE reverted DROP LOAD 'c'");
+    restoreRemoval("reverted", "'b' = ANY (load_ids)");
+    restoreRemoval("reverted", "'a' = ANY (load_ids)");
+    assertThat(cluster.queryRows("TABLE reverted")).containsExactly("a");
+  }
+
+  @Test
   void droppedLoadReturnsIndependentOfTheLoadThatItReplaced() throws Exception {
     cluster.executeSql("CREATE TABLE forked (name text)");
     commitLoad("forked", "a", "", "a");

@@ -5,7 +5,9 @@ import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.TimeZones;
+import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.type.ZoneOffsets;
 import dev.skipline.formats.InputOptions;
 import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,19 +39,32 @@ final class ContentDigests {
   /** A search for the inputs of a legacy shard hashes every subset of the load's inputs. */
   private static final int MAX_SEARCHED_INPUT_COUNT = 20;
 
+  private static final Set<TypeKind> ZONE_DEPENDENT_KINDS =
+      Set.of(TypeKind.TIMESTAMPTZ, TypeKind.TIMESTAMP, TypeKind.DATE);
+
+  private static final Pattern UTC_ALIAS =
+      Pattern.compile("Z|(Etc/)?(UTC|UCT|Universal|Zulu|Greenwich|GMT([+-]?0)?)");
+
   private ContentDigests() {}
 
   /**
    * Returns the time zones that the digests of {@code record} may cover in place of UTC, because an
-   * earlier {@code sql} command used its machine's. Each zone costs one more hash of the input.
+   * earlier {@code sql} command used its machine's. A live load is repeated only in a zone that
+   * gives {@code columns} the same values. Each zone costs one more hash of the input.
    */
-  static List<String> listLegacyClientZones(@Nullable LoadRecord record) {
+  static List<String> listLegacyClientZones(@Nullable LoadRecord record, List<Column> columns) {
     if (record == null || record.findLegacyDigest() == null) {
       return List.of();
     }
+    boolean requiresUtc =
+        !record.removed()
+            && record.origin() == null
+            && columns.stream()
+                .anyMatch(column -> ZONE_DEPENDENT_KINDS.contains(column.type().kind()));
     return Stream.concat(
             ZoneId.getAvailableZoneIds().stream().sorted(),
             IntStream.rangeClosed(-12, 14).mapToObj(hours -> ZoneOffset.ofHours(hours).getId()))
+        .filter(zone -> !requiresUtc || UTC_ALIAS.matcher(zone).matches())
         .toList();
   }
 

@@ -185,7 +185,8 @@ final class DistributedLoad implements TableLoad {
                   .catalog
                   .getCachedState()
                   .getLoads(job.getSchema().id())
-                  .get(requestedLoadId));
+                  .get(requestedLoadId),
+              job.getSchema().columns());
     }
     InputReport report = new InputReport(inputOptions.fileName());
     Map<String, String> contentOptions = new TreeMap<>(options);

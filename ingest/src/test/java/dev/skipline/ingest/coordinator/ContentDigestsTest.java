@@ -10,6 +10,8 @@ import com.google.common.base.Splitter;
 import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.DataType;
 import dev.skipline.formats.InputOptions;
 import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
 import java.io.ByteArrayInputStream;
@@ -22,6 +24,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ContentDigestsTest {
+  private static final List<Column> TIME_COLUMNS =
+      List.of(new Column(1, "ts", DataType.TIMESTAMPTZ));
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -57,7 +62,8 @@ class ContentDigestsTest {
             ContentDigests.listLegacyOptions(
                     options,
                     InputOptions.parse(options).format(),
-                    ContentDigests.listLegacyClientZones(LegacyLoadIdsTest.createLegacyRecord("x")))
+                    ContentDigests.listLegacyClientZones(
+                        LegacyLoadIdsTest.createLegacyRecord("x"), List.of()))
                 .stream()
                 .map(Object::toString)
                 .toList());
@@ -92,8 +98,17 @@ class ContentDigestsTest {
 
   @Test
   void overwrittenIdKeepsItsLegacyClientZones() {
-    assertThat(ContentDigests.listLegacyClientZones(createOverwrittenRecord("1")))
+    assertThat(ContentDigests.listLegacyClientZones(createOverwrittenRecord("1"), TIME_COLUMNS))
         .contains("Europe/Berlin");
+  }
+
+  @Test
+  void liveLoadWithTimesIsNotRepeatedInAnotherZone() {
+    assertThat(
+            ContentDigests.listLegacyClientZones(
+                LegacyLoadIdsTest.createLegacyRecord("x"), TIME_COLUMNS))
+        .contains("Etc/UTC", "GMT")
+        .doesNotContain("Asia/Tokyo", "Europe/London", "+01:00");
   }
 
   /** Each word of the parameters is a shard, and each letter an input. */

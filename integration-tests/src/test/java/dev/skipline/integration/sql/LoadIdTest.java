@@ -119,6 +119,15 @@ class LoadIdTest extends SqlTestBase {
     assertThat(queryRows("TABLE undone_reset")).containsExactly("1");
   }
 
+  @Test
+  void endOfDataMarkerAloneReplacesNoLoad() throws Exception {
+    executeSql("CREATE TABLE marker_only (n int)");
+    copyLoad("marker_only", "x", "", "1\n");
+    assertRefused("22P04", () -> copyLoad("marker_only", "y", "x", "\\.\n"));
+    executeSql("RESET skipline.load_id");
+    assertThat(queryRows("TABLE marker_only")).containsExactly("1");
+  }
+
   private void assertOnlyUnrelatedLoadSucceeds(String csv) throws Exception {
     assertRefused("55000", () -> TestCluster.copyCsv(admin, "failed", csv));
     executeSql("RESET skipline.load_id");
