@@ -23,9 +23,9 @@ later pieces then behave as before.
 
 ## Segments that were built from a lost node
 
-Runs are verified on their node after the last fetch, which a lost node cannot do. Building everything again would be
+Segments built from a lost node's runs must agree with the runs that replace them. Building everything again would be
 safe but repeats the whole phase. Instead each builder reports the checksums of what it fetched, and the new runs must give
-the same. If they do not, as after real corruption, the phase is repeated.
+the same. If they do not, the phase is repeated.
 
 ## The meeting of streams
 

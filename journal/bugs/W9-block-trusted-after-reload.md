@@ -10,7 +10,9 @@
 
 **Rejected.** A scrubber that never fills the page cache leaves `cp`, backups and page faults. Locking pages needs a memory limit as large as the cache.
 
-**Other readers.** Manifests, spill files and a broker's spool are verified in the buffer that is used. A load's mapped input and runs are verified after their last use. That detects lasting damage, but not a wrong read that is evicted and then read correctly before the check (reasoned, not reproduced).
+**Other readers.** Manifests, spill files and a broker's spool are verified in the buffer that is used.
+
+**A load's temporary files.** Its mapped input and runs were verified after their last use, which misses a wrong read that is evicted and then read correctly. They are now read through verified 4 KiB copies too (`CheckedRange`), and the call that verified runs afterwards is gone. The broker's copy of a Parquet input without `FOOTER_LENGTH` had no checksum at all; the bytes that it forwards are now compared with those received before the COPY ends. Tests: `CheckedRangeTest`, `ParquetDamageTest.corruptionOfTemporaryCopyFailsTheInput` and `LoadFailoverTest.corruptedRunsAreSortedAgain`. The transient fault was not reproduced on a cluster. This costs a copy and a CRC32C per block read (not timed), 256 KiB per thread, and 1 MiB of heap per GiB of runs.
 
 **Test.** `SegmentCorruptionTest.changeUnderTheMappingIsNeverReturned`. Only the two case scripts were seen to fail without the fix; both now pass.
 

@@ -72,7 +72,7 @@ final class Decompression {
   }
 
   /**
-   * Stores the {@code size} bytes of the native {@code body} at {@code target[offset..)}.
+   * Stores the {@code size} bytes of the heap buffer {@code body} at {@code target[offset..)}.
    * Hardwood's decompressors retain a buffer of the largest page per thread, and do not verify the
    * CRC-32 of gzip.
    */
@@ -88,16 +88,15 @@ final class Decompression {
           case ZSTD ->
               ZSTD_CONTEXTS
                   .get()
-                  .decompressDirectByteBufferToByteArray(
-                      target, offset, size, body, 0, body.limit());
+                  .decompressByteArray(
+                      target, offset, size, body.array(), body.arrayOffset(), body.limit());
           case SNAPPY -> {
-            byte[] compressed = new byte[body.limit()];
-            body.get(0, compressed);
             // The native code does not check the bounds of its target.
-            int declaredSize = Snappy.uncompressedLength(compressed);
+            int declaredSize =
+                Snappy.uncompressedLength(body.array(), body.arrayOffset(), body.limit());
             yield declaredSize != size
                 ? declaredSize
-                : Snappy.uncompress(compressed, 0, compressed.length, target, offset);
+                : Snappy.uncompress(body.array(), body.arrayOffset(), body.limit(), target, offset);
           }
           case LZ4_RAW -> readLz4Block(body, target, offset, size);
           case GZIP -> readStream(openGzip(openBody(body)), target, offset, size);

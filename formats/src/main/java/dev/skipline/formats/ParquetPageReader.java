@@ -143,24 +143,24 @@ final class ParquetPageReader {
   }
 
   private long[] readDictionary(ParquetPage page) throws IOException {
-    verifyChecksum(page);
-    loadBody(page.body(), page.codec(), page.header().uncompressedPageSize());
+    loadBody(readVerifiedBody(page), page.codec(), page.header().uncompressedPageSize());
     return decoder.readDictionary(page.header().dictionaryPageHeader().numValues());
   }
 
-  private static void verifyChecksum(ParquetPage page) {
+  private static ByteBuffer readVerifiedBody(ParquetPage page) {
+    ByteBuffer body = page.readBody();
     if (page.header().crc() != null) {
       CRC32 checksum = new CRC32();
-      checksum.update(page.body().duplicate());
+      checksum.update(body.duplicate());
       checkArgument(
           (int) checksum.getValue() == page.header().crc(), "a page's checksum does not match");
     }
+    return body;
   }
 
   /** Reads the page's validity, positions the decoder at its values and returns their count. */
   private int openDataPage(ParquetPage page) throws IOException {
-    verifyChecksum(page);
-    ByteBuffer body = page.body();
+    ByteBuffer body = readVerifiedBody(page);
     int size = page.header().uncompressedPageSize();
     int valueCount = page.rowCount();
     if (page.header().type() == PageType.DATA_PAGE) {

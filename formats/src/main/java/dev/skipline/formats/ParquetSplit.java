@@ -5,7 +5,6 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.Vector;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,8 +46,8 @@ public record ParquetSplit(
     return rowGroups.stream().mapToLong(RowGroup::rowCount).sum();
   }
 
-  /** Returns the rows in the native {@code data}. */
-  public RangedRows openRows(MemorySegment data, Consumer<DecodeFindings> findings) {
+  /** Returns the rows in {@code data}. */
+  public RangedRows openRows(SplitBytes data, Consumer<DecodeFindings> findings) {
     Map<Integer, Integer> fieldIndexes = new HashMap<>();
     fields.forEach(field -> fieldIndexes.put(field.column().id(), fieldIndexes.size()));
     long columnBytes = countLargestColumnBytes();
@@ -69,7 +68,7 @@ public record ParquetSplit(
 
   private record RowRange(
       ParquetSplit split,
-      MemorySegment data,
+      SplitBytes data,
       Map<Integer, Integer> fieldIndexes,
       Consumer<DecodeFindings> findings,
       long columnBytes,
@@ -144,11 +143,7 @@ public record ParquetSplit(
         if (groupStart + group.rowCount <= start) {
           firstRow -= group.rowCount;
         } else if (groupStart < start + rowCount) {
-          chunks.add(
-              ParquetPage.listPages(
-                  data.asSlice(chunk.offset, chunk.length).asByteBuffer(),
-                  chunk.codec,
-                  group.rowCount));
+          chunks.add(ParquetPage.listPages(data, chunk, group.rowCount));
         }
         groupStart += group.rowCount;
       }

@@ -2,6 +2,8 @@ package dev.skipline.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Bytes;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.CompressionCodec;
 import dev.hardwood.metadata.RowGroup;
@@ -10,9 +12,13 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
@@ -28,6 +34,8 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 
 /** Cuts a Parquet file at row groups, forwarding the column chunks that the table needs. */
 public final class ParquetSplitter {
@@ -110,10 +118,39 @@ public final class ParquetSplitter {
             StandardOpenOption.READ,
             StandardOpenOption.WRITE,
             StandardOpenOption.DELETE_ON_CLOSE)) {
-      input.transferTo(Channels.newOutputStream(file));
-      ParquetFooter parsed = parseFooter(readFooter(file, options.fileName()));
-      transferRowGroups(Channels.newInputStream(file.position(0)), parsed);
+      CRC32C writtenChecksum = new CRC32C();
+      new CheckedInputStream(input, writtenChecksum).transferTo(Channels.newOutputStream(file));
+      if (transferStoredFile(file) != writtenChecksum.getValue()) {
+        throw SqlException.of(
+            SqlState.DATA_CORRUPTED,
+            "%s: the broker's temporary copy is corrupt",
+            options.fileName());
+      }
     }
+  }
+
+  /** Returns the CRC32C of the bytes that were used, none of which is read twice. */
+  private long transferStoredFile(FileChannel file) throws IOException {
+    byte[] footer = readFooter(file, options.fileName());
+    byte[] tail =
+        Bytes.concat(
+            footer,
+            ByteBuffer.allocate(TRAILER_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putInt(footer.length)
+                .putInt(MAGIC)
+                .array());
+    CheckedInputStream content =
+        new CheckedInputStream(
+            new SequenceInputStream(
+                ByteStreams.limit(
+                    new BufferedInputStream(Channels.newInputStream(file.position(0)), COPY_BYTES),
+                    file.size() - tail.length),
+                new ByteArrayInputStream(tail)),
+            new CRC32C());
+    transferRowGroups(content, parseFooter(footer));
+    content.transferTo(OutputStream.nullOutputStream());
+    return content.getChecksum().getValue();
   }
 
   private ParquetFooter parseFooter(byte[] footer) {

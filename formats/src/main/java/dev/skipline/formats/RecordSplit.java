@@ -1,8 +1,6 @@
 package dev.skipline.formats;
 
 import dev.skipline.core.type.TypeKind;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +63,7 @@ public record RecordSplit(
   }
 
   /** Passes the rows of {@code layout.columns()} to {@code sink}. */
-  public DecodeFindings decodeBlocks(MemorySegment data, ColumnSink sink) {
+  public DecodeFindings decodeBlocks(SplitBytes data, ColumnSink sink) {
     BlockDecoder decoder =
         dialect == null
             ? new BinaryBlockDecoder(input.fileName(), layout.columns())
@@ -74,7 +72,7 @@ public record RecordSplit(
     long offset = 0;
     for (Block block : blocks) {
       byte[] bytes = buffer.getBytes((long) block.byteCount + PackedBits.PADDING_BYTES);
-      MemorySegment.copy(data, ValueLayout.JAVA_BYTE, offset, bytes, 0, block.byteCount);
+      data.copyBytes(offset, bytes, 0, block.byteCount);
       offset += block.byteCount;
       decoder.decodeBlock(buffer, block.byteCount, block.firstRow, sink);
     }

@@ -12,9 +12,8 @@ import dev.skipline.ingest.worker.RecordSource;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,6 +67,16 @@ public final class InputFixture implements SplitSink {
 
   private static InputFixture decodeInput(byte[] input, List<Column> columns, String... options)
       throws IOException {
+    return decodeStream(
+        new ByteArrayInputStream(input),
+        Path.of(System.getProperty("java.io.tmpdir")),
+        columns,
+        options);
+  }
+
+  static InputFixture decodeStream(
+      InputStream input, Path scratchDirectory, List<Column> columns, String... options)
+      throws IOException {
     Map<String, String> optionsByName = new HashMap<>(Map.of("file_name", "input"));
     for (String option : options) {
       optionsByName.put(
@@ -75,11 +84,11 @@ public final class InputFixture implements SplitSink {
     }
     InputFixture fixture = new InputFixture(columns);
     InputSplitter.splitInput(
-        new ByteArrayInputStream(input),
+        input,
         new byte[0],
         columns,
         InputOptions.parse(optionsByName),
-        Path.of(System.getProperty("java.io.tmpdir")),
+        scratchDirectory,
         new MemoryBudget("input", MEMORY_BYTES, null),
         fixture.report,
         fixture);
@@ -99,8 +108,10 @@ public final class InputFixture implements SplitSink {
 
   @Override
   public void finishSplit(InputSplit split) {
-    MemorySegment data =
-        Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, splitBytes.toByteArray());
+    ByteBuffer bytes = ByteBuffer.wrap(splitBytes.toByteArray());
+    SplitBytes data =
+        (offset, target, targetOffset, length) ->
+            bytes.get((int) offset, target, targetOffset, length);
     splitBytes.reset();
     switch (split) {
       case ParquetSplit parquet ->

@@ -10,7 +10,12 @@ import dev.hardwood.metadata.PhysicalType;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
+import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.RandomAccessFile;
+import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,6 +140,46 @@ class ParquetDamageTest {
     file[offset] ^= mask;
     assertThatThrownBy(() -> decodeRows(file, columns, "format=parquet"))
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void corruptionOfTemporaryCopyFailsTheInput() {
+    InputStream corruptingEnd =
+        new InputStream() {
+          @Override
+          public int read() throws IOException {
+            // The copy is already unlinked.
+            for (File descriptor : new File("/proc/self/fd").listFiles()) {
+              if (isDescriptorOfTemporaryFile(descriptor.toPath())) {
+                try (RandomAccessFile copy = new RandomAccessFile(descriptor, "rw")) {
+                  copy.seek(26); // Within the timestamp's value.
+                  copy.write(1);
+                }
+              }
+            }
+            return -1;
+          }
+        };
+    InputStream input =
+        new SequenceInputStream(
+            new ByteArrayInputStream(Base64.getMimeDecoder().decode(ANNOTATED_ARROW_FILE)),
+            corruptingEnd);
+    assertThatThrownBy(() ->
+            InputFixture.decodeStream(
+                input,
+                directory,
+                InputFixture.createColumns(DataType.TIMESTAMPTZ),
+                "format=parquet",
+                "ignore_extra_columns=true"))
+        .hasMessageContaining("temporary copy is corrupt");
+  }
+
+  private boolean isDescriptorOfTemporaryFile(Path descriptor) {
+    try {
+      return Files.readSymbolicLink(descriptor).startsWith(directory.toRealPath());
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   @Test

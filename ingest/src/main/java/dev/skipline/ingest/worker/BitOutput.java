@@ -5,14 +5,10 @@ import dev.skipline.formats.ShortCodes;
 import dev.skipline.formats.VectorBuffer;
 import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.LittleEndian;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
 /** A growing array of {@link PackedBits}. */
 final class BitOutput {
-  private static final int COPY_BITS = Long.SIZE - Byte.SIZE;
-
   private final VectorBuffer storage = new VectorBuffer();
   private byte[] bytes = storage.getBytes(1 << 12);
   private long bitCount;
@@ -66,30 +62,33 @@ final class BitOutput {
   }
 
   /** Appends {@code count} bits of {@code source}, which must be padded, from bit {@code start}. */
-  void copyBits(MemorySegment source, long start, long count) {
+  void copyBits(CheckedRange source, long start, long count) {
     int headBits = (int) Math.min(count, -bitCount & 7);
     writeBits(RunColumn.readBits(source, start, headBits), headBits);
     long remainingBits = count - headBits;
-    reserveBits(remainingBits);
+    if (remainingBits == 0) {
+      return;
+    }
+    reserveBits(remainingBits + 2 * Long.SIZE);
     byte[] target = bytes;
     int targetOffset = (int) (bitCount >>> 3);
     long sourceOffset = (start + headBits) >>> 3;
     int shift = (int) ((start + headBits) & 7);
     int length = (int) ((remainingBits + 7) >>> 3);
-    if (shift == 0) {
-      MemorySegment.copy(source, ValueLayout.JAVA_BYTE, sourceOffset, target, targetOffset, length);
-    } else {
-      for (int i = 0; i < length; i += COPY_BITS / Byte.SIZE) {
-        LittleEndian.putLong(
-            target, targetOffset + i, source.get(RunColumn.LONG, sourceOffset + i) >>> shift);
-      }
+    source.copyBytes(sourceOffset, target, targetOffset, shift == 0 ? length : length + 1);
+    for (int i = targetOffset; shift > 0 && i < targetOffset + length; i += Long.BYTES) {
+      LittleEndian.putLong(
+          target,
+          i,
+          (LittleEndian.getLong(target, i) >>> shift)
+              | ((long) target[i + Long.BYTES] << (Long.SIZE - shift)));
     }
     bitCount += remainingBits;
   }
 
-  void copyBytes(MemorySegment source, long start, int length) {
+  void copyBytes(CheckedRange source, long start, int length) {
     int offset = allocateBytes(length);
-    MemorySegment.copy(source, ValueLayout.JAVA_BYTE, start, bytes, offset, length);
+    source.copyBytes(start, bytes, offset, length);
   }
 
   void reserveBits(long count) {

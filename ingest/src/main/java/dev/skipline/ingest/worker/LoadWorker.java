@@ -110,10 +110,9 @@ public final class LoadWorker implements AutoCloseable {
     server.registerBlocking(WriteProtocol.CHECKSUM, this::computeChecksum);
 
     server.register(WriteProtocol.FETCH, this::startFetch);
-    server.register(WriteProtocol.GATHER, new InputGatherer()::addMember);
-    server.register(
-        WriteProtocol.VERIFY,
-        request -> fetchers.submitTask(Duration.ZERO, 0, () -> verifyRuns(request.runIds())));
+    InputGatherer gatherer = new InputGatherer();
+    server.register(WriteProtocol.GATHER, gatherer::addMember);
+    server.registerBlocking(WriteProtocol.SUPERSEDE, gatherer::supersedeMember);
     var _ =
         cleaner.scheduleWithFixedDelay(
             FatalErrors.guardPeriodicTask(this::closeExpiredSessions), 5, 5, TimeUnit.SECONDS);
@@ -167,23 +166,12 @@ public final class LoadWorker implements AutoCloseable {
         channel.write(bytes, upload.offset() + bytes.position());
       }
     }
-    session.addUpload(upload.splitId(), CheckedRange.of(upload.offset(), upload.bytes()));
+    session.addUpload(upload);
     return Empty.INSTANCE;
   }
 
   private <T> Callable<T> bindTask(long writeId, WorkerSession.Task<T> task) {
     return () -> getSession(writeId).runTask(task);
-  }
-
-  private Empty verifyRuns(List<RunId> runIds) throws IOException {
-    for (RunId id : runIds) {
-      getSession(id.writeId())
-          .runTask(session -> {
-            session.verifyRun(id.index());
-            return Empty.INSTANCE;
-          });
-    }
-    return Empty.INSTANCE;
   }
 
   private CompletableFuture<FetchResult> startFetch(FetchRequest request) {

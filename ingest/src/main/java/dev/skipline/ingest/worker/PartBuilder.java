@@ -17,7 +17,6 @@ import dev.skipline.ingest.worker.WriteProtocol.DayRange;
 import dev.skipline.ingest.worker.WriteProtocol.NodeFailure;
 import dev.skipline.ingest.worker.WriteProtocol.Selection;
 import dev.skipline.planner.database.QueryContext;
-import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.storage.manifest.Manifest;
 import dev.skipline.storage.part.BucketLayout;
@@ -31,11 +30,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,7 +89,6 @@ final class PartBuilder {
       }
     });
     builds.awaitTasks(context);
-    verifyRuns(builds, context);
     long expectedCount = runsByProjection.values().stream().mapToLong(RunSet::getRowCount).sum();
     checkState(
         fetchedRowCount.get() == expectedCount,
@@ -100,47 +96,6 @@ final class PartBuilder {
         fetchedRowCount,
         expectedCount);
     return parts.stream().sorted(Comparator.comparingLong(Part::minTime)).toList();
-  }
-
-  /**
-   * Checks that no run was corrupted while builds read it. A node that fails is replaced, after
-   * which the caller checks the builds that read from it.
-   */
-  private void verifyRuns(TaskGroup tasks, QueryContext context) {
-    recovery
-        .listRunsByNode()
-        .forEach((node, runIds) -> tasks.startTask(() -> verifyNode(node, runIds), context));
-    tasks.awaitTasks(context);
-  }
-
-  private void verifyNode(NodeAddress node, List<WriteProtocol.RunId> runIds) {
-    Supplier<Empty> verification =
-        () ->
-            WriteProtocol.readRuns(
-                job.getClient(),
-                node,
-                job.listRelays(),
-                WriteProtocol.VERIFY,
-                new WriteProtocol.VerifyRequest(runIds));
-    while (true) {
-      try {
-        job.awaitCall(
-            CompletableFuture.supplyAsync(verification, Thread::startVirtualThread),
-            recovery.selectReplaceable(List.of(node)));
-        return;
-      } catch (SqlException failure) {
-        if (recovery.tryReplaceNode(node)) {
-          return;
-        }
-        if (!(failure instanceof StalledNodeException)) {
-          throw SqlException.of(
-              SqlState.CLUSTER_UNAVAILABLE,
-              "cannot verify the sorted rows on %s: %s",
-              node,
-              failure.getMessage());
-        }
-      }
-    }
   }
 
   /** The task that finishes last writes the group's manifests. */

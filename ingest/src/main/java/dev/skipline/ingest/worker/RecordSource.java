@@ -14,8 +14,8 @@ import dev.skipline.formats.ColumnSink;
 import dev.skipline.formats.ColumnSource;
 import dev.skipline.formats.DecodeFindings;
 import dev.skipline.formats.RecordSplit;
+import dev.skipline.formats.SplitBytes;
 import dev.skipline.formats.VectorBuffer;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +32,7 @@ public final class RecordSource implements ColumnSource {
   private int totalRowCount;
 
   /** Decodes {@code split}. {@code cancellationCheck} may throw to end that early. */
-  public RecordSource(RecordSplit split, MemorySegment data, Runnable cancellationCheck) {
+  public RecordSource(RecordSplit split, SplitBytes data, Runnable cancellationCheck) {
     dictionaryCount = split.countDictionaries();
     List<ColumnBlocks> columns = split.layout().columns().stream().map(ColumnBlocks::new).toList();
     columns.forEach(blocks -> blocksByColumnId.put(blocks.column.id(), blocks));

@@ -10,7 +10,6 @@ import dev.skipline.ingest.worker.WriteProtocol.Selection;
 import dev.skipline.rpc.NodeAddress;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +41,7 @@ final class Run {
   private final long id;
   private final int rowCount;
   private final int minRowWeight;
-  private final MemorySegment file;
+  private final CheckedRange file;
   private final long[] columnOffsets;
   private final RunColumn slots;
   private final List<RunColumn> keyColumns = new ArrayList<>();
@@ -54,7 +53,7 @@ final class Run {
   /**
    * @param columnOffsets the offset in {@code file} of each of the layout's run columns
    */
-  Run(long id, ProjectionLayout layout, int rowCount, MemorySegment file, long[] columnOffsets) {
+  Run(long id, ProjectionLayout layout, int rowCount, CheckedRange file, long[] columnOffsets) {
     this.id = id;
     this.rowCount = rowCount;
     this.file = file;
@@ -67,7 +66,7 @@ final class Run {
     largeColumns =
         LongStream.of(columnOffsets)
             .mapToObj(offset -> new RunColumn(file, offset, rowCount))
-            .filter(column -> column.hasLargeText(file.byteSize()))
+            .filter(column -> column.hasLargeText(file.getByteCount()))
             .toList();
     slots = new RunColumn(file, columnOffsets[0], rowCount);
     for (Column key : keys) {
@@ -121,7 +120,7 @@ final class Run {
    * Returns evenly spaced rows from a random start, which makes estimates over many runs unbiased.
    */
   List<Sample> takeSamples() {
-    long weight = Math.max(file.byteSize(), (long) rowCount * minRowWeight);
+    long weight = Math.max(file.getByteCount(), (long) rowCount * minRowWeight);
     int count = (int) Math.min(rowCount, Math.max(MIN_SAMPLE_COUNT, weight / SAMPLE_WEIGHT));
     int start = ThreadLocalRandom.current().nextInt(rowCount);
     LongUnaryOperator sumTextBytes = end -> countLargeTextBefore((int) (end * rowCount / count));
@@ -197,7 +196,7 @@ final class Run {
 
   private long estimateBytes(int[] rowBounds) {
     long bytes =
-        (file.byteSize() - countLargeTextBefore(rowCount)) * countRows(rowBounds) / rowCount;
+        (file.getByteCount() - countLargeTextBefore(rowCount)) * countRows(rowBounds) / rowCount;
     for (int i = 0; i < rowBounds.length; i += 2) {
       bytes += countLargeTextBefore(rowBounds[i + 1]) - countLargeTextBefore(rowBounds[i]);
     }

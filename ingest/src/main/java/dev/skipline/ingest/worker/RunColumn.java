@@ -4,9 +4,6 @@ import dev.skipline.formats.PackedBits;
 import dev.skipline.storage.encoding.DoubleFormat;
 import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.LittleEndian;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 
 /**
  * Random access to a {@link PackedColumn} in a run file. There, two arrays of int32 checkpoints
@@ -14,15 +11,13 @@ import java.nio.ByteOrder;
  * the text offset of every 32nd value, if it has text without entries.
  */
 final class RunColumn {
-  static final ValueLayout.OfLong LONG =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int ROWS_PER_CHECKPOINT = 256;
   private static final int VALUES_PER_CHECKPOINT = 32;
 
   /** A copy with fewer values per dictionary entry gets only the entries that it uses. */
   private static final int MIN_VALUES_PER_ENTRY = 2;
 
-  private final MemorySegment file;
+  private final CheckedRange file;
   private final int rowCount;
   private final PackedColumn header;
   private final long validityOffset;
@@ -32,15 +27,15 @@ final class RunColumn {
   private final long rowCheckpointsOffset;
   private final long textCheckpointsOffset;
 
-  RunColumn(MemorySegment file, long offset, int rowCount) {
+  RunColumn(CheckedRange file, long offset, int rowCount) {
     this.file = file;
     this.rowCount = rowCount;
     header =
         PackedColumn.decode(
-            file.get(LONG, offset),
-            file.get(LONG, offset + Long.BYTES),
-            file.get(LONG, offset + 2 * Long.BYTES),
-            file.get(LONG, offset + 3 * Long.BYTES));
+            file.readLong(offset),
+            file.readLong(offset + Long.BYTES),
+            file.readLong(offset + 2 * Long.BYTES),
+            file.readLong(offset + 3 * Long.BYTES));
     validityOffset = offset + PackedColumn.HEADER_BYTES;
     codesOffset = offset + header.getCodesOffset(rowCount);
     entriesOffset = offset + header.getEntriesOffset(rowCount);
@@ -82,8 +77,8 @@ final class RunColumn {
   }
 
   /** Reads up to 56 bits, or 64 from a byte boundary. */
-  static long readBits(MemorySegment source, long start, int width) {
-    long bits = source.get(LONG, start >>> 3) >>> (start & 7);
+  static long readBits(CheckedRange source, long start, int width) {
+    long bits = source.readLong(start >>> 3) >>> (start & 7);
     return width == Long.SIZE ? bits : bits & ((1L << width) - 1);
   }
 
@@ -118,8 +113,7 @@ final class RunColumn {
     int value = countValuesBefore(row);
     int index = header.entryCount() > 0 ? (int) decodeValue(value) : value;
     int start = findTextStart(index);
-    return file.asSlice(textOffset + start, findTextStart(index + 1) - start)
-        .toArray(ValueLayout.JAVA_BYTE);
+    return file.readBytes(textOffset + start, findTextStart(index + 1) - start);
   }
 
   /**
@@ -234,6 +228,6 @@ final class RunColumn {
   }
 
   private int readInt(long arrayOffset, int index) {
-    return (int) file.get(LONG, arrayOffset + (long) index * Integer.BYTES);
+    return (int) file.readLong(arrayOffset + (long) index * Integer.BYTES);
   }
 }

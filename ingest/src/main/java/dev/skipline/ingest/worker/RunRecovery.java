@@ -112,7 +112,7 @@ public final class RunRecovery {
     }
   }
 
-  Map<NodeAddress, List<RunId>> listRunsByNode() {
+  private Map<NodeAddress, List<RunId>> listRunsByNode() {
     Map<NodeAddress, List<RunId>> runIdsByNode = new HashMap<>();
     for (RunSet runs : runSets) {
       runs.findRuns(Integer.MIN_VALUE, Integer.MAX_VALUE, null, null)

@@ -20,6 +20,7 @@ import dev.skipline.formats.PackedBits;
 import dev.skipline.formats.ParquetSplit;
 import dev.skipline.formats.RangedRows;
 import dev.skipline.formats.RecordSplit;
+import dev.skipline.formats.SplitBytes;
 import dev.skipline.ingest.worker.WriteProtocol.DayRange;
 import dev.skipline.ingest.worker.WriteProtocol.InputRows;
 import dev.skipline.ingest.worker.WriteProtocol.RunSummary;
@@ -37,14 +38,12 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -147,11 +146,13 @@ final class SplitSorter {
     runs.add(new RunSummary(projectionId, 0, List.of(), List.of(), List.of(), error));
   }
 
-  private void sortInput(InputSplit split, Collection<CheckedRange> uploads) throws IOException {
+  private void sortInput(InputSplit split, Map<Long, BlockChecksums> uploads) throws IOException {
     Path path = session.resolvePath("split", request.splitId());
     try (Arena arena = Arena.ofConfined();
         FileChannel channel = FileChannel.open(path, StandardOpenOption.DELETE_ON_CLOSE)) {
-      MemorySegment data = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+      SplitBytes data =
+          new UploadedSplit(
+              channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), uploads);
       switch (split) {
         case ParquetSplit parquet ->
             sortRanges(parquet.openRows(data, this::addFindings), this::sortNewRows);
@@ -161,7 +162,6 @@ final class SplitSorter {
           sortNewRows(split.input().addPartitionColumns(rows));
         }
       }
-      CheckedRange.verifyRanges(data, uploads);
     }
   }
 
@@ -286,32 +286,27 @@ final class SplitSorter {
     CodeSelection selection = new CodeSelection(order);
     long runId = ((long) request.splitId() << Integer.SIZE) | nextRunIndex++;
     List<Column> columns = layout.listRunColumns();
-    List<CheckedRange> ranges = new ArrayList<>();
+    BlockChecksums checksums = new BlockChecksums();
+    long[] columnOffsets = new long[columns.size()];
     RunFile runFile = session.acquireRunFile();
     try (FileChannel channel = runFile.openAtEnd()) {
       OutputStream file = new BufferedOutputStream(Channels.newOutputStream(channel), 1 << 16);
-      long offset = 0;
-      for (Column column : columns) {
+      for (int index = 0; index < columnOffsets.length; index++) {
         session.checkOpen();
         output.clear();
-        packer.packColumn(source, column, selection, output);
+        packer.packColumn(source, columns.get(index), selection, output);
         RunColumn.appendCheckpoints(output, order.length);
         int length = output.alignToByte();
         file.write(output.getBytes(), 0, length);
-        ranges.add(CheckedRange.of(offset, ByteBuffer.wrap(output.getBytes(), 0, length)));
-        offset += length;
+        columnOffsets[index] = checksums.getByteCount();
+        checksums.appendBytes(ByteBuffer.wrap(output.getBytes(), 0, length));
       }
       file.write(new byte[PackedBits.PADDING_BYTES]);
+      checksums.appendBytes(ByteBuffer.allocate(PackedBits.PADDING_BYTES));
       file.flush();
-      MemorySegment data = session.finishRun(runFile, channel);
-      Run run =
-          new Run(
-              runId,
-              layout,
-              order.length,
-              data,
-              ranges.stream().mapToLong(CheckedRange::offset).toArray());
-      session.addRun(runId, run, () -> CheckedRange.verifyRanges(data, ranges));
+      CheckedRange data = checksums.openRange(session.finishRun(runFile, channel), 0);
+      Run run = new Run(runId, layout, order.length, data, columnOffsets);
+      session.addRun(runId, run);
       runs.add(
           new RunSummary(
               layout.id(),

@@ -12,11 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +26,7 @@ final class WorkerSession implements AutoCloseable {
   private final Path directory;
   private final Arena arena = Arena.ofShared();
   private final Map<Long, Run> runs = new ConcurrentHashMap<>();
-  private final Map<Integer, Queue<CheckedRange>> uploadsBySplit = new ConcurrentHashMap<>();
-  private final Map<Long, Runnable> runVerifiers = new ConcurrentHashMap<>();
+  private final Map<Integer, Map<Long, BlockChecksums>> uploadsBySplit = new ConcurrentHashMap<>();
   private volatile long renewalNanos = System.nanoTime();
   private volatile boolean isClosed;
 
@@ -104,31 +101,26 @@ final class WorkerSession implements AutoCloseable {
     idleRunFiles.add(file);
   }
 
-  void addUpload(int splitId, CheckedRange range) {
-    uploadsBySplit.computeIfAbsent(splitId, _ -> new ConcurrentLinkedQueue<>()).add(range);
+  void addUpload(WriteProtocol.Upload upload) {
+    BlockChecksums checksums = new BlockChecksums();
+    checksums.appendBytes(upload.bytes());
+    uploadsBySplit
+        .computeIfAbsent(upload.splitId(), _ -> new ConcurrentHashMap<>())
+        .put(upload.offset(), checksums);
   }
 
-  /** Returns the split's ranges, or throws if a restart during the upload has lost some. */
-  Collection<CheckedRange> removeUploads(int splitId, long byteCount) {
-    Queue<CheckedRange> ranges = uploadsBySplit.remove(splitId);
-    if (ranges == null || ranges.stream().mapToLong(CheckedRange::length).sum() != byteCount) {
+  /** Returns the split's uploads by offset, or throws if a restart has lost some. */
+  Map<Long, BlockChecksums> removeUploads(int splitId, long byteCount) {
+    Map<Long, BlockChecksums> uploads = uploadsBySplit.remove(splitId);
+    if (uploads == null
+        || uploads.values().stream().mapToLong(BlockChecksums::getByteCount).sum() != byteCount) {
       throw createMissingError();
     }
-    return ranges;
+    return uploads;
   }
 
-  void addRun(long runId, Run run, Runnable verifier) {
+  void addRun(long runId, Run run) {
     runs.put(runId, run);
-    runVerifiers.put(runId, verifier);
-  }
-
-  /** Fetches read parts of columns, so the checksums are verified after the last of them. */
-  void verifyRun(long runId) {
-    Runnable verifier = runVerifiers.get(runId);
-    if (verifier == null) {
-      throw createMissingError();
-    }
-    verifier.run();
   }
 
   Run getRun(long runId) {

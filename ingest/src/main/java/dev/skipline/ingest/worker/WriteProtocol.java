@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * coordinator -> node  SUPERSEDE  fails the waiting GATHER of an earlier attempt of a shard
  * coordinator -> node  BUILD   merges one key range of all runs into segments, and replicates them
  * node        -> node  FETCH   returns that key range of the callee's runs
- * coordinator -> node  VERIFY  checks that the runs were not corrupted on disk
  * coordinator -> node  CHECKSUM  sums the checksums of what FETCH would return
  * coordinator -> coordinator  RELOCATE  sorts the splits of a lost node again on others
  * coordinator -> node  CLOSE   deletes the session's temporary files
@@ -57,8 +56,6 @@ public final class WriteProtocol {
       new RpcMethod<>("write.checksum", FetchRequest.class, SliceChecksum.class).asBulk();
   public static final RpcMethod<RelocateRequest, Relocation> RELOCATE =
       new RpcMethod<>("write.relocate", RelocateRequest.class, Relocation.class).asBulk();
-  static final RpcMethod<VerifyRequest, Empty> VERIFY =
-      new RpcMethod<>("write.verify", VerifyRequest.class, Empty.class).asBulk();
   static final RpcMethod<Session, Empty> CLOSE =
       new RpcMethod<>("write.close", Session.class, Empty.class).asBulk();
 
@@ -316,9 +313,6 @@ public final class WriteProtocol {
 
   /** Why a node did not store a file. */
   public record NodeFailure(int nodeId, SqlState state, String message) {}
-
-  /** Asks whether the runs match their checksums. */
-  public record VerifyRequest(List<RunId> runIds) {}
 
   /**
    * Asks for the selected rows of the runs, except the first {@code skippedRowCount} of the first.

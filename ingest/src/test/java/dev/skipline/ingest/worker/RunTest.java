@@ -156,7 +156,11 @@ class RunTest {
       file.write(output.getBytes(), 0, output.alignToByte());
     }
     file.writeBytes(new byte[PackedBits.PADDING_BYTES]);
-    return new Run(id, layout, order.length, MemorySegment.ofArray(file.toByteArray()), offsets);
+    byte[] bytes = file.toByteArray();
+    CheckedRange range =
+        CheckedRangeTest.computeChecksums(bytes, 0, bytes.length)
+            .openRange(MemorySegment.ofArray(bytes), 0);
+    return new Run(id, layout, order.length, range, offsets);
   }
 
   @Test
