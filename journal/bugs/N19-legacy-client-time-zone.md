@@ -10,10 +10,7 @@ under every zone ID and whole-hour offset (`ContentDigests.listLegacyClientZones
 
 The first fix lost track of this once the ID was overwritten. `LoadRecord.legacyDigest` now passes from load to load.
 
-**Regression.** A model, as a tester, found that a live load read in `Asia/Tokyo` counted as repeated by the same bytes
-in UTC, so a correction of the zone was acknowledged and ignored. The two cannot be told from the unchanged `sql`
-command. In a table with a date or timestamp column, a live load now matches only under zones equal to UTC, and the
-others get 23505.
+It also caused [N61](N61-time-zone-correction-ignored.md).
 
 **Tests.** `ContentDigestsTest`: `reproducesTheDigestOfEarlierReleases`, `overwrittenIdKeepsItsLegacyClientZones` and
 `liveLoadWithTimesIsNotRepeatedInAnotherZone`. Only scripts were seen to fail without the fixes.

@@ -1,4 +1,4 @@
-# An empty file in a psql script replaced a load
+# N62: an empty file in a psql script replaced a load
 
 **Found by** a model, as a tester. A script had `COPY ... FROM STDIN`, the content of a file of zero bytes, and the line
 `\.`. The replacement committed and left no rows, although `\copy` of the same file was refused.
