@@ -1,5 +1,6 @@
 package dev.skipline.broker.session;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -38,6 +39,8 @@ final class QueryLog implements AutoCloseable {
   private static final long MAX_FILE_BYTES = 256 << 20;
   private static final Duration ROTATION_INTERVAL = Duration.ofDays(1);
   private static final long MAX_PENDING_BYTES = 8 << 20;
+  private static final Duration WRITE_STALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(10);
   private static final int BUFFER_BYTES = 64 << 10;
 
   /** PostgreSQL's {@code crash_shutdown}, for a statement that ran when its process ended. */
@@ -52,6 +55,20 @@ final class QueryLog implements AutoCloseable {
   private final Queue<byte[]> pendingLines = new ConcurrentLinkedQueue<>();
 
   private final AtomicLong pendingBytes = new AtomicLong();
+
+  /** The value of {@link #pendingBytes} above which lines are dropped while a write hangs. */
+  private final long maxBacklogBytes;
+
+  private final AtomicLong droppedLineCount = new AtomicLong();
+
+  /** Guards {@link #backlogWriter}. Unlike the log's monitor, it is never held during I/O. */
+  private final Object backlogLock = new Object();
+
+  private @Nullable Thread backlogWriter;
+
+  /** When a line was last written, or {@link #backlogWriter} started. */
+  private volatile long progressNanos;
+
   private @Nullable OutputStream output;
   private Instant rotationTime;
   private long fileBytes;
@@ -60,7 +77,12 @@ final class QueryLog implements AutoCloseable {
   private @Nullable IOException unreportedFailure;
 
   QueryLog(QueryLogArchive archive) {
+    this(archive, Runtime.getRuntime().maxMemory() / 16);
+  }
+
+  QueryLog(QueryLogArchive archive, long maxBacklogBytes) {
     this.archive = archive;
+    this.maxBacklogBytes = maxBacklogBytes;
     path = archive.directory().resolve("queries.jsonl");
     rotationTime = Files.exists(path) ? Instant.EPOCH : Instant.now();
     maxFileBytes = Math.min(MAX_FILE_BYTES, archive.maxBytes() / 16);
@@ -76,7 +98,37 @@ final class QueryLog implements AutoCloseable {
   }
 
   void appendRecord(QueryRecord record) {
-    queueLine(formatLine(record).getBytes(UTF_8));
+    if (awaitQueueSpace() || pendingBytes.get() <= maxBacklogBytes) {
+      queueLine(formatLine(record).getBytes(UTF_8));
+    } else if (droppedLineCount.getAndIncrement() == 0) {
+      LOGGER.warn("cannot write the query log {}: a write hangs, so new lines are dropped", path);
+    }
+  }
+
+  /**
+   * Applies backpressure while over {@link #MAX_PENDING_BYTES} are pending. Returns false if no
+   * line has been written for {@link #WRITE_STALL_TIMEOUT}.
+   */
+  private boolean awaitQueueSpace() {
+    while (pendingBytes.get() > MAX_PENDING_BYTES) {
+      Thread writer = ensureBacklogWriter();
+      if (System.nanoTime() - progressNanos > WRITE_STALL_TIMEOUT.toNanos()) {
+        return false;
+      }
+      Uninterruptibles.joinUninterruptibly(writer, BACKLOG_POLL_INTERVAL);
+    }
+    return true;
+  }
+
+  private Thread ensureBacklogWriter() {
+    synchronized (backlogLock) {
+      if (backlogWriter == null || !backlogWriter.isAlive()) {
+        progressNanos = System.nanoTime();
+        backlogWriter =
+            Thread.ofPlatform().name("query-log-writer").daemon().start(this::writePendingLines);
+      }
+      return backlogWriter;
+    }
   }
 
   private static String formatLine(QueryRecord record) {
@@ -103,15 +155,14 @@ final class QueryLog implements AutoCloseable {
 
   private void queueLine(byte[] line) {
     pendingLines.add(line);
-    if (pendingBytes.addAndGet(line.length) > MAX_PENDING_BYTES) {
-      writePendingLines();
-    }
+    pendingBytes.addAndGet(line.length);
   }
 
   private synchronized void writePendingLines() {
     for (byte[] line = pendingLines.poll(); line != null; line = pendingLines.poll()) {
-      appendLine(line);
       pendingBytes.addAndGet(-line.length);
+      appendLine(line);
+      progressNanos = System.nanoTime();
     }
   }
 
@@ -191,6 +242,10 @@ final class QueryLog implements AutoCloseable {
       }
     } catch (IOException failure) {
       LOGGER.warn("cannot write the query log {}: {}", path, failure.toString());
+    }
+    long droppedCount = droppedLineCount.getAndSet(0);
+    if (droppedCount > 0) {
+      LOGGER.warn("the query log {} lacks {} statements because a write hung", path, droppedCount);
     }
   }
 

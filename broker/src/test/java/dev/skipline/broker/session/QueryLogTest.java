@@ -1,5 +1,6 @@
 package dev.skipline.broker.session;
 
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -97,6 +98,41 @@ class QueryLogTest {
           .asString()
           .contains(
               "\"user_name\":\"ann\"", "\"query\":\"SELECT '\\n\\\"'\",\"parameters\":[\"7\"]");
+    }
+  }
+
+  /** A write to a hung disk holds the log's monitor, as this test does. */
+  @Test
+  void hungWriteBlocksNoAppendAndBoundsTheBacklog() throws IOException {
+    QueryRecord record = createRecord("x".repeat(1 << 20));
+    try (QueryLog log = openLogWithBacklogLimit(16 << 20)) {
+      synchronized (log) {
+        assertTimeoutPreemptively(Duration.ofMinutes(1), () -> appendCopies(log, record, 40));
+      }
+      log.syncLines();
+      log.appendRecord(createRecord("SELECT 'recovered'"));
+    }
+    List<String> lines = Files.readAllLines(directory.resolve("queries.jsonl"));
+    assertThat(lines).hasSize(17);
+    assertThat(lines.getLast()).contains("recovered");
+  }
+
+  @Test
+  void burstAboveTheBacklogLimitLosesNoRecord() throws IOException {
+    try (QueryLog log = openLogWithBacklogLimit(16 << 20)) {
+      appendCopies(log, createRecord("x".repeat(1 << 20)), 40);
+    }
+    assertThat(Files.size(directory.resolve("queries.jsonl")) >> 20).isEqualTo(40);
+  }
+
+  private QueryLog openLogWithBacklogLimit(long maxBacklogBytes) {
+    return new QueryLog(
+        new QueryLogArchive(directory, Duration.ofDays(90), 1L << 32), maxBacklogBytes);
+  }
+
+  private static void appendCopies(QueryLog log, QueryRecord record, int copyCount) {
+    for (int index = 0; index < copyCount; index++) {
+      log.appendRecord(record);
     }
   }
 
