@@ -25,6 +25,22 @@ class RepairSchedulingTest {
     }
   }
 
+  /** A leader drops no surplus replica during its first two minutes. */
+  @Test
+  void dropsSurplusReplicasWithoutAbortingMaintenance() throws Exception {
+    try (TestCluster cluster = TestCluster.start(2, 1, List.of(), List.of("--replicas=2"))) {
+      StorageFaults faults = loadTable(cluster);
+      faults.runAdmin("set-replicas", "1");
+
+      cluster.waitUntilResult("SELECT cardinality(replicas) FROM system.segments", "1");
+
+      assertThat(faults.queryUncached("SELECT sum(v * v) FROM t")).isEqualTo("5");
+      for (String member : CatalogFaults.MEMBERS) {
+        assertThat(faults.readLog(member)).doesNotContain("CopyScheduler.java");
+      }
+    }
+  }
+
   /** The repair delay is 30 s, and no leader stays for that long. */
   @Test
   void electionsDoNotRestartTheRepairDelay() throws Exception {

@@ -165,7 +165,7 @@ final class CopyScheduler {
                         utilizations.getOrDefault(targetId, 1.0))));
     var _ = call.whenComplete((_, failure) -> completions.add(new Completion(copy, failure)));
     runningCopies.put(file.id(), copy);
-    busyNodes.addAll(List.of(sourceId, targetId));
+    busyNodes.addAll(List.of(copy.sourceId(), copy.targetId()));
     return true;
   }
 
