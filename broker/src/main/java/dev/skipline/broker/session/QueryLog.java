@@ -1,10 +1,10 @@
 package dev.skipline.broker.session;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.storage.io.DurableFiles;
 import java.io.BufferedOutputStream;

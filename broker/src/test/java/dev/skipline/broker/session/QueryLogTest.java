@@ -1,8 +1,8 @@
 package dev.skipline.broker.session;
 
-import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.google.common.io.MoreFiles;
 import dev.skipline.core.schema.User;
