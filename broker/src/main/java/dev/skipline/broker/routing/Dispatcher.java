@@ -196,13 +196,10 @@ final class Dispatcher<T> implements AutoCloseable {
   }
 
   private @Nullable RoutedNode chooseReplica(ReplicaChooser chooser, DispatchedTask<T> task) {
-    RoutedNode node =
-        chooser.chooseReplica(
-            task.file,
-            protocol.getRowCount(task.value),
-            nodeId -> task.failedNodeIds.contains(nodeId) || task.activeNodeIds.contains(nodeId));
-    // Asking a lost node would only delay the error. It is chosen only if all replicas are lost.
-    return node != null && node.isLost() ? null : node;
+    return chooser.chooseReplica(
+        task.file,
+        protocol.getRowCount(task.value),
+        nodeId -> task.failedNodeIds.contains(nodeId) || task.activeNodeIds.contains(nodeId));
   }
 
   private SqlException createUnavailableError(DispatchedTask<T> task) {

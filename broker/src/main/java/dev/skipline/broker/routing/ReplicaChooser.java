@@ -78,7 +78,8 @@ final class ReplicaChooser {
       Integer nodeId = file.replicas().get(i);
       Candidate candidate =
           excluded.test(nodeId) ? null : candidates.computeIfAbsent(nodeId, this::createCandidate);
-      if (candidate == null) {
+      // Asking a lost node would only delay the error. The cost may predate the node's last probe.
+      if (candidate == null || candidate.node.isLost()) {
         continue;
       }
       double cost =

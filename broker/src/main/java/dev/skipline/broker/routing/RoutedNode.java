@@ -14,9 +14,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class RoutedNode {
   private static final double UNHEALTHY_COST = 1e9;
 
-  /** Exceeds the cost of every other node, however often a query has avoided that one. */
-  private static final double LOST_COST = 1e150;
-
   final int id;
   final NodeAddress address;
 
@@ -105,7 +102,7 @@ final class RoutedNode {
   double estimateCost(long nowNanos) {
     if (unreachable || isSilent()) {
       sendProbeIfDue(nowNanos);
-      return isLost() ? LOST_COST : 2 * UNHEALTHY_COST;
+      return 2 * UNHEALTHY_COST;
     }
     return down ? UNHEALTHY_COST : estimateLoadCost(nowNanos) * drawSlowStartPenalty();
   }

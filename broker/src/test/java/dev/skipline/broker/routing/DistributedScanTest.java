@@ -328,6 +328,22 @@ class DistributedScanTest {
     assertEachChunkIsReadOnce(List.of(List.of(0)));
   }
 
+  @Test
+  void readsWhicheverLostReplicaAnswersFirst() throws IOException {
+    try (ServerSocket silentNode = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+      addresses.set(1, new NodeAddress("127.0.0.1", silentNode.getLocalPort()));
+      publishNodes();
+      assertEachChunkIsReadOnce(List.of(List.of(0)));
+      for (List<Integer> replicas : List.of(List.of(0, 1), List.of(1, 0))) {
+        for (int nodeId : replicas) {
+          router.findNode(nodeId).setDown(true);
+          router.findNode(nodeId).markUnreachable();
+        }
+        assertEachChunkIsReadOnce(List.of(replicas));
+      }
+    }
+  }
+
   /** The node answers pings, and a new router has no hedge budget. */
   @Test
   @Timeout(60)
