@@ -11,5 +11,7 @@ Found by a model, as a tester, by comparing with PostgreSQL 15.
 The queries are in rewrites.sql (`RewriteDifferentialTest`), with both float types, both directions, `INTERSECT` and `UNION ALL`.
 Only the case script was seen to fail before the fix. There is no measurable cost.
 
-**Open:** `SELECT (SELECT x + 1) … GROUP BY (SELECT x + 1)` is refused with 42803, because each occurrence of a subquery binds
-to a function of its own. `GROUP BY 1` works. No fix was attempted, so the case script still exits with 1.
+`SELECT (SELECT x + 1) … GROUP BY (SELECT x + 1)` was refused with 42803, because each occurrence of a subquery bound to a
+function of its own. In a `SELECT` with `GROUP BY` or `DISTINCT`, subqueries with equal syntax now bind to one expression, in every
+clause. A volatile one is shared only between a whole output and an equal key. Two spellings of one subquery, such as `x` and `v.x`, are
+still different keys. The tests are in `SubqueryGroupKeyTest`.

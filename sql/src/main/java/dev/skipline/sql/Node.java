@@ -1,6 +1,7 @@
 package dev.skipline.sql;
 
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,19 @@ public sealed interface Node {
   /**
    * Shorthand whose {@code expansion} repeats the {@code operands}, each of which has one value.
    */
-  record Shorthand(List<Node> operands, Node expansion) implements Node {}
+  record Shorthand(List<Node> operands, Node expansion) implements Node {
+    /** Takes time exponential in the nesting depth, so it checks for cancellation. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      Cancellation.checkCurrent();
+      return other instanceof Shorthand shorthand && expansion.equals(shorthand.expansion);
+    }
+
+    @Override
+    public int hashCode() {
+      return operands.hashCode();
+    }
+  }
 
   record Cast(Node operand, TypeName target) implements Node {}
 

@@ -23,6 +23,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -58,6 +59,7 @@ final class ExpressionBinder {
   private final IdentityHashMap<Node, Expression> sharedOperands = new IdentityHashMap<>();
 
   private @Nullable SubqueryJoins joins;
+  private @Nullable Map<Node, Expression> sharedSubqueries;
   private int variableCount;
   private boolean readsInputColumn;
   private boolean readsOuterColumn;
@@ -88,7 +90,15 @@ final class ExpressionBinder {
    */
   ExpressionBinder allowCalls(DeferredCalls target, Stage newStage, String newClause) {
     return new ExpressionBinder(context, input, enclosing, newClause, newStage, target)
-        .allowJoins(joins);
+        .allowJoins(joins)
+        // A subquery in an aggregate's argument may become a join, whose column the groups lack.
+        .shareSubqueries(newStage == Stage.INPUT ? null : sharedSubqueries);
+  }
+
+  /** Binds equal subqueries that are not volatile to one expression, which {@code values} holds. */
+  ExpressionBinder shareSubqueries(@Nullable Map<Node, Expression> values) {
+    sharedSubqueries = values;
+    return this;
   }
 
   /** Lets this binder replace subqueries by joins, which it adds to {@code target}. */
@@ -110,6 +120,7 @@ final class ExpressionBinder {
       return shared;
     }
     context.enterNode();
+    int volatileCount = context.getVolatileCount();
     Expression expression =
         switch (node) {
           case Node.ColumnName name -> bindColumn(name);
@@ -142,6 +153,12 @@ final class ExpressionBinder {
               throw SqlErrors.createUnsupportedError("a row value in this position");
         };
     context.exitNode();
+    if (sharedSubqueries != null
+        && (node instanceof Node.Subquery || node instanceof Node.Quantified)
+        && variableCount == 0
+        && context.getVolatileCount() == volatileCount) {
+      return sharedSubqueries.computeIfAbsent(node, _ -> expression);
+    }
     return expression;
   }
 
@@ -307,7 +324,10 @@ final class ExpressionBinder {
     if (call.name().equals("grouping") && !call.arguments().isEmpty()) {
       DeferredCalls target = requireStage(Stage.GROUPED, SqlState.GROUPING_ERROR, "grouping");
       SqlLimits.checkCount(call.arguments().size(), Integer.SIZE - 1, "arguments of grouping");
-      ExpressionBinder binder = allowCalls(target, Stage.INPUT, "the arguments of grouping");
+      ExpressionBinder binder =
+          allowCalls(target, Stage.INPUT, "the arguments of grouping")
+              .allowJoins(null)
+              .shareSubqueries(sharedSubqueries);
       List<Expression> keys = call.arguments().stream().map(binder::bindValue).toList();
       if (binder.readsOnlyOuterColumns()) {
         throw SqlErrors.createUnsupportedError(

@@ -46,6 +46,9 @@ final class SelectBinder {
   private final SubqueryJoins outputJoins;
   private final ExpressionBinder targetBinder;
 
+  /** Null unless the expressions of different clauses must match. */
+  private final @Nullable Map<Node, Expression> sharedSubqueries;
+
   /** The select list, then the further expressions that ORDER BY and DISTINCT ON need. */
   private final List<Expression> targets = new ArrayList<>();
 
@@ -78,8 +81,13 @@ final class SelectBinder {
     calls = new DeferredCalls(select.windows());
     outputJoins =
         new SubqueryJoins(!stopsEarly && select.groupBy() == null && select.having() == null);
+    sharedSubqueries =
+        select.groupBy() != null || select.distinct() || !select.distinctOn().isEmpty()
+            ? new HashMap<>()
+            : null;
     targetBinder =
         createBinder("the select list")
+            .shareSubqueries(sharedSubqueries)
             .allowJoins(outputJoins)
             .allowCalls(calls, ExpressionBinder.Stage.PROJECTION, "the select list");
     firstComputedId = context.plans.allocateColumnIds(0);
@@ -340,7 +348,14 @@ final class SelectBinder {
         node instanceof Node.ColumnName name && input.findColumn(name) != null
             ? -1
             : findOutput(node, "GROUP BY");
-    Expression key = index < 0 ? createBinder("GROUP BY").bindValue(node) : targets.get(index);
+    Expression key =
+        index < 0
+            ? createBinder("GROUP BY").shareSubqueries(sharedSubqueries).bindValue(node)
+            : targets.get(index);
+    Integer volatileIndex = volatileOutputs.isEmpty() ? null : volatileOutputs.get(node);
+    if (volatileIndex != null) {
+      key = targets.get(volatileIndex);
+    }
     if (PlanExpressions.collectColumnIds(List.of(key)).length() > firstComputedId) {
       throw new SqlException(
           SqlState.GROUPING_ERROR,
