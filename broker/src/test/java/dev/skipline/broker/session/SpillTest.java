@@ -96,6 +96,9 @@ class SpillTest extends SessionFixture {
             "dense_rank() OVER w, count(*) OVER (w ROWS BETWEEN 40 PRECEDING AND 9 FOLLOWING), last_value(moment) OVER w",
             "avg(amount) OVER (u ROWS BETWEEN UNBOUNDED PRECEDING AND 5 PRECEDING), max(label) OVER (u ROWS 90 PRECEDING), nth_value(id, 2) OVER (u ROWS 3 PRECEDING)",
             "count(label) OVER p, sum(amount) OVER p",
+            "first_value(label || id) OVER u, first_value(id) OVER (u ROWS BETWEEN UNBOUNDED PRECEDING AND 70 PRECEDING), last_value(amount) OVER (u ROWS BETWEEN 3 FOLLOWING AND UNBOUNDED FOLLOWING)",
+            "first_value(moment) OVER w, last_value(coalesce(moment, -1)) OVER (w RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
+            "first_value(id) OVER (u ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING), last_value(id) OVER (u ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)",
             "first_value(id) OVER u, sum(id) OVER (w RANGE BETWEEN 3 PRECEDING AND UNBOUNDED FOLLOWING)")) {
       assertSpillingKeepsResult(
           "SELECT id, %s FROM INPUT WINDOW p AS (%s), w AS (p ORDER BY moment), u AS (p ORDER BY moment, id) ORDER BY id"

@@ -46,6 +46,11 @@ public final class WindowSlicing {
               ? Math.abs(offset)
               : Long.MAX_VALUE;
       case AGGREGATE, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> {
+        if (readsPartitionEdge(call)) {
+          WindowCall.Bound other =
+              call.kind() == WindowCall.Kind.FIRST_VALUE ? call.end() : call.start();
+          yield isWholePartition(call) ? 0 : findMargin(call, other);
+        }
         // A prefix state stands in for earlier rows only in an aggregate.
         boolean needsStart =
             call.kind() != WindowCall.Kind.AGGREGATE && call.kind() != WindowCall.Kind.LAST_VALUE;
@@ -77,12 +82,23 @@ public final class WindowSlicing {
                 && call.order().isEmpty()));
   }
 
+  /** Whether {@code call} reads only its partition's first or last row, if its frame has a row. */
+  public static boolean readsPartitionEdge(WindowCall call) {
+    return call.kind() == WindowCall.Kind.FIRST_VALUE
+        ? call.start().kind() == WindowCall.BoundKind.UNBOUNDED_PRECEDING
+        : call.kind() == WindowCall.Kind.LAST_VALUE
+            && (call.end().kind() == WindowCall.BoundKind.UNBOUNDED_FOLLOWING
+                || isWholePartition(call));
+  }
+
   public static boolean readsPeers(WindowCall call) {
     return switch (call.kind()) {
       case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> true;
       case ROW_NUMBER, NTILE, LAG, LEAD -> false;
       case AGGREGATE, FIRST_VALUE, LAST_VALUE, NTH_VALUE ->
-          call.unit() != WindowCall.FrameUnit.ROWS && !isWholePartition(call);
+          call.unit() != WindowCall.FrameUnit.ROWS
+              && !isWholePartition(call)
+              && !readsPartitionEdge(call);
     };
   }
 
@@ -92,9 +108,10 @@ public final class WindowSlicing {
         && window.call().start().kind() == WindowCall.BoundKind.UNBOUNDED_PRECEDING;
   }
 
-  /** Whether the windows of {@code sort} can be evaluated in slices. */
+  /** Whether the windows of {@code sort} can be evaluated in slices by separate tasks. */
   public static boolean supportsSort(WindowSort sort) {
     return supportsWindows(sort.windows())
+        && sort.windows().stream().noneMatch(window -> readsPartitionEdge(window.call()))
         && findMargin(sort.windows()) <= MAX_EXCHANGED_MARGIN_ROWS
         && sort.windows().stream()
             .filter(WindowSlicing::isPrefixAggregate)

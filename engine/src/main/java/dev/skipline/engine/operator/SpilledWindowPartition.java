@@ -1,5 +1,7 @@
 package dev.skipline.engine.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.memory.MemoryReservation;
@@ -9,9 +11,11 @@ import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.WindowSlicing;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.SortKey;
+import dev.skipline.engine.plan.WindowCall;
 import dev.skipline.engine.sort.WindowSort;
 import dev.skipline.engine.spill.RowBuffer;
 import dev.skipline.engine.spill.SpillFile;
+import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -47,6 +51,8 @@ final class SpilledWindowPartition implements BatchCursor {
   private final Map<Plan.Window, PrefixAggregate> prefixes = new HashMap<>();
   private final Map<Plan.Window, Vector> totalValues = new HashMap<>();
   private long rowCount;
+  private @Nullable Batch firstRow;
+  private @Nullable Batch lastRow;
 
   // The rows of the partition before the buffer, and the leading rows of the buffer already
   // returned.
@@ -103,6 +109,8 @@ final class SpilledWindowPartition implements BatchCursor {
     }
     if (boundary == null) {
       rowCount += rows.rowCount();
+      firstRow = firstRow == null ? copyInputRow(rows, 0) : firstRow;
+      lastRow = copyInputRow(rows, rows.rowCount() - 1);
       totals.values().forEach(total -> total.addRows(rows));
     }
     if (boundary == null || context.shouldSpill(blockMemory.getUsedBytes())) {
@@ -112,6 +120,11 @@ final class SpilledWindowPartition implements BatchCursor {
       blockMemory.addBytes(rows.estimateBytes());
       blocks.add(() -> rows);
     }
+  }
+
+  private Batch copyInputRow(Batch rows, int row) {
+    return Vectors.compactText(
+        new Batch(1, rows.sliceRows(row, 1).columns().subList(0, columns.size())));
   }
 
   @Override
@@ -160,6 +173,14 @@ final class SpilledWindowPartition implements BatchCursor {
             context);
     List<Vector> results = new ArrayList<>(inputs.sliceRows(returnedRowCount, count).columns());
     for (Plan.Window window : windows) {
+      if (WindowSlicing.readsPartitionEdge(window.call())) {
+        Batch edgeRow = window.call().kind() == WindowCall.Kind.FIRST_VALUE ? firstRow : lastRow;
+        results.add(
+            functions
+                .selectEdgeValues(window.call(), requireNonNull(edgeRow))
+                .sliceRows(returnedRowCount, count));
+        continue;
+      }
       PrefixAggregate total = totals.get(window);
       PrefixAggregate prefix = prefixes.get(window);
       results.add(

@@ -191,6 +191,17 @@ final class WindowFunctions {
     return Vectors.selectRowsOrNull(arguments.getColumn(0), sources);
   }
 
+  /** Returns the argument's value in {@code edgeRow} for each row whose frame is not empty. */
+  Vector selectEdgeValues(WindowCall call, Batch edgeRow) {
+    int[] starts = findFrameBounds(call, call.start(), 0);
+    int[] ends = findFrameBounds(call, call.end(), 1);
+    int[] sources = new int[starts.length];
+    Arrays.setAll(sources, row -> starts[row] < ends[row] ? 0 : -1);
+    return Vectors.selectRowsOrNull(
+        new BatchEvaluator(call.arguments(), columns, context).evaluateBatch(edgeRow).getColumn(0),
+        sources);
+  }
+
   private Vector aggregateFrames(WindowCall call, List<Batch> precedingStates) {
     int[] starts = findFrameBounds(call, call.start(), 0);
     int[] ends = findFrameBounds(call, call.end(), 1);

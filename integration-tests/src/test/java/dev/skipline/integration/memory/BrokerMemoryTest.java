@@ -127,6 +127,14 @@ class BrokerMemoryTest {
   }
 
   @Test
+  void firstAndLastValueSpillALargePartition() throws Exception {
+    assertThat(
+            cluster.nodes.queryRows(
+                "SELECT max(f), min(l), count(*) FROM (SELECT first_value(g) OVER (ORDER BY g) f, last_value(g) OVER (ORDER BY g ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) l FROM (SELECT 12 * id + n AS g FROM numbers, generate_series(1, 12) n) s) t"))
+        .containsExactly("1|6000000|6000000");
+  }
+
+  @Test
   void dateTemplateCountsTowardTheStatementLimit() {
     assertThatThrownBy(() ->
             cluster.nodes.queryRows(
