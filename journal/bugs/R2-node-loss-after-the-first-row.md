@@ -20,5 +20,12 @@ neither memory nor disk. `killWhileReadingAnOutputThatExceedsMemoryLosesNoRow` c
 
 **Cost.** The first row of such a result waits for the copy, which takes broker disk. Not measured.
 
-**Remaining.** A result that exceeds half of the broker's free spill quota is still streamed, and can fail with `58000`.
-`ResultFailoverTest` shows both sides of that limit on real processes.
+**Results that exceed the broker.** A result of over half of the broker's free spill quota was still streamed from one copy.
+`ReplicatedOutputs` now has two more storage nodes copy each output first, in other zones if there are any, with an identity
+fragment, so no message changed. After a loss, the broker reads the next replica and skips the rows that it has returned.
+The tests are `ResultFailoverTest.resultThatExceedsSpillQuotaSurvivesKills`, which was expected to fail, and
+`StageRecoveryTest.nondeterministicResultThatExceedsTheBrokerSurvivesTwoKills`. `failsIfReturnedRowsCannotBeComputedAgainIdentically`
+now also leaves no node for a replica.
+
+Such a result takes three times its size of the storage nodes' spill quotas, and its first row waits for the copies. That was not
+measured. If the nodes lack the space too, it is streamed from one copy as before, and a loss can fail it with `58000`.

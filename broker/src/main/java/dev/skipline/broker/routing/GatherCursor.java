@@ -13,13 +13,15 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a stage, one output after another. The broker copies an output before it returns its
  * first row, and copies all outputs first if they are few bytes or a loss could invalidate them. A
- * loss then costs only a retry. The query fails only if a lost output had no room on the broker,
- * and its replacement would change rows that were returned.
+ * loss then costs only a retry. Outputs that do not fit on the broker are replicated on the storage
+ * nodes. The query fails only if a lost output has no copy, and its replacement would change rows
+ * that were returned.
  */
 final class GatherCursor implements BatchCursor {
   private static final int MAX_LOSS_COUNT = 12;
@@ -28,6 +30,7 @@ final class GatherCursor implements BatchCursor {
   private final Stage stage;
   private final List<DataType> types;
   private final FetchedOutputs fetchedOutputs;
+  private final ReplicatedOutputs replicatedOutputs;
   private final Set<StageOutput> startedOutputs = Sets.newIdentityHashSet();
 
   /** Null while the stage may lack outputs. */
@@ -41,6 +44,7 @@ final class GatherCursor implements BatchCursor {
     this.stage = stage;
     this.types = types;
     fetchedOutputs = new FetchedOutputs(context);
+    replicatedOutputs = new ReplicatedOutputs(context, types);
   }
 
   @Override
@@ -59,8 +63,7 @@ final class GatherCursor implements BatchCursor {
         if (output == null) {
           return null;
         }
-        reader = openOutput(output);
-        rows = reader.openRows(types, 0, 1);
+        openOutput(output);
         if (output.sumBytes() > 0) {
           startedOutputs.add(output);
         }
@@ -68,7 +71,12 @@ final class GatherCursor implements BatchCursor {
         if (++lossCount == MAX_LOSS_COUNT) {
           throw loss;
         }
-        discardLostOutputs(loss);
+        discardLostOutputs(Set.of(loss.getReport().resultId()));
+      } catch (ReplicatedOutputs.OriginalLostException loss) {
+        if (++lossCount == MAX_LOSS_COUNT) {
+          throw loss;
+        }
+        discardLostOutputs(loss.blamedIds);
       }
     }
   }
@@ -94,6 +102,9 @@ final class GatherCursor implements BatchCursor {
         && byteCount <= fetchedOutputs.getAvailableBytes()) {
       unfetched.forEach(fetchedOutputs::fetchOutput);
     }
+    if (stage.mayRestart()) {
+      replicatedOutputs.replicateOutputs(listUnfetchedOutputs());
+    }
     return unread;
   }
 
@@ -103,29 +114,37 @@ final class GatherCursor implements BatchCursor {
 
   private List<RemoteResult> listUnfetchedOutputs() {
     return StageOutput.selectRemote(listUnreadOutputs()).stream()
-        .filter(output -> !fetchedOutputs.hasCopy(output))
+        .filter(output -> !fetchedOutputs.hasCopy(output) && !replicatedOutputs.hasReplicas(output))
         .toList();
   }
 
-  private void discardLostOutputs(SourceLostException loss) {
+  private void discardLostOutputs(Set<UUID> blamedIds) {
     stage.discardOutputs(
         RemoteResults.findLostResultIds(
-            context.router(),
-            listUnfetchedOutputs(),
-            Set.of(loss.getReport().resultId()),
-            context.query()));
+            context.router(), listUnfetchedOutputs(), blamedIds, context.query()));
     unreadOutputs = null;
   }
 
-  private CellReader openOutput(StageOutput output) {
-    if (output instanceof StageOutput.OnBroker(TaskOutput local)) {
-      return local.openReader(context.policy().maxPageBytes());
+  private void openOutput(StageOutput output) {
+    if (output instanceof RemoteResult remote && !replicatedOutputs.hasReplicas(output)) {
+      fetchedOutputs.fetchOutput(output);
+      if (!fetchedOutputs.hasCopy(output)) {
+        replicatedOutputs.replicateOutputs(List.of(remote));
+      }
     }
-    fetchedOutputs.fetchOutput(output);
-    return fetchedOutputs.openReader(output);
+    if (replicatedOutputs.hasReplicas(output)) {
+      rows = replicatedOutputs.openRows(output);
+      return;
+    }
+    reader =
+        output instanceof StageOutput.OnBroker(TaskOutput local)
+            ? local.openReader(context.policy().maxPageBytes())
+            : fetchedOutputs.openReader(output);
+    rows = reader.openRows(types, 0, 1);
   }
 
   private void closeReader() {
+    rows.close();
     rows = () -> null;
     if (reader != null) {
       reader.close();
@@ -138,6 +157,7 @@ final class GatherCursor implements BatchCursor {
     closeReader();
     unreadOutputs = new ArrayDeque<>();
     fetchedOutputs.close();
+    replicatedOutputs.close();
     stage.close();
   }
 }

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One broker's view of the storage nodes, shared by its queries. Thread-safe. */
@@ -48,6 +49,7 @@ public final class Router {
 
   private volatile CatalogState state = CatalogState.EMPTY;
   private volatile Map<Integer, RoutedNode> nodes = Map.of();
+  private volatile Map<Integer, String> zonesByNodeId = Map.of();
   private final LoadMonitor loadMonitor = new LoadMonitor(() -> nodes.values());
   private final Admission admission = new Admission(loadMonitor, CpuScheduler.getShared());
   private double logTypicalLatencyNanos = Math.log(1e6);
@@ -83,6 +85,12 @@ public final class Router {
       newNodes.put(info.id(), node);
     }
     nodes = newNodes;
+    zonesByNodeId =
+        members.stream().collect(Collectors.toMap(StorageNodeInfo::id, StorageNodeInfo::zone));
+  }
+
+  Map<Integer, String> getZonesByNodeId() {
+    return zonesByNodeId;
   }
 
   Admission getAdmission() {

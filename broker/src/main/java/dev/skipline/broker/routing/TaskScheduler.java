@@ -54,6 +54,11 @@ final class TaskScheduler implements AutoCloseable {
       return List.of();
     }
 
+    /** A task waits while no healthy node is allowed. */
+    default boolean allowsNode(int task, RoutedNode node) {
+      return true;
+    }
+
     /** Limits the nodes that get the first attempts of tasks without preferred nodes. */
     default int getMaxNodeCount() {
       return Integer.MAX_VALUE;
@@ -234,14 +239,16 @@ final class TaskScheduler implements AutoCloseable {
   }
 
   /** Returns null while the most suitable nodes are busy. */
-  private @Nullable RoutedNode chooseNode(Task task, List<RoutedNode> nodes) {
+  private @Nullable RoutedNode chooseNode(Task task, List<RoutedNode> candidates) {
+    List<RoutedNode> nodes =
+        candidates.stream().filter(node -> work.allowsNode(task.index, node)).toList();
     List<Integer> preferredIds = work.listPreferredNodeIds(task.index);
     ToIntFunction<RoutedNode> penalty =
         node ->
             4 * task.failedNodeIds.count(node.id)
                 + (avoidedNodeIds.contains(node.id) ? 2 : 0)
                 + (preferredIds.contains(node.id) ? 0 : 1);
-    int minPenalty = nodes.stream().mapToInt(penalty).min().orElseThrow();
+    int minPenalty = nodes.stream().mapToInt(penalty).min().orElse(0);
     long nowNanos = System.nanoTime();
     // The random factor keeps concurrent queries from all choosing the node that reported least
     // load.

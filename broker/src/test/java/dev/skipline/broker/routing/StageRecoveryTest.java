@@ -45,6 +45,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Kills a node that holds outputs after each stage of each kind of exchange, and during the gather.
@@ -438,13 +440,16 @@ class StageRecoveryTest {
     run.query.getMemory().reserveBytes(run.query.getMemory().getUnreservedBytes() - freeBytes);
   }
 
-  @Test
-  void killWhileReadingAnOutputThatExceedsMemoryLosesNoRow() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {1 << 30, 0})
+  void killWhileReadingAnOutputThatExceedsMemoryLosesNoRow(long spillQuotaBytes)
+      throws IOException {
     ExchangePolicy largeTasks =
         new ExchangePolicy(
             0, -1, 1 << 20, 1 << 20, 0, 1 << 10, 256, 0, 1 << 30, 4 << 10, 0, 0, 1 << 30);
     try (Run run =
-        new Run(directory, largeTasks, new SpillSpace(directory.resolve("spill"), 1 << 30))) {
+        new Run(
+            directory, largeTasks, new SpillSpace(directory.resolve("spill"), spillQuotaBytes))) {
       addSort(run);
       try (BatchCursor cursor = run.openGather(2)) {
         restrictMemory(run, 256 << 10);
@@ -452,8 +457,40 @@ class StageRecoveryTest {
         run.cluster.disconnectNode(
             StageOutput.selectRemote(run.stages.getLast().listOutputs()).getFirst().node().id);
         batches.addAll(readAll(cursor));
+        assertThat(ReadCluster.streamColumn(batches, 1).toArray())
+            .isEqualTo(LongStream.range(0, ROW_COUNT).toArray());
+      }
+    }
+  }
+
+  @Test
+  void nondeterministicResultThatExceedsTheBrokerSurvivesTwoKills() throws IOException {
+    try (Run run = new Run(directory)) {
+      addRowNumbers(run);
+      try (BatchCursor cursor = run.openGather(3)) {
+        restrictMemory(run, 48 << 10);
+        List<Batch> batches = new ArrayList<>(List.of(requireNonNull(cursor.readBatch())));
+        StageOutput.selectRemote(run.stages.getLast().listOutputs()).stream()
+            .map(output -> output.node().id)
+            .distinct()
+            .limit(2)
+            .forEach(run.cluster::disconnectNode);
+        batches.addAll(readAll(cursor));
         assertHasEachIdOnce(batches, 1);
       }
+    }
+  }
+
+  @Test
+  void lossBeforeReplicationCostsARetryAndLeavesNoCopy() throws Exception {
+    try (Run run = new Run(directory)) {
+      addRowNumbers(run);
+      try (BatchCursor cursor = run.openGather(3)) {
+        restrictMemory(run, 128 << 10);
+        loseWindowOutputs(run);
+        assertHasEachIdOnce(readAll(cursor), 1);
+      }
+      waitUntilMemoryIsFree(run.cluster, ReadProtocol.HELD_RESULT_TIMEOUT.dividedBy(2));
     }
   }
 
@@ -463,6 +500,9 @@ class StageRecoveryTest {
       addRowNumbers(run);
       try (BatchCursor cursor = run.openGather(3)) {
         restrictMemory(run, 48 << 10);
+        // Nodes that the catalog considers down get no replicas.
+        IntStream.range(0, ReadCluster.SERVER_COUNT)
+            .forEach(nodeId -> run.cluster.router.findNode(nodeId).setDown(true));
         assertThat(cursor.readBatch()).isNotNull();
         loseWindowOutputs(run);
         assertThatThrownBy(() -> readAll(cursor))

@@ -3,7 +3,6 @@ package dev.skipline.integration.memory;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -45,7 +44,6 @@ class ResultFailoverTest {
   }
 
   @Test
-  @ExpectedFailure("R2")
   void resultThatExceedsSpillQuotaSurvivesKills() throws Exception {
     checkResultDespiteKills(100);
   }
