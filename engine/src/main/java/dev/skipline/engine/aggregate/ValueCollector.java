@@ -32,7 +32,10 @@ final class ValueCollector implements Accumulator {
   private final MemoryReservation memory;
   private final GroupValues lists;
 
-  /** The dictionary when duplicates are removed. */
+  /**
+   * The dictionary when duplicates are removed. Its key includes the group, since another group may
+   * have an equal value in another form, such as 1.00 for 1.0.
+   */
   private final @Nullable GroupTable distinctValues;
 
   /** The dictionary when duplicates are kept. */
@@ -44,7 +47,8 @@ final class ValueCollector implements Accumulator {
     boxed = type.boxed();
     boolean distinct = type.kind() == StateType.Kind.DISTINCT_VALUES;
     lists = GroupValues.create(!boxed && !Vectors.hasSortKeys(valueType), distinct, memory);
-    distinctValues = boxed && distinct ? new GroupTable(List.of(valueType), memory) : null;
+    distinctValues =
+        boxed && distinct ? new GroupTable(List.of(DataType.INTEGER, valueType), memory) : null;
     allValues = boxed && !distinct ? new VectorBuilder(valueType, 0) : null;
   }
 
@@ -55,13 +59,15 @@ final class ValueCollector implements Accumulator {
 
   @Override
   public void addValues(int[] groupIds, Batch batch) {
-    lists.addValues(groupIds, boxed ? addToDictionary(batch) : batch.getColumn(0));
+    lists.addValues(groupIds, boxed ? addToDictionary(groupIds, batch) : batch.getColumn(0));
   }
 
-  private Vector addToDictionary(Batch batch) {
+  private Vector addToDictionary(int[] groupIds, Batch batch) {
     int[] ids = Vectors.createSequence(allValues == null ? 0 : allValues.size(), batch.rowCount());
     if (allValues == null) {
-      requireNonNull(distinctValues).addKeys(batch, ids);
+      Vector groups = LongVector.of(Vectors.widenToLongs(Arrays.copyOf(groupIds, ids.length)));
+      requireNonNull(distinctValues)
+          .addKeys(new Batch(ids.length, List.of(groups, batch.getColumn(0))), ids);
     } else {
       memory.addBytes(2 * estimateBoxedBytes(batch.getColumn(0), BOXED_VALUE_BYTES));
       allValues.appendVector(batch.getColumn(0));
@@ -77,7 +83,7 @@ final class ValueCollector implements Accumulator {
     int[] ids = new int[indexes.length];
     Arrays.setAll(ids, i -> (int) indexes[i]);
     return allValues == null
-        ? requireNonNull(distinctValues).selectKeys(ids).getColumn(0)
+        ? requireNonNull(distinctValues).selectKeys(ids).getColumn(1)
         : allValues.build().selectRows(ids, ids.length);
   }
 
