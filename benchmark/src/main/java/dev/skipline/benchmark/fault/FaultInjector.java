@@ -1,5 +1,6 @@
 package dev.skipline.benchmark.fault;
 
+import dev.skipline.benchmark.history.HistoryEntry;
 import dev.skipline.server.node.Role;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -172,7 +173,7 @@ final class FaultInjector {
   }
 
   void fillDisk(VirtualHost host) throws IOException {
-    faults.add("fill disk of " + host);
+    faults.add(HistoryEntry.Episode.FULL_DISK_PREFIX + host);
     runWhilePaused(
         host,
         () -> host.getDisk().limitFreeSpace(random.nextBoolean() ? 0 : random.nextInt(64 << 10)));

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
@@ -26,9 +27,20 @@ import java.util.stream.Stream;
 public final class HistoryChecker {
   private static final int PRINTED_VIOLATION_COUNT = 20;
   private static final String REFUSED_LOAD_STATE = "23505";
+  private static final String DISK_FULL_STATE = "53100";
+  private static final String CONNECTION_ERROR_CLASS = "08";
 
   /** The errors that a fault may cause: those documented as retryable, and a full disk. */
-  private static final Pattern TRANSIENT_ERROR = Pattern.compile("08|40|53000|53100|58000");
+  private static final Pattern TRANSIENT_READ_ERROR = Pattern.compile("0800|53000|53100|58000");
+
+  private static final Pattern TRANSIENT_WRITE_ERROR =
+      Pattern.compile(TRANSIENT_READ_ERROR.pattern() + "|40001|40003");
+
+  /** Concurrent changes and overload need no fault. */
+  private static final Pattern CONTENTION_ERROR = Pattern.compile("40001|53000");
+
+  /** How long after an episode's recovery a node may still act on what it saw of the faults. */
+  private static final long FAULT_GRACE_MICROS = TimeUnit.SECONDS.toMicros(30);
 
   private final List<HistoryEntry> entries;
 
@@ -99,21 +111,53 @@ public final class HistoryChecker {
     return counts;
   }
 
-  /** A misused load ID is refused, and any other request fails only with a transient error. */
+  /**
+   * A misused load ID is refused, and any other request fails only with a transient error that the
+   * faults of its time explain.
+   */
   private void checkErrors(Consumer<String> violations) {
+    List<Episode> episodes = selectEntries(Episode.class).toList();
     for (HistoryEntry.Attempt attempt : selectEntries(HistoryEntry.Attempt.class).toList()) {
       String error = attempt.error();
       if (error == null || error.startsWith(REFUSED_LOAD_STATE)) {
         if (attempt.requiresRefusal() == (error == null)) {
           violations.accept("load IDs: wrong outcome of " + attempt);
         }
-      } else if (!TRANSIENT_ERROR.matcher(error).lookingAt()) {
+      } else if (!TRANSIENT_WRITE_ERROR.matcher(error).lookingAt()) {
         violations.accept("errors: not retryable: " + attempt);
+      } else if (!isExplained(
+          error, attempt.broker(), attempt.startMicros(), attempt.endMicros(), episodes)) {
+        violations.accept("errors: no fault explains " + attempt);
       }
     }
-    selectEntries(FailedRead.class)
-        .filter(read -> !TRANSIENT_ERROR.matcher(read.error()).lookingAt())
-        .forEach(read -> violations.accept("errors: not retryable: " + read));
+    for (FailedRead read : selectEntries(FailedRead.class).toList()) {
+      if (!TRANSIENT_READ_ERROR.matcher(read.error()).lookingAt()) {
+        violations.accept("errors: not retryable: " + read);
+      } else if (!isExplained(
+          read.error(), read.broker(), read.startMicros(), read.endMicros(), episodes)) {
+        violations.accept("errors: no fault explains " + read);
+      }
+    }
+  }
+
+  /** A history without {@code episodes} was recorded under faults that it does not list. */
+  private static boolean isExplained(
+      String error, int broker, long startMicros, long endMicros, List<Episode> episodes) {
+    return episodes.isEmpty()
+        || CONTENTION_ERROR.matcher(error).lookingAt()
+        || episodes.stream()
+            .anyMatch(episode ->
+                endMicros >= episode.startMicros()
+                    && startMicros - episode.recoveredMicros() < FAULT_GRACE_MICROS
+                    && canCauseError(episode, error, broker));
+  }
+
+  private static boolean canCauseError(Episode episode, String error, int broker) {
+    if (error.startsWith(CONNECTION_ERROR_CLASS)) {
+      return !episode.requiresAvailability() || episode.disconnectedBrokers().contains(broker);
+    }
+    return !error.startsWith(DISK_FULL_STATE)
+        || episode.faults().stream().anyMatch(fault -> fault.startsWith(Episode.FULL_DISK_PREFIX));
   }
 
   /** P3 in its strong form: no query reads an older version than any client saw before it began. */

@@ -81,7 +81,10 @@ public sealed interface HistoryEntry {
       List<String> faults,
       boolean requiresAvailability,
       List<Integer> disconnectedBrokers)
-      implements HistoryEntry {}
+      implements HistoryEntry {
+    /** Begins the element of {@code faults} that stands for a full disk. */
+    public static final String FULL_DISK_PREFIX = "fill disk of ";
+  }
 
   /** A violation that is evident without the rest of the history. */
   record Violation(long timeMicros, String description) implements HistoryEntry {}

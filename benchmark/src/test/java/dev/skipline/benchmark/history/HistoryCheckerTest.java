@@ -158,7 +158,7 @@ class HistoryCheckerTest {
         new HistoryEntry.Episode(500, 550, 560, "kill_leader", List.of("kill"), true, List.of(1)));
     entries.add(new HistoryEntry.FailedRead(510, 520, 1, "", BY_LOAD, "08006"));
     assertThat(findViolations()).isEmpty();
-    entries.add(new HistoryEntry.FailedRead(510, 520, 0, "", BY_LOAD, "08006"));
+    entries.add(new HistoryEntry.FailedRead(510, 520, 0, "", BY_LOAD, "58000"));
     assertViolation("availability");
   }
 
@@ -233,9 +233,28 @@ class HistoryCheckerTest {
     assertViolation(guarantee);
   }
 
-  @Test
-  void detectsInternalErrorOfAQuery() throws IOException {
-    entries.add(new HistoryEntry.FailedRead(410, 420, 0, "", BY_LOAD, "XX000 bug"));
+  @ParameterizedTest
+  @CsvSource({"510,0,08006", "510,1,08P01", "510,1,53100", "400,1,58000", "40000000,1,40003"})
+  void detectsWriteErrorThatNoFaultExplains(long startMicros, int broker, String error)
+      throws IOException {
+    entries.add(
+        new HistoryEntry.Episode(500, 550, 560, "kill_broker", List.of("kill"), true, List.of(1)));
+    entries.add(
+        new HistoryEntry.Episode(
+            600, 650, 660, "fill", List.of("fill disk of storage-1"), true, List.of()));
+    entries.add(new HistoryEntry.Attempt(400, 410, 0, "load 4", false, "40001"));
+    entries.add(new HistoryEntry.Attempt(490, 520, 1, "load 4", false, "08006"));
+    entries.add(new HistoryEntry.Attempt(610, 620, 0, "load 4", false, "53100"));
+    assertThat(findViolations()).isEmpty();
+    entries.add(
+        new HistoryEntry.Attempt(startMicros, startMicros + 10, broker, "load 4", false, error));
+    assertViolation("errors");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"XX000 bug", "40001 conflict", "08P01 bad message"})
+  void detectsInternalErrorOfAQuery(String error) throws IOException {
+    entries.add(new HistoryEntry.FailedRead(410, 420, 0, "", BY_LOAD, error));
     assertViolation("errors");
   }
 

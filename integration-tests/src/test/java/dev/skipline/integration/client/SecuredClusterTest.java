@@ -18,6 +18,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+import org.postgresql.copy.CopyOut;
 
 /** A cluster with TLS, a low connection limit and, on two of its brokers, short timeouts. */
 class SecuredClusterTest {
@@ -37,6 +40,10 @@ class SecuredClusterTest {
 
   @TempDir private static Path directory;
   private static Path certificateFile;
+
+  /** Exceeds the pauses of a client on a busy machine, whose first COPY must not time out. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
+
   private static TestCluster cluster;
 
   @BeforeAll
@@ -47,7 +54,7 @@ class SecuredClusterTest {
         options,
         "broker:--max-connections=" + MAX_CONNECTIONS,
         "broker-2:--login-timeout=1",
-        "broker-3:--stall-timeout=3");
+        "broker-3:--stall-timeout=" + STALL_TIMEOUT.toSeconds());
     cluster = TestCluster.start(3, 3, List.of(), options);
     SharedCluster.createNumbersTable(cluster);
   }
@@ -138,12 +145,15 @@ class SecuredClusterTest {
       fetching.setAutoCommit(false);
       statement.setFetchSize(1);
       assertThat(statement.executeQuery("SELECT * FROM numbers").next()).isTrue();
-      loading.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY numbers FROM STDIN");
-      exporting
-          .unwrap(PGConnection.class)
-          .getCopyAPI()
-          .copyOut(
-              "COPY (SELECT a.* FROM numbers a JOIN numbers b ON a.bucket = b.bucket) TO STDOUT");
+      long startNanos = System.nanoTime();
+      CopyIn copyIn =
+          loading.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY numbers FROM STDIN");
+      CopyOut copyOut =
+          exporting
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyOut(
+                  "COPY (SELECT a.* FROM numbers a JOIN numbers b ON a.bucket = b.bucket) TO STDOUT");
       try (Connection observer = cluster.connect("broker-3")) {
         await()
             .atMost(Duration.ofMinutes(1))
@@ -153,7 +163,20 @@ class SecuredClusterTest {
                         "SELECT 1 FROM system.queries WHERE state = 'running' AND pid <> pg_backend_pid()")
                     .isEmpty());
       }
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThanOrEqualTo(STALL_TIMEOUT);
       JdbcTest.assertSqlState("25P03", uncommitted::commit);
+      assertThat(fetching.isValid(60)).isFalse();
+      assertThatThrownBy(copyIn::endCopy).isInstanceOf(SQLException.class);
+      assertThatThrownBy(
+              () -> {
+                while (copyOut.readFromCopy() != null) {}
+              })
+          .isInstanceOf(SQLException.class);
+      // Closing these would write to their broken sockets.
+      loading.abort(Runnable::run);
+      exporting.abort(Runnable::run);
+      fetching.abort(Runnable::run);
       assertThat(idle.isValid(60)).isTrue();
     }
   }

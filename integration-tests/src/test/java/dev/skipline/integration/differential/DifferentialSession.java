@@ -135,6 +135,25 @@ final class DifferentialSession implements AutoCloseable {
   }
 
   /**
+   * Compares a query in every mode. Rows can fail with different errors, so all data exceptions
+   * match. Returns whether PostgreSQL raised one.
+   */
+  boolean compareRowsOrDataErrors(String sql) {
+    QueryOutcome expected = queryPostgres(sql);
+    if (!expected.hasDataError()) {
+      compareRows(sql);
+      return false;
+    }
+    for (Mode mode : Mode.values()) {
+      QueryOutcome actual = QueryOutcome.executeQuery(skipline.get(mode), sql);
+      if (!actual.hasDataError() && recordDifference(sql, mode, expected, actual)) {
+        break;
+      }
+    }
+    return true;
+  }
+
+  /**
    * Like {@link #compareOutcomes}, but Skipline may refuse the query, with any error that is not
    * internal. Returns whether it refused one that PostgreSQL answers.
    */

@@ -51,6 +51,11 @@ record QueryOutcome(
     }
   }
 
+  /** Includes 54000, which {@code chr(0)} raises. */
+  boolean hasDataError() {
+    return error != null && error.getSQLState().matches("22...|54000");
+  }
+
   /** Describes the first difference from {@code expected}, if there is one. */
   Optional<String> findDifference(QueryOutcome expected, boolean isOrdered) {
     if (error != null || expected.error != null) {
