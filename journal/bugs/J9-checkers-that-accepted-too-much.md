@@ -4,7 +4,7 @@
 
 | Test | What it accepted | Now |
 |---|---|---|
-| `HistoryChecker` | Any retryable error, whatever the fault | A broken connection needs an episode that disconnects its broker or waives availability, `53100` a full disk, and `58000` or `40003` some episode; each until 30 s after its recovery. `08P01`, and class 40 for a query, are violations. |
+| `HistoryChecker` | Any retryable error, whatever the fault | A broken connection needs an episode that disconnects its broker or waives availability, `53100` a full disk, and `58000` or `40003` some episode; each within 30 s. `08P01`, and class 40 for a query, are violations. |
 | Differential tests | Any scale in a key column; failing expressions ran only in a select list | `ScanOutcomeDifferentialTest` compares scales wherever SQL defines them, and failing expressions in filters, keys and aggregates, with and without pruning and caches. |
 | `SecuredClusterTest` | Statements that ended early, or whose connections stayed open | All four stalled connections must fail, and the last statement must outlast the timeout. |
 

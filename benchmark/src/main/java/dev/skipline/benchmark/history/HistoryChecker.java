@@ -39,7 +39,7 @@ public final class HistoryChecker {
   /** Concurrent changes and overload need no fault. */
   private static final Pattern CONTENTION_ERROR = Pattern.compile("40001|53000");
 
-  /** How long after an episode's recovery a node may still act on what it saw of the faults. */
+  /** Extends an episode at both ends: nodes are paused for snapshots before a round, and may act on what they saw of a fault after the recovery. */
   private static final long FAULT_GRACE_MICROS = TimeUnit.SECONDS.toMicros(30);
 
   private final List<HistoryEntry> entries;
@@ -147,7 +147,7 @@ public final class HistoryChecker {
         || CONTENTION_ERROR.matcher(error).lookingAt()
         || episodes.stream()
             .anyMatch(episode ->
-                endMicros >= episode.startMicros()
+                episode.startMicros() - endMicros < FAULT_GRACE_MICROS
                     && startMicros - episode.recoveredMicros() < FAULT_GRACE_MICROS
                     && canCauseError(episode, error, broker));
   }

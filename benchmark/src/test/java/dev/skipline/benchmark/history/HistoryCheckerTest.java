@@ -234,17 +234,17 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"510,0,08006", "510,1,08P01", "510,1,53100", "400,1,58000", "40000000,1,40003"})
+  @CsvSource({"510,0,08006", "510,1,08P01", "510,1,53100", "40000000,1,58000", "40000000,1,40003"})
   void detectsWriteErrorThatNoFaultExplains(long startMicros, int broker, String error)
       throws IOException {
     entries.add(
         new HistoryEntry.Episode(500, 550, 560, "kill_broker", List.of("kill"), true, List.of(1)));
     entries.add(
         new HistoryEntry.Episode(
-            600, 650, 660, "fill", List.of("fill disk of storage-1"), true, List.of()));
+            90_000_000, 90_000_050, 90_000_060, "fill", List.of("fill disk of storage-1"), true, List.of()));
     entries.add(new HistoryEntry.Attempt(400, 410, 0, "load 4", false, "40001"));
     entries.add(new HistoryEntry.Attempt(490, 520, 1, "load 4", false, "08006"));
-    entries.add(new HistoryEntry.Attempt(610, 620, 0, "load 4", false, "53100"));
+    entries.add(new HistoryEntry.Attempt(90_000_010, 90_000_020, 0, "load 4", false, "53100"));
     assertThat(findViolations()).isEmpty();
     entries.add(
         new HistoryEntry.Attempt(startMicros, startMicros + 10, broker, "load 4", false, error));
