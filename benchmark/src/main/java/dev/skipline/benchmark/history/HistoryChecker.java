@@ -39,7 +39,10 @@ public final class HistoryChecker {
   /** Concurrent changes and overload need no fault. */
   private static final Pattern CONTENTION_ERROR = Pattern.compile("40001|53000");
 
-  /** Extends an episode at both ends: nodes are paused for snapshots before a round, and may act on what they saw of a fault after the recovery. */
+  /**
+   * Extends an episode at both ends: nodes are paused for snapshots before a round, and may act on
+   * what they saw of a fault after the recovery.
+   */
   private static final long FAULT_GRACE_MICROS = TimeUnit.SECONDS.toMicros(30);
 
   private final List<HistoryEntry> entries;

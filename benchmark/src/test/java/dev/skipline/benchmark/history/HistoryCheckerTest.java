@@ -241,7 +241,13 @@ class HistoryCheckerTest {
         new HistoryEntry.Episode(500, 550, 560, "kill_broker", List.of("kill"), true, List.of(1)));
     entries.add(
         new HistoryEntry.Episode(
-            90_000_000, 90_000_050, 90_000_060, "fill", List.of("fill disk of storage-1"), true, List.of()));
+            90_000_000,
+            90_000_050,
+            90_000_060,
+            "fill",
+            List.of("fill disk of storage-1"),
+            true,
+            List.of()));
     entries.add(new HistoryEntry.Attempt(400, 410, 0, "load 4", false, "40001"));
     entries.add(new HistoryEntry.Attempt(490, 520, 1, "load 4", false, "08006"));
     entries.add(new HistoryEntry.Attempt(90_000_010, 90_000_020, 0, "load 4", false, "53100"));
