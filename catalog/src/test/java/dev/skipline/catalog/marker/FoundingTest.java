@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.catalog.TestCatalog;
 import dev.skipline.catalog.marker.SimulatedGroup.Member;
+import dev.skipline.catalog.raft.LogId;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.rpc.NodeAddress;
 import java.util.List;
@@ -71,26 +72,49 @@ class FoundingTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsChangeIfTheSourceLosesItsDiskBeforeItIsCopied(boolean absentMemberReturnsFirst) {
-    Member source = rolledBackMember;
+  void keepsChangeIfAWaitingMemberLosesItsDisk(boolean absentMemberReturnsFirst) {
+    restartWithoutAbsentMember();
+    if (absentMemberReturnsFirst) {
+      absentMember.start();
+      simulation.catalog.recoverMember(absentMember);
+      simulation.catalog.recoverMember(rolledBackMember);
+    }
+    simulation.faults.replaceMemberDisk(rolledBackMember, 0, true);
+    rollBackNodes(2);
+    assertTableIsRecovered();
+  }
+
+  /** Either member with the change may be the source. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void keepsChangeIfTheSourceLosesItsDiskBeforeItIsCopied(int memberIndex) {
+    restartWithoutAbsentMember();
+    LogId oldLogId = absentMember.disk.logId();
+    absentMember.start();
+    // The first step resumes, and the second founds a log because the others have not.
+    simulation.catalog.recoverMember(rolledBackMember);
+    simulation.catalog.recoverMember(rolledBackMember);
+    assertThat(listLogIds()).containsOnly(absentMember.disk.logId()).doesNotContain(oldLogId);
+    assertThat(laggingMember.getAppliedLog().state().tables()).doesNotContainKey(TABLE_NAME);
+
+    simulation.faults.replaceMemberDisk(simulation.catalog.members.get(memberIndex), 0, true);
+    rollBackNodes(2);
+    assertTableIsRecovered();
+  }
+
+  private void restartWithoutAbsentMember() {
     laggingMember.isPaused = true;
     nodes.getLast().isPartitioned = true;
     acknowledgeTable(2);
     absentMember.stop();
-    source.stop();
+    rolledBackMember.stop();
     attemptFounding();
-    assertThat(laggingMember.disk.logId())
-        .isEqualTo(source.disk.logId())
-        .isEqualTo(absentMember.disk.logId());
+  }
 
-    if (absentMemberReturnsFirst) {
-      absentMember.start();
-      simulation.catalog.recoverMember(absentMember);
-      simulation.catalog.recoverMember(source);
-    }
-    simulation.faults.replaceMemberDisk(source, 0, true);
-    rollBackNodes(2);
-    assertTableIsRecovered();
+  private List<LogId> listLogIds() {
+    return simulation.catalog.members.subList(0, 3).stream()
+        .map(member -> member.disk.logId())
+        .toList();
   }
 
   /** The change has two holders, so after their rollback only the members' logs have it. */
@@ -171,14 +195,17 @@ class FoundingTest {
     }
   }
 
-  /** Holds no election, so that no verification follows. */
+  /** Checks that two members neither found a log nor resume while the third is absent. */
   private void attemptFounding() {
+    List<LogId> logIds = listLogIds();
     nodes.forEach(node -> node.isPartitioned = false);
     laggingMember.stop();
     laggingMember.start();
     rolledBackMember.start();
     nodes.forEach(node -> simulation.runStorageNode(simulation.catalog, node));
     simulation.catalog.recoverMember(rolledBackMember);
+    assertThat(listLogIds()).isEqualTo(logIds);
+    assertThat(rolledBackMember.floor).isNull();
   }
 
   private void assertTableIsRecovered() {

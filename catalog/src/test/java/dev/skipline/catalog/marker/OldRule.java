@@ -10,6 +10,8 @@ enum OldRule {
   UNANNOUNCED_HOLDER_CHANGE(FaultProfile.ALL_MEMBER_DISKS, "lacks the loads"),
   /** A holder without markers counts toward the read quorum. */
   EMPTY_HOLDERS_VOTE(FaultProfile.ALL_MEMBER_DISKS, "lacks the loads"),
+  /** A majority founds a log without an absent member, as if that one's disk were empty. */
+  FOUNDING_WITHOUT_ALL_MEMBERS(FaultProfile.OLD_DISKS, "lacks the loads"),
   /** Reads, from which a load's other streams and retries report success, see unmarked commits. */
   UNMARKED_READS(FaultProfile.ALL_MEMBER_DISKS, "lacks the loads"),
   /** A restored catalog and the original accept each other's markers. */

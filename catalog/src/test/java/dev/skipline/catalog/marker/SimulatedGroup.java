@@ -12,6 +12,7 @@ import dev.skipline.catalog.raft.RecoveryStep;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.rpc.NodeAddress;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -259,7 +260,11 @@ final class SimulatedGroup {
       }
     }
     switch (RecoveryStep.chooseStep(member.address, statuses, configured, member.floor != null)) {
-      case RecoveryStep.Wait _ -> {}
+      case RecoveryStep.Wait _ -> {
+        if (simulation.oldRule == OldRule.FOUNDING_WITHOUT_ALL_MEMBERS) {
+          foundLogWithMajority(member, statuses);
+        }
+      }
       case RecoveryStep.Resume(RecoveryFloor floor) -> {
         if (RecoveryStep.hasOtherRestart(member.address, statuses)) {
           statuses
@@ -271,6 +276,21 @@ final class SimulatedGroup {
       case RecoveryStep.JoinLog(LogId logId, List<NodeAddress> logMembers) ->
           member.reopen(new Disk(logId, 0, TreePVector.empty()), logMembers);
       case RecoveryStep.FoundLog founding -> foundLog(founding, statuses);
+    }
+  }
+
+  private void foundLogWithMajority(Member member, Map<NodeAddress, MemberStatus> statuses) {
+    List<NodeAddress> founders =
+        statuses.keySet().stream()
+            .filter(member::hasVoter)
+            .sorted(
+                Comparator.comparing(
+                    address -> getMember(address).getLastEntry(), Comparator.reverseOrder()))
+            .toList();
+    if (member.floor == null
+        && member.hasQuorum(other -> founders.contains(other.address))
+        && statuses.values().stream().noneMatch(MemberStatus::hasLeader)) {
+      foundLog(new RecoveryStep.FoundLog(founders, Set.of(), true), statuses);
     }
   }
 
