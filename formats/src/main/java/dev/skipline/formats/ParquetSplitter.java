@@ -114,7 +114,7 @@ public final class ParquetSplitter {
     }
     try (FileChannel file =
         FileChannel.open(
-            Files.createTempFile(scratchDirectory, "input", ".parquet"),
+            Files.createTempFile(Files.createDirectories(scratchDirectory), "input", ".parquet"),
             StandardOpenOption.READ,
             StandardOpenOption.WRITE,
             StandardOpenOption.DELETE_ON_CLOSE)) {

@@ -9,7 +9,10 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps markers in {@code markers}. The file {@code markers.reserve} holds space for them, so that
@@ -19,6 +22,8 @@ final class DiskMarkerDirectory implements MarkerDirectory {
   private static final int RESERVE_BYTES = 2 << 20;
   private static final int MIN_USABLE_BYTES_FOR_RESERVE = 8 * RESERVE_BYTES;
 
+  private final Path dataDirectory;
+  private final @Nullable Object dataDirectoryKey;
   private final Path directory;
   private final Path reserve;
 
@@ -26,6 +31,8 @@ final class DiskMarkerDirectory implements MarkerDirectory {
     directory = dataDirectory.resolve("markers");
     reserve = dataDirectory.resolve("markers.reserve");
     DurableFiles.createDirectories(directory);
+    this.dataDirectory = dataDirectory;
+    dataDirectoryKey = readFileKey(dataDirectory);
     // A marker counts as stored once it is listed, even if the process died right after its rename.
     DurableFiles.syncPath(directory);
     for (String name : listNames()) {
@@ -53,8 +60,17 @@ final class DiskMarkerDirectory implements MarkerDirectory {
     return directory.toFile().getUsableSpace();
   }
 
+  private static @Nullable Object readFileKey(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+  }
+
+  /** Recreates a deleted directory, but not where a returning volume would hide it. */
   @Override
   public List<String> listNames() throws IOException {
+    if (!Files.isDirectory(directory)
+        && Objects.equals(dataDirectoryKey, readFileKey(dataDirectory))) {
+      DurableFiles.createDirectories(directory);
+    }
     return MoreFiles.listFiles(directory).stream()
         .map(path -> path.getFileName().toString())
         .toList();

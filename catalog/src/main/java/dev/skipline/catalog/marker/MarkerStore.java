@@ -2,6 +2,7 @@ package dev.skipline.catalog.marker;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Sets;
 import dev.skipline.catalog.marker.MarkerProtocol.Announcement;
 import dev.skipline.catalog.marker.MarkerProtocol.Coverage;
 import dev.skipline.catalog.marker.MarkerProtocol.Marker;
@@ -67,6 +68,7 @@ final class MarkerStore {
       new TreeSet<>(
           Comparator.comparing(MarkerFile::head).thenComparingLong(MarkerFile::fromPosition));
   private final Set<MarkerFile> damagedFiles = new HashSet<>();
+  private final Set<String> flagNames = new TreeSet<>();
   private long promisedEpoch;
 
   private @Nullable String clusterId;
@@ -86,6 +88,9 @@ final class MarkerStore {
       Matcher node = NODE_NAME.matcher(name);
       Matcher promise = PROMISE_NAME.matcher(name);
       Matcher incarnation = INCARNATION_NAME.matcher(name);
+      if (node.matches() || promise.matches() || incarnation.matches()) {
+        flagNames.add(name);
+      }
       if (file != null && (clusterId == null || clusterId.equals(file.clusterId()))) {
         files.add(file);
       } else if (node.matches()) {
@@ -108,6 +113,11 @@ final class MarkerStore {
    * the bytes read. The leader replaces damaged markers with a snapshot.
    */
   long verifyMarkers() {
+    try {
+      recoverDeletedFiles();
+    } catch (IOException failure) {
+      LOGGER.warn("Cannot check the directory of the commit markers: {}", failure.toString());
+    }
     long byteCount = 0;
     for (MarkerFile file : findChain()) {
       try {
@@ -120,6 +130,19 @@ final class MarkerStore {
       }
     }
     return byteCount;
+  }
+
+  /** Writes deleted flags again, and records deleted markers as damaged. */
+  private synchronized void recoverDeletedFiles() throws IOException {
+    Set<String> storedNames = new HashSet<>(directory.listNames());
+    List<MarkerFile> deletedFiles =
+        files.stream().filter(file -> !storedNames.contains(file.name())).toList();
+    if (damagedFiles.addAll(deletedFiles)) {
+      LOGGER.warn("{} commit markers were deleted", deletedFiles.size());
+    }
+    for (String name : Sets.difference(flagNames, storedNames)) {
+      directory.writeFile(name, new byte[0]);
+    }
   }
 
   private synchronized void recordVerification(MarkerFile file, @Nullable Exception failure) {
@@ -200,6 +223,7 @@ final class MarkerStore {
     }
     files.clear();
     damagedFiles.clear();
+    flagNames.clear();
     promisedEpoch = 0;
     incarnationId = null;
     clusterId = null;
@@ -217,7 +241,10 @@ final class MarkerStore {
   }
 
   private void replaceFlag(Pattern pattern, String name) throws IOException {
+    recoverDeletedFiles();
     directory.writeFile(name, new byte[0]);
+    flagNames.removeIf(pattern.asMatchPredicate());
+    flagNames.add(name);
     for (String other : directory.listNames()) {
       if (!other.equals(name) && pattern.matcher(other).matches()) {
         directory.deleteFile(other);
@@ -242,6 +269,7 @@ final class MarkerStore {
             Long.toHexString(head.fingerprint()));
     checkArgument(MARKER_NAME.matcher(name).matches(), "invalid marker name %s", name);
     checkTarget(request.target());
+    recoverDeletedFiles();
     if (isAcceptable(request, getCoverage())) {
       assumeNodeId(request.target().nodeId());
       directory.writeFile(name, marker.content());

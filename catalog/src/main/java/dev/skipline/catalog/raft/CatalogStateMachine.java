@@ -204,6 +204,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     try {
       byte[] content = CatalogCodec.encodeRecord(CatalogSnapshot.of(state));
       MD5Hash digest = MD5Hash.newInstance(MD5FileUtil.newMD5().digest(content));
+      getDirectorySync().restoreSnapshotDirectory();
       DurableFiles.writeFile(path, content);
       MD5FileUtil.saveMD5File(path.toFile(), digest);
       snapshots.updateLatestSnapshot(

@@ -51,6 +51,13 @@ final class DirectorySync {
     DurableFiles.syncPath(logDirectory);
   }
 
+  /** Recreates only the snapshot directory, since the log may have been moved aside. */
+  void restoreSnapshotDirectory() throws IOException {
+    if (snapshotDirectory.toFile().mkdir()) {
+      DurableFiles.syncPath(groupDirectory);
+    }
+  }
+
   void syncSnapshots() throws IOException {
     for (Path file : MoreFiles.listFiles(snapshotDirectory)) {
       DurableFiles.syncPath(file);

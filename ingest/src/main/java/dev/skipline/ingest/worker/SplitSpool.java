@@ -93,7 +93,7 @@ final class SplitSpool implements AutoCloseable {
       }
       channel =
           FileChannel.open(
-              Files.createTempFile(directory, "spool-", ""),
+              Files.createTempFile(Files.createDirectories(directory), "spool-", ""),
               StandardOpenOption.READ,
               StandardOpenOption.WRITE,
               StandardOpenOption.DELETE_ON_CLOSE);

@@ -203,6 +203,7 @@ public final class Drive implements AutoCloseable {
 
   private void probeWrites() {
     try {
+      DurableFiles.createDirectories(temporaryDirectory);
       checkWritable();
       if (++probeCount % PROBES_PER_WRITE == 0
           || !canCreateFiles
