@@ -21,6 +21,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.NodeAddress;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -111,27 +112,49 @@ record CatalogRestore(
     replies = reader.collectPromises(sources, epoch);
     found = reader.rollForward(found.state(), replies);
     boolean isComplete = checkComplete(request, found, replies);
+    // The names of unreadable markers still show their positions.
+    long markerPosition =
+        replies.stream().mapToLong(reply -> reply.coverage().head().position()).max().orElse(0);
     return beginIncarnation(
-        found.state(), isComplete, replies, nodeIncarnationId, nonce, voterSets);
+        found.state(), isComplete, replies, markerPosition, nodeIncarnationId, nonce, voterSets);
   }
 
   /**
    * Continues a restore that no storage node took part in, if the first nodes to arrive are of an
-   * incarnation that its backup did not know; otherwise returns null. Without holders, the current
-   * state has acknowledged no change.
+   * incarnation or generation that its backup did not know; otherwise returns null. Without
+   * holders, the current state has acknowledged no change.
    */
   @Nullable CatalogState planStateForLateNodes(List<List<NodeAddress>> voterSets) {
     if (current.recovery().restoreIds().isEmpty() || !current.recovery().holderSets().isEmpty()) {
       return null;
     }
     String nodeIncarnationId = announcements.findIncarnationId(current.clusterId());
-    if (nodeIncarnationId == null || current.getLineage().descendsFrom(nodeIncarnationId)) {
+    long usedPosition = findAbandonedPosition();
+    if (nodeIncarnationId == null
+        || (usedPosition == 0 && current.getLineage().descendsFrom(nodeIncarnationId))) {
       return null;
     }
     String nonce =
         UUID.nameUUIDFromBytes((current.getIncarnationId() + nodeIncarnationId).getBytes(UTF_8))
             .toString();
-    return beginIncarnation(current, false, List.of(), nodeIncarnationId, nonce, voterSets);
+    return beginIncarnation(
+        current, false, List.of(), usedPosition, nodeIncarnationId, nonce, voterSets);
+  }
+
+  /**
+   * Returns the position of the newest announced marker if it precedes the current incarnation but
+   * reaches its positions; otherwise 0. Earlier releases began generations without incarnations.
+   */
+  private long findAbandonedPosition() {
+    IncarnationStart start = IncarnationStart.parseId(current.getIncarnationId());
+    Lineage lineage = current.getLineage();
+    return announcements.listAnnouncements().stream()
+        .filter(node -> node.incarnationId() != null && lineage.descendsFrom(node.incarnationId()))
+        .map(node -> node.coverage().head())
+        .max(Comparator.naturalOrder())
+        .filter(head -> head.epoch() < start.epoch() && head.position() >= start.position())
+        .map(MarkerHead::position)
+        .orElse(0L);
   }
 
   /**
@@ -143,6 +166,7 @@ record CatalogRestore(
       CatalogState restored,
       boolean isComplete,
       List<Reply> replies,
+      long markerPosition,
       @Nullable String nodeIncarnationId,
       String nonce,
       List<List<NodeAddress>> voterSets) {
@@ -151,9 +175,7 @@ record CatalogRestore(
       restoreIds.add(nodeIncarnationId);
     }
     long usedEpoch = MarkerReader.chooseEpoch(restored, replies);
-    // The names of unreadable markers still show their positions.
-    long usedPosition =
-        replies.stream().mapToLong(reply -> reply.coverage().head().position()).max().orElse(0);
+    long usedPosition = markerPosition;
     for (String restoreId : restoreIds) {
       IncarnationStart start = IncarnationStart.parseId(restoreId);
       usedEpoch = Math.max(usedEpoch, start.epoch());

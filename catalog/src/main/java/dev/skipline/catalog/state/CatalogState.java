@@ -60,6 +60,12 @@ public record CatalogState(
   /** The range of positions, versions and IDs that one generation may use. */
   private static final long GENERATION_SIZE = 1_000_000_000_000L;
 
+  /**
+   * A new generation takes its IDs from the upper half of its range. Releases without incarnations
+   * used the lower half, and a restore cannot always learn that one of them did.
+   */
+  private static final long ID_RANGE_SIZE = GENERATION_SIZE / 2;
+
   /** The node and projection IDs that a new generation skips. */
   private static final int SKIPPED_ID_COUNT = 1000;
 
@@ -142,7 +148,7 @@ public record CatalogState(
         clusterId,
         replicaCount,
         first,
-        first,
+        first + ID_RANGE_SIZE,
         nextProjectionId + SKIPPED_ID_COUNT,
         nextNodeId + SKIPPED_ID_COUNT,
         tables,
@@ -259,7 +265,7 @@ public record CatalogState(
   /** Returns whether the write has committed or aborted, so that it can add no more files. */
   public boolean isWriteClosed(long writeId) {
     return writeId < nextId
-        && writeId / GENERATION_SIZE == nextId / GENERATION_SIZE
+        && writeId / ID_RANGE_SIZE == nextId / ID_RANGE_SIZE
         && !openWrites.containsKey(writeId);
   }
 

@@ -115,6 +115,46 @@ class RestoreHistoryTest {
     assertThat(getServedState().tables()).containsOnlyKeys("first", "second");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsGenerationThatBeganWithoutAnIncarnation(boolean hasMarkers) {
+    CatalogState earlier = getServedState().beginNewGeneration();
+    getLeader().replaceState(CatalogSnapshot.of(earlier));
+    assertThat(createTable("lost")).isTrue();
+    if (!hasMarkers) {
+      nodes.forEach(RestoreHistoryTest::deleteMarkers);
+    }
+
+    loseCatalog(List.of());
+    restoreCatalog(backup, true);
+    startNodes(nodes);
+    assertThat(createTable("second")).isTrue();
+    CatalogState state = getServedState();
+    assertThat(state.tables()).containsOnlyKeys("first", "second");
+    // An earlier release gave this ID to the generation's first write.
+    assertThat(state.isWriteClosed(GENERATION_SIZE)).isFalse();
+    assertThat(state.nextId()).isGreaterThan(GENERATION_SIZE + 1_000_000_000);
+    if (hasMarkers) {
+      assertThat(state.loadVersion()).isEqualTo(2 * GENERATION_SIZE);
+    }
+  }
+
+  @Test
+  void changeSurvivesDeletionOfMarkersOnRunningNodes() {
+    loseCatalog(nodes);
+    restoreCatalog(null, false);
+    nodes.forEach(node -> node.disk.markers.clear());
+    assertThat(createTable("second")).isTrue();
+    String incarnationId = getServedState().getIncarnationId();
+
+    loseCatalog(nodes);
+    assertThat(nodes)
+        .extracting(node -> requireNonNull(node.store).getIncarnationId())
+        .containsOnly(incarnationId);
+    restoreCatalog(null, false);
+    assertThat(getServedState().tables()).containsOnlyKeys("first", "second");
+  }
+
   @Test
   void clientFollowsNeitherASiblingRestoreNorAnotherCluster() {
     loseCatalog(List.of());
