@@ -76,7 +76,11 @@ public final class RelayRouter {
     server.register(
         RELAY,
         request -> forwardCall(requireNonNull(methodsByType.get(request.frameType)), request));
-    offeredRelays = List.of(address);
+    setOfferedRelays(List.of(address));
+  }
+
+  public void setOfferedRelays(List<NodeAddress> relays) {
+    offeredRelays = relays;
   }
 
   /** Returns the relays that this node offers to the storage nodes whose writes it coordinates. */

@@ -98,6 +98,8 @@ public final class CatalogLeader implements AutoCloseable {
     LOGGER.info("This member leads catalog term {}", term.term());
     scheduleTask(this::maintainCatalog);
     scheduleTask(this::maintainReplicas);
+    // Rewrites have no broker of their own, and their traffic must not pass through a member.
+    scheduleTask(() -> rpc.getRelayRouter().setOfferedRelays(listBrokers().addresses()));
     scheduleTask(this::checkConnectivity, ConnectivityMonitor.CHECK_INTERVAL.toMillis());
     GraceTimer graceTimer = new GraceTimer(term, this::fetchMemberReports);
     scheduleTask(() -> {
