@@ -73,5 +73,14 @@ class EarlierViewTest extends SessionFixture {
             null));
 
     assertThat(runSql("SELECT * FROM totals ORDER BY 1")).containsExactly("1|1.50", "2|0");
+
+    String zone =
+        runSql("SELECT substr(reloptions[1], 10) FROM pg_class WHERE relname = 'totals'")
+            .getFirst();
+    assertThat(
+            runSql(
+                "SELECT 1 WHERE timestamp '2027-01-01' AT TIME ZONE '%s' = '2026-12-31 18:30Z'"
+                    .formatted(zone)))
+        .containsExactly("1");
   }
 }

@@ -19,6 +19,7 @@ import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.type.TimeZones;
+import dev.skipline.core.type.ZoneDatabase;
 import dev.skipline.core.type.ZoneOffsets;
 import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.plan.BrokerExpressions;
@@ -40,6 +41,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between the query of a materialized view and its rollup. */
@@ -130,13 +134,34 @@ public final class RollupBinder {
   }
 
   /**
-   * Returns the zone of a view. If none is recorded, it is the one in which the text gives the
-   * stored keys and aggregates, or null if the zone shows only in folded literals.
+   * Returns the zone of a view. If none is recorded, it is one in which the text gives the stored
+   * keys and aggregates or else the stored timestamps, or null.
    */
   public static @Nullable String findTimeZone(
       Table table, Projection.Rollup rollup, BindingEnvironment environment) {
-    return findZoneName(
-        table, rollup, new BindContext(environment, Parameters.ofTypes(List.of(), 0)));
+    BindContext context = new BindContext(environment, Parameters.ofTypes(List.of(), 0));
+    String zoneName = findZoneName(table, rollup, context);
+    if (zoneName != null) {
+      return zoneName;
+    }
+    Set<Expression> storedTimes =
+        collectTimeLiterals(new ScanOutput.Groups(rollup.keys(), rollup.aggregates()));
+    return Stream.concat(
+            listCandidateZones(rollup).reversed().stream(),
+            ZoneDatabase.listRegionNames().stream().map(TimeZones::parseSetting))
+        .filter(zone ->
+            storedTimes.equals(
+                collectTimeLiterals(
+                    getAggregate(bindText(table, rollup, context.withZone(zone))).groups())))
+        .map(ZoneOffsets::getId)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static Set<Expression> collectTimeLiterals(ScanOutput.Groups groups) {
+    return PlanExpressions.listInputs(groups).stream()
+        .flatMap(input -> listTimeLiterals(input).stream())
+        .collect(Collectors.toSet());
   }
 
   private static @Nullable String findZoneName(
