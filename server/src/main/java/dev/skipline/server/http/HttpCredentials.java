@@ -12,6 +12,8 @@ import java.util.Base64;
 
 /** Checks the Authorization header. */
 final class HttpCredentials {
+  record BasicCredentials(String userName, String password) {}
+
   private HttpCredentials() {}
 
   /** Returns the user that a token or a password proves, or throws. */
@@ -24,6 +26,12 @@ final class HttpCredentials {
 
   /** Returns the user that Basic authentication proves, or throws. */
   static User authenticatePassword(HttpExchange exchange, Authenticator authenticator) {
+    BasicCredentials credentials = parseBasicCredentials(exchange);
+    return authenticator.authenticateUser(
+        exchange.clientAddress, credentials.userName(), credentials.password());
+  }
+
+  static BasicCredentials parseBasicCredentials(HttpExchange exchange) {
     String credentials;
     try {
       credentials =
@@ -35,10 +43,8 @@ final class HttpCredentials {
     if (separator < 0) {
       throw createMissingCredentialsError();
     }
-    return authenticator.authenticateUser(
-        exchange.clientAddress,
-        credentials.substring(0, separator),
-        credentials.substring(separator + 1));
+    return new BasicCredentials(
+        credentials.substring(0, separator), credentials.substring(separator + 1));
   }
 
   /** An empty {@code token} matches nothing. */

@@ -1,5 +1,7 @@
 package dev.skipline.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Suppliers;
 import dev.skipline.server.session.Authenticator;
 import dev.skipline.server.session.LoginThrottle;
@@ -7,6 +9,7 @@ import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,13 @@ public final class MetricsEndpoint {
         JvmMetrics.builder().register();
         return PrometheusRegistry.defaultRegistry;
       });
+
+  /** Half of the default scrape timeout of Prometheus. */
+  private static final Duration AUTHENTICATION_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A password that may have been revoked reveals no more than {@code /health/ready}. */
+  private static final String CATALOG_DOWN_BODY =
+      "# TYPE skipline_catalog_up gauge\nskipline_catalog_up 0.0\n";
 
   private MetricsEndpoint() {}
 
@@ -33,7 +43,16 @@ public final class MetricsEndpoint {
             if (authenticator == null) {
               throw HttpCredentials.createMissingCredentialsError();
             }
-            HttpCredentials.authenticatePassword(exchange, authenticator);
+            var credentials = HttpCredentials.parseBasicCredentials(exchange);
+            if (!authenticator.tryAuthenticateUser(
+                exchange.clientAddress,
+                credentials.userName(),
+                credentials.password(),
+                AUTHENTICATION_TIMEOUT)) {
+              exchange.sendResponse(
+                  200, PrometheusTextFormatWriter.CONTENT_TYPE, CATALOG_DOWN_BODY.getBytes(UTF_8));
+              return;
+            }
           }
           ByteArrayOutputStream body = new ByteArrayOutputStream();
           PrometheusTextFormatWriter.create().write(body, REGISTRY_WITH_JVM_METRICS.get().scrape());

@@ -15,12 +15,16 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.Snapshot;
 import java.net.InetAddress;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -46,22 +50,48 @@ public final class Authenticator {
 
   public Account readAccount(String userName) {
     try (Snapshot snapshot = openSnapshot(database)) {
-      User user = snapshot.getUsers().get(userName);
-      // Any stored verifier is a secret that all brokers share and no client knows.
-      String secret =
-          Collections.min(snapshot.getUsers().values(), Comparator.comparing(User::name))
-              .verifier();
-      return new Account(
-          user,
-          user != null
-              ? ScramVerifier.parse(user.verifier())
-              : ScramVerifier.createUnmatchable(userName, secret));
+      return getAccount(snapshot.getUsers(), userName);
     }
   }
 
-  /** HTTP clients send the password with every request, so a repeat skips the key derivation. */
+  private static Account getAccount(Map<String, User> users, String userName) {
+    User user = users.get(userName);
+    // Any stored verifier is a secret that all brokers share and no client knows.
+    String secret = Collections.min(users.values(), Comparator.comparing(User::name)).verifier();
+    return new Account(
+        user,
+        user != null
+            ? ScramVerifier.parse(user.verifier())
+            : ScramVerifier.createUnmatchable(userName, secret));
+  }
+
   public User authenticateUser(InetAddress address, String userName, String password) {
-    Account account = readAccount(userName);
+    return checkPassword(address, userName, password, readAccount(userName));
+  }
+
+  /**
+   * Like {@link #authenticateUser}, but returns false if the catalog does not answer within {@code
+   * timeout}. The password then matches the last known one, which may have been revoked.
+   */
+  public boolean tryAuthenticateUser(
+      InetAddress address, String userName, String password, Duration timeout) {
+    Optional<Account> current =
+        CompletableFuture.supplyAsync(
+                () -> Optional.of(readAccount(userName)), Thread::startVirtualThread)
+            .exceptionally(_ -> Optional.empty())
+            .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    checkPassword(
+        address,
+        userName,
+        password,
+        current.orElseGet(() -> getAccount(database.getCachedUsers(), userName)));
+    return current.isPresent();
+  }
+
+  /** HTTP clients send the password with every request, so a repeat skips the key derivation. */
+  private User checkPassword(
+      InetAddress address, String userName, String password, Account account) {
     ScramVerifier verifier = account.verifier();
     HashCode digest = Hashing.sha256().hashString(verifier.format() + password, UTF_8);
     checkCredentials(
