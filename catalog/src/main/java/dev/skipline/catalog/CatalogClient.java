@@ -2,11 +2,11 @@ package dev.skipline.catalog;
 
 import com.google.common.collect.SortedMultiset;
 import com.google.common.collect.TreeMultiset;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.catalog.CatalogProtocol.ClusterHealth;
 import dev.skipline.catalog.CatalogProtocol.LeaderUpdate;
 import dev.skipline.catalog.CatalogProtocol.ReadRequest;
 import dev.skipline.catalog.placement.PlacementInput;
-import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogSnapshot;
@@ -18,6 +18,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.NodeConfig;
@@ -54,9 +55,6 @@ public final class CatalogClient implements AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofMinutes(2);
-
-  /** Every member and broker keeps the definitions in its heap. */
-  private static final int MAX_PROJECTION_BYTES = 512 << 10;
 
   private final CatalogConnection connection;
   private final @Nullable NodeConfig broker;
@@ -106,7 +104,11 @@ public final class CatalogClient implements AutoCloseable {
 
   /** Leases a state that includes every commit acknowledged, or read, before this call began. */
   public CatalogLease readState() {
-    awaitFreshRead();
+    if (Cancellation.isBound()) {
+      awaitCancelableRead();
+    } else {
+      awaitFreshRead();
+    }
     synchronized (this) {
       CatalogState leased = state;
       leasedPositions.add(leased.position());
@@ -135,15 +137,8 @@ public final class CatalogClient implements AutoCloseable {
   }
 
   public void changeSchema(SchemaChange change, List<Authorization> authorizations) {
-    var command = new CatalogCommand.ChangeSchema(change);
-    if (change instanceof SchemaChange.CreateProjection
-        && CatalogCodec.encodeRecord(command).length > MAX_PROJECTION_BYTES) {
-      throw SqlException.of(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the definition of a materialized view may take %d KiB",
-          MAX_PROJECTION_BYTES >> 10);
-    }
-    submitAuthorized(command, authorizations);
+    DefinitionLimits.checkChange(state, change);
+    submitAuthorized(new CatalogCommand.ChangeSchema(change), authorizations);
   }
 
   private long submitAuthorized(CatalogCommand command, List<Authorization> authorizations) {
@@ -155,7 +150,7 @@ public final class CatalogClient implements AutoCloseable {
 
   /** Opens a write, which stays open until it commits or {@link #abortWrite} is called. */
   public OpenWrite beginWrite(long tableId) {
-    long writeId = submitCommand(new CatalogCommand.BeginWrite(tableId));
+    long writeId = submitPreparation(new CatalogCommand.BeginWrite(tableId));
     openWriteIds.add(writeId);
     try (CatalogLease lease = readState()) {
       PlacementInput placement = PlacementInput.of(lease.getState());
@@ -187,11 +182,21 @@ public final class CatalogClient implements AutoCloseable {
   /** Submits a command that changes no table, so that an unknown outcome is a plain failure. */
   public void prepareWrite(CatalogCommand command) {
     try {
-      submitCommand(command);
+      submitPreparation(command);
     } catch (SqlException failure) {
       throw failure.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
           ? new SqlException(SqlState.CLUSTER_UNAVAILABLE, failure.getMessage(), failure)
           : failure;
+    }
+  }
+
+  /** Reports a cancellation instead of an unknown outcome, since no table has changed. */
+  private long submitPreparation(CatalogCommand command) {
+    try {
+      return submitCommand(command);
+    } catch (SqlException failure) {
+      Cancellation.checkCurrent();
+      throw failure;
     }
   }
 
@@ -223,6 +228,23 @@ public final class CatalogClient implements AutoCloseable {
   /** Calls {@code method} on the leader, perhaps more than once. */
   public <Q, R> R callLeader(RpcMethod<Q, R> method, Q request) {
     return connection.callLeader(method, request, READ_TIMEOUT);
+  }
+
+  /** Reads on another thread, because other callers may share the read. */
+  private void awaitCancelableRead() {
+    CompletableFuture<Void> read =
+        CompletableFuture.runAsync(this::awaitFreshRead, Thread::startVirtualThread);
+    CancellationTimeout timeout = new CancellationTimeout();
+    while (true) {
+      try {
+        Uninterruptibles.getUninterruptibly(read, RETRY_INTERVAL);
+        return;
+      } catch (TimeoutException _) {
+        timeout.checkTimeout();
+      } catch (ExecutionException failure) {
+        throw SqlException.from(failure);
+      }
+    }
   }
 
   /** A shared read ends at its first caller's deadline, so a later caller retries until its own. */

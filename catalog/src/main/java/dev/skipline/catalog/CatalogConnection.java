@@ -105,7 +105,11 @@ public final class CatalogConnection {
   public <Q, R> R callLeader(RpcMethod<Q, R> method, Q request, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     Quorum quorum = lastQuorum;
-    NodeAddress leader = quorum != null ? quorum.leader() : findLeader(timeout).leader();
+    Runnable checkCancellation = new CancellationTimeout()::checkTimeout;
+    NodeAddress leader =
+        quorum != null
+            ? quorum.leader()
+            : readConfirmed(ReadRequest.LEADER_ONLY, deadlineNanos, checkCancellation).leader();
     CompletableFuture<R> call = rpc.call(leader, method, request, timeout);
     try {
       while (true) {
@@ -125,7 +129,8 @@ public final class CatalogConnection {
         } catch (TimeoutException _) {
           // The leader may be slow, paused or cut off; a quorum read tells which.
         }
-        NodeAddress current = readConfirmed(ReadRequest.LEADER_ONLY, deadlineNanos).leader();
+        NodeAddress current =
+            readConfirmed(ReadRequest.LEADER_ONLY, deadlineNanos, checkCancellation).leader();
         if (failed || !current.equals(leader)) {
           call.cancel(false);
           leader = current;
@@ -139,9 +144,14 @@ public final class CatalogConnection {
   }
 
   ConfirmedRead readConfirmed(ReadRequest request, long deadlineNanos) {
+    return readConfirmed(request, deadlineNanos, () -> {});
+  }
+
+  private ConfirmedRead readConfirmed(
+      ReadRequest request, long deadlineNanos, Runnable checkCancellation) {
     QuorumRead read = new QuorumRead(request, deadlineNanos);
     try {
-      return read.awaitConfirmation();
+      return read.awaitConfirmation(checkCancellation);
     } catch (InterruptedException interruption) {
       Thread.currentThread().interrupt();
       throw new SqlException(
@@ -167,10 +177,11 @@ public final class CatalogConnection {
       this.deadlineNanos = deadlineNanos;
     }
 
-    ConfirmedRead awaitConfirmation() throws InterruptedException {
+    ConfirmedRead awaitConfirmation(Runnable checkCancellation) throws InterruptedException {
       Quorum quorum = lastQuorum;
       Set<NodeAddress> targets = quorum != null ? quorum.members() : knownMembers;
       do {
+        checkCancellation.run();
         targets.forEach(address -> pendingCalls.computeIfAbsent(address, this::sendRequest));
         long retryNanos = System.nanoTime() + retryInterval.toNanos();
         Reply reply;

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Part;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ final class RemovalEditor {
           new Removal(
               removalId,
               kind,
-              schema,
+              kind == Removal.Kind.DROP_TABLE ? schema : eraseRollupQueries(schema),
               editor.entry.timeMillis(),
               editor.loadVersion,
               loads,
@@ -44,6 +45,16 @@ final class RemovalEditor {
       }
     }
     return removalId;
+  }
+
+  /** A snapshot has one copy of the schema per removal, which needs only the rollups' names. */
+  private static TableSchema eraseRollupQueries(TableSchema schema) {
+    return schema.copyWith(copy ->
+        copy.projections.replaceAll(projection ->
+            projection instanceof Projection.Rollup
+                ? new Projection.Rollup(
+                    projection.id(), projection.name(), false, List.of(), List.of(), "", null, 0)
+                : projection));
   }
 
   /**

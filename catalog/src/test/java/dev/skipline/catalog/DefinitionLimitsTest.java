@@ -1,0 +1,72 @@
+package dev.skipline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.skipline.catalog.state.CatalogCodec;
+import dev.skipline.catalog.state.CatalogSnapshot;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.SchemaChange;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Large definitions must not make a snapshot too large for one message. */
+class DefinitionLimitsTest {
+  private static final String QUERY_TEXT = "x".repeat(500 << 10);
+
+  private final TestCatalog catalog = new TestCatalog(3, 3);
+
+  @BeforeEach
+  void createTable() {
+    changeSchema(TestCatalog.createTable("calls"));
+  }
+
+  @Test
+  void refusesViewsUntilDefinitionsArePurged() {
+    assertThatThrownBy(() -> IntStream.range(0, 300).forEach(this::createView))
+        .hasMessageContaining("may take 128 MiB");
+    assertThat(catalog.getTable().schema().projections()).hasSizeGreaterThan(250);
+
+    changeSchema(new SchemaChange.DropTable(catalog.getTable().schema().id()));
+    createTable();
+    assertThatThrownBy(() -> createView(0)).hasMessageContaining("may take 128 MiB");
+    changeSchema(
+        new SchemaChange.PurgeRemoval(catalog.getState().retained().removals().firstKey()));
+    createView(0);
+  }
+
+  @Test
+  void removalsDoNotCopyViews() {
+    createView(0);
+    for (String loadId : List.of("first", "second", "third")) {
+      catalog.submitCommand(
+          createCommit()
+              .withLoad(
+                  new Commit.NewLoad(loadId, loadId, 1, null, null, List.of(loadId), List.of())));
+      catalog.submitCommand(
+          createCommit().withRemovedLoads(List.of(loadId)).withRetainedParts(List.of()));
+    }
+    assertThat(catalog.getState().retained().removals()).hasSize(3);
+    assertThat(CatalogCodec.encodeRecord(CatalogSnapshot.of(catalog.getState())).length)
+        .isLessThan(2 * QUERY_TEXT.length());
+  }
+
+  private Commit createCommit() {
+    return Commit.of(catalog.beginWrite(), catalog.getTable().schema(), List.of(), List.of());
+  }
+
+  private void createView(int index) {
+    changeSchema(
+        new SchemaChange.CreateProjection(
+            catalog.getTable().schema().id(),
+            Projection.Rollup.create("view_" + index, List.of(), List.of(), QUERY_TEXT, "UTC")));
+  }
+
+  private void changeSchema(SchemaChange change) {
+    DefinitionLimits.checkChange(catalog.getState(), change);
+    catalog.changeSchema(change);
+  }
+}

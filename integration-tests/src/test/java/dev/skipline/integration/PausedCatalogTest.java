@@ -1,0 +1,111 @@
+package dev.skipline.integration;
+
+import static dev.skipline.integration.CatalogFaults.MEMBERS;
+import static dev.skipline.integration.StorageFaults.waitUntil;
+import static dev.skipline.integration.TestCluster.executeSql;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Base64;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Requests that wait for a catalog that does not answer. */
+class PausedCatalogTest {
+  private static CatalogFaults faults;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    faults = CatalogFaults.startCluster(1);
+    cluster = faults.cluster();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    faults.close();
+  }
+
+  @AfterEach
+  void resumeNodes() throws Exception {
+    cluster.resumeNode("storage-1");
+    for (String member : MEMBERS) {
+      cluster.resumeNode(member);
+    }
+    waitUntil(
+        "a load commits",
+        () -> {
+          try {
+            faults.loadNumber(0);
+            return true;
+          } catch (SQLException _) {
+            return false;
+          }
+        });
+  }
+
+  @Test
+  void timeoutEndsCommitBeforeItIsSubmitted() throws Exception {
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "BEGIN");
+      TestCluster.copyCsv(connection, "numbers", "1\n");
+      executeSql(connection, "SET statement_timeout = 1000");
+      pauseMembers();
+      assertThatThrownBy(() -> executeSql(connection, "COMMIT"))
+          .hasFieldOrPropertyWithValue("SQLState", "57014");
+    }
+    resumeNodes();
+    assertThat(cluster.queryRows("SELECT sum(n) FROM numbers")).containsExactly("0");
+  }
+
+  @Test
+  void timeoutEndsSubmittedChangeWithUnknownOutcome() throws Exception {
+    try (Connection connection = cluster.connect()) {
+      executeSql(connection, "SET statement_timeout = 8000");
+      // The only holder cannot store the commit marker.
+      cluster.pauseNode("storage-1");
+      assertThatThrownBy(() -> executeSql(connection, "CREATE TABLE delayed (n int)"))
+          .hasFieldOrPropertyWithValue("SQLState", "40003")
+          .hasMessageContaining("statement timeout");
+    }
+  }
+
+  @Test
+  void scrapeWithPasswordReportsOnlyTheCatalog() throws Exception {
+    String credentials = URI.create(cluster.getUrl()).getUserInfo();
+    pauseMembers();
+    HttpResponse<String> response = fetchMetrics(credentials);
+    assertThat(response.statusCode()).isEqualTo(200);
+    assertThat(response.body().lines().filter(line -> !line.startsWith("#")))
+        .containsExactly("skipline_catalog_up 0.0");
+    assertThat(fetchMetrics(credentials + "x").statusCode()).isEqualTo(401);
+  }
+
+  private static HttpResponse<String> fetchMetrics(String credentials) throws Exception {
+    int port = cluster.getLocalCluster().getNode("broker-1").httpPort();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(
+          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/metrics"))
+              .header(
+                  "Authorization",
+                  "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  private static void pauseMembers() throws Exception {
+    for (String member : MEMBERS) {
+      cluster.pauseNode(member);
+    }
+  }
+}
