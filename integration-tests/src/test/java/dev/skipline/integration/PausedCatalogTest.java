@@ -1,5 +1,11 @@
 package dev.skipline.integration;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import org.postgresql.PGConnection;
+import java.io.StringReader;
 import static dev.skipline.integration.CatalogFaults.MEMBERS;
 import static dev.skipline.integration.StorageFaults.waitUntil;
 import static dev.skipline.integration.TestCluster.executeSql;
@@ -54,14 +60,19 @@ class PausedCatalogTest {
   }
 
   @Test
-  void timeoutEndsCommitBeforeItIsSubmitted() throws Exception {
-    try (Connection connection = cluster.connect()) {
-      executeSql(connection, "BEGIN");
-      TestCluster.copyCsv(connection, "numbers", "1\n");
-      executeSql(connection, "SET statement_timeout = 1000");
+  void cancellationEndsCatalogReadOfCommit() throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection connection = cluster.connect()) {
+      PGConnection driver = connection.unwrap(PGConnection.class);
+      executeSql(connection, "BEGIN; SET skipline.load_id = 'sharded'");
+      driver.getCopyAPI().copyIn("COPY numbers FROM STDIN (SHARD '0/2')", new StringReader("1\n"));
+      // It polls the catalog while it waits for the other shard.
+      Future<Throwable> failure = executor.submit(() -> catchThrowable(() -> executeSql(connection, "COMMIT")));
+      cluster.waitUntilResult("SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = 'COMMIT'", "1");
       pauseMembers();
-      assertThatThrownBy(() -> executeSql(connection, "COMMIT"))
-          .hasFieldOrPropertyWithValue("SQLState", "57014");
+      Thread.sleep(300);
+      driver.cancelQuery();
+      assertThat(failure.get()).hasFieldOrPropertyWithValue("SQLState", "57014");
     }
     resumeNodes();
     assertThat(cluster.queryRows("SELECT sum(n) FROM numbers")).containsExactly("0");

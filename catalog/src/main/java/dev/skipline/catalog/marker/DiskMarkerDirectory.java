@@ -64,11 +64,16 @@ final class DiskMarkerDirectory implements MarkerDirectory {
     return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
+  /** An operator accepts a new volume by creating {@code files} on it. */
+  private boolean isVolumePresent() throws IOException {
+    return Objects.equals(dataDirectoryKey, readFileKey(dataDirectory)) || Files.isDirectory(dataDirectory.resolve("files"));
+  }
+
   /** Recreates a deleted directory, but not where a returning volume would hide it. */
   @Override
   public List<String> listNames() throws IOException {
     if (!Files.isDirectory(directory)
-        && Objects.equals(dataDirectoryKey, readFileKey(dataDirectory))) {
+        && isVolumePresent()) {
       DurableFiles.createDirectories(directory);
     }
     return MoreFiles.listFiles(directory).stream()

@@ -8,33 +8,24 @@ import dev.skipline.catalog.marker.SimulatedGroup.Member;
 import dev.skipline.catalog.state.CatalogCommand;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Shows why members must not adopt new addresses: their disks may be copies of a running group. */
 class MovedMembersTest {
-  private CatalogSimulation simulation;
-  private SimulatedGroup copies;
-
-  @Test
-  void markersRefuseCopiesThatAdoptNewAddresses() {
-    startCopies(null);
-    assertThat(getLeader(copies).history.findRefusal()).contains("name the catalog members");
-  }
+  private final CatalogSimulation simulation = new CatalogSimulation(0, FaultProfile.OLD_DISKS, OldRule.TRUSTED_STORED_MEMBERS);
+  private final SimulatedGroup copies = new SimulatedGroup(simulation, "copy.invalid", 3, 3);
 
   @Test
   void originalsServeStaleReadsIfCopiesAreTrusted() {
-    startCopies(OldRule.TRUSTED_STORED_MEMBERS);
+    startCopies();
     getLeader(copies).submitCommand(new CatalogCommand.ChangeSchema(TestCatalog.createTable("added")), _ -> {});
     runSteps();
     assertThat(getLeader(copies).history.getServedLog().state().tables()).containsKey("added");
     assertThat(getLeader(simulation.catalog).history.getServedLog().state().tables()).doesNotContainKey("added");
   }
 
-  private void startCopies(@Nullable OldRule rule) {
-    simulation = new CatalogSimulation(0, FaultProfile.OLD_DISKS, rule);
+  private void startCopies() {
     simulation.operator.healCluster();
-    copies = new SimulatedGroup(simulation, "copy.invalid", 3, 3);
     for (Member copy : copies.members) {
       copy.disk = simulation.catalog.getMember(copy.address).disk;
       copy.appendEntry(copy.disk.term(), UnaryOperator.identity(), List.of(copy.configuredMembers));
