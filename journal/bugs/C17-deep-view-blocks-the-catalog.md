@@ -9,7 +9,11 @@ nests deeper and could never be encoded.
 **Fix.** `CatalogCodec` has no limit on depth, names or strings, and tolerates colliding names, because any of them could
 reject a committed value. A blocked cluster therefore writes its marker after the upgrade. The recursion is bounded at
 admission instead: a view's stored expressions, implicit casts included, have at most the 300 levels of a statement.
-The total size of a snapshot is not checked at admission; a message holds 1 GiB.
+
+**Snapshot size** (found by reading). A message holds 1 GiB, which many large views could exceed, and a snapshot repeated a table's views for each
+restorable removal. All definitions together may now take 128 MiB, and a removal of loads keeps only the views' names.
+`DefinitionLimitsTest` covers both; `removalsDoNotCopyViews` failed without the fix. Each broker checks its own copy of the state, so concurrent
+statements can exceed the limit by their own size. The records of files and loads have no limit.
 
 **Tests.** `MaterializedViewTest.deepestViewsSurviveLoadsAndRestart` and
 `CatalogCodecTest.encodesDeepExpressionsAndLongMapKeys`; neither was run without the fix. The case

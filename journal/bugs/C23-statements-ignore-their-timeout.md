@@ -8,7 +8,10 @@ The catalog read is shared among statements and ran on the thread of the first, 
 waits for it through `Cancellation.awaitBlockingRead`, which closes a lease that arrives too late. System tables wait
 for the leader, storage nodes and other brokers in the same way.
 
-Reads that belong to a commit stay uncancelable, so that `57014` never hides a change that took effect.
+The catalog calls of loads, commits and DDL kept their own timeouts of 10 and 30 s. Each now ends 3 s after a cancellation
+(`CancellationTimeout`), so that a working catalog still reports the outcome. A change that may have been submitted fails with `40003`, so
+`57014` never hides one that took effect. In `PausedCatalogTest`, `timeoutEndsSubmittedChangeWithUnknownOutcome` failed without
+this; `cancellationEndsCatalogReadOfCommit` was not run without it.
 
 **Tests.** `CancellationTest.timeoutEndsWaitForCatalog` and `largeStatementEndsSoonAfterItsTimeout`. Only the case
 `statement_timeout_ignored_in_waits` was seen to fail without the fix. It and `statements_ignore_timeout` pass.

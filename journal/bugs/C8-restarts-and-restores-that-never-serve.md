@@ -10,8 +10,9 @@
 | An old backup is refused | Only the backup's nodes were asked | The announced nodes are | `CatalogRestoreTest.formerHoldersDoNotSufficeAndAnOldBackupDoes` | 12 passes |
 
 **Open: most catalog members move to new addresses with their disks.** They wait for the old addresses, as
-`CatalogLossTest.membersServeAfterAllMovedToNewAddressesWithTheirDisks` shows. Founding a log among the new addresses was considered and not built: moved
-disks look like copies of a catalog that still serves, so both could answer reads. It needs an operator's word, which emptying the
+`CatalogLossTest.membersServeAfterAllMovedToNewAddressesWithTheirDisks` shows. Adopting the new addresses was tried in the
+simulation, and breaks the third promise: in `MovedMembersTest`, copies of the disks commit a table while the originals serve a state without it.
+Moved disks cannot be told from copies whose originals are unreachable, and reads consult no storage node that could fence the originals. It needs an operator's word, which emptying the
 directories and `admin restore` already gives.
 
 **Cost.** A storage node that is not served sends four announcements per second to each member.

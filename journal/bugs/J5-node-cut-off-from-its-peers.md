@@ -14,4 +14,5 @@ where loads without a fault took 0.9 to 8.5 s.
 
 **Cost.** A new field in `BuildRequest`. That node's load traffic passes through the broker.
 
-**Remaining.** Compaction has no broker, so it has no such relay.
+**Compaction** had no such relay: `PartitionedCompactionTest` saw no merge in three minutes. The leader now names the live brokers
+as relays of its rewrites. It does not relay itself, to keep bulk traffic out of the catalog's heap.

@@ -11,8 +11,9 @@ literal and function.
 A view that f259730 created has no recorded zone, so the option names the one that its stored expressions use
 (`EarlierViewTest.optionsHaveTheZoneOfTheStoredKeys`).
 
-**Still open:** if only a `timestamptz` literal of such a view used the zone, just the instant was stored. The dump then has
-no option, and a restore reads the literal in its own zone. This was found by reading, and has no test.
+If only `timestamptz` literals of such a view used the zone, just their instants were stored. The option then names the first
+region in which the text gives those instants; `EarlierViewTest.keepsStoredLiteralsAndScaleOfEachValue` failed without that. A fixed
+offset that no region had at those instants, such as `+05:07`, is not found.
 
 **Test.** `MaterializedViewTest.pgDumpKeepsTheTimeZoneOfAView`, which was not run without the fix. The tester's script passes.
 

@@ -1,7 +1,18 @@
-# N23: a forced restore reuses the generation of one by f259730
+# N23: a forced restore reused the generation of one by f259730
 
-Found by a model while testing D27's fix, in two of two runs. **Open; no fix was attempted, and it has no test.**
+**Found by** a model while testing D27's fix. After a forced restore on f259730 and an upgrade, the same restore with the
+storage nodes stopped repeated load versions and file IDs, and overwrote the first history's files.
 
-After a forced restore on f259730 and an upgrade, the same restore with the storage nodes stopped repeats load versions and file IDs,
-and overwrites the first history's files. The old release began a generation but no incarnation, so
-`CatalogRestore.planStateForLateNodes` ignores the marker positions that show the generation to be used.
+**Cause.** The old release began a generation but no incarnation, and `CatalogRestore.planStateForLateNodes` looked only at incarnations.
+
+**Fix.** It also begins a new generation if the newest announced marker precedes the incarnation but reaches its positions. That
+alone misses first nodes without markers. So a generation now takes its IDs from the upper half of its range, which no earlier release
+used, and never collects files of the lower half.
+
+**Remaining.** If none of the first nodes to arrive has markers of the abandoned history, nothing shows its load versions, and they
+repeat. Its files are safe.
+
+**Test.** `RestoreHistoryTest.skipsGenerationThatBeganWithoutAnIncarnation` failed without the fix, with and without markers.
+The tester's script passes.
+
+**Cost.** After a forced restore, the IDs of files, tables and removals start 5 × 10¹¹ higher.

@@ -203,7 +203,7 @@ class CatalogRestoreTest {
                 new ByteArrayInputStream("1\n".getBytes(UTF_8)));
       }
       List<Future<?>> commits = new ArrayList<>();
-      renameMarkers(cluster, "markers", "markers-moved");
+      setMarkersBlocked(cluster, true);
       try {
         for (Connection stream : streams) {
           commits.add(
@@ -218,7 +218,7 @@ class CatalogRestoreTest {
         }
         assertThat(commits).noneMatch(Future::isDone);
       } finally {
-        renameMarkers(cluster, "markers-moved", "markers");
+        setMarkersBlocked(cluster, false);
       }
       for (Future<?> commit : commits) {
         commit.get();
@@ -227,11 +227,20 @@ class CatalogRestoreTest {
     }
   }
 
-  private static void renameMarkers(TestCluster cluster, String oldName, String newName)
+  /** Puts a file in place of each marker directory, which a node cannot recreate then. */
+ private static void setMarkersBlocked(TestCluster cluster, boolean isBlocked)
       throws Exception {
     for (String node : new StorageFaults(cluster).listNodes()) {
-      Path nodeDirectory = cluster.getDataDirectory(node);
-      Files.move(nodeDirectory.resolve(oldName), nodeDirectory.resolve(newName));
+      Path markers = cluster.getDataDirectory(node).resolve("markers");
+      Path movedMarkers = markers.resolveSibling("markers-moved");
+      cluster.pauseNode(node);
+      if (isBlocked) {
+        Files.move(markers, movedMarkers);
+        Files.createFile(markers);
+      } else {
+        Files.move(movedMarkers, markers, StandardCopyOption.REPLACE_EXISTING);
+      }
+      cluster.resumeNode(node);
     }
   }
 
