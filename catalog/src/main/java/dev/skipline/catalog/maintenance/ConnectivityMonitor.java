@@ -1,5 +1,9 @@
 package dev.skipline.catalog.maintenance;
 
+import dev.skipline.catalog.CatalogProtocol.ContactList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.HashSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.skipline.catalog.CatalogProtocol;
@@ -28,14 +32,15 @@ public final class ConnectivityMonitor {
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration MAX_LEADER_SILENCE = Duration.ofSeconds(8);
 
-  /** The consecutive checks in which a node must have called only followers. */
+  /** The consecutive checks in which a node must have called only followers, or not answered. */
   private static final int MIN_MISS_COUNT = 8;
 
   private final RpcClient rpc;
   private final NodeContacts contacts;
   private volatile List<NodeContact> followerContacts = List.of();
 
-  /** Confined to the caller of {@link #findBetterMember}. */
+  // Confined to the caller of findBetterMember.
+ private Map<NodeAddress, CompletableFuture<Empty>> pings = Map.of();
   private Map<NodeAddress, Integer> missCounts = Map.of();
 
   ConnectivityMonitor(RpcClient rpc, NodeContacts contacts) {
@@ -67,16 +72,11 @@ public final class ConnectivityMonitor {
 
   /** Runs one check. Returns one of {@code followers} that should lead instead, or null. */
   @Nullable NodeAddress findBetterMember(List<NodeAddress> followers) {
-    followerContacts =
-        rpc
-            .callAll(followers, CatalogProtocol.LIST_CONTACTS, Empty.INSTANCE, PING_TIMEOUT)
-            .values()
-            .stream()
-            .flatMap(list -> list.contacts().stream())
-            .toList();
+    Map<NodeAddress, ContactList> contactsByFollower = rpc.callAll(followers, CatalogProtocol.LIST_CONTACTS, Empty.INSTANCE, PING_TIMEOUT);
+    followerContacts = contactsByFollower.values().stream().flatMap(list -> list.contacts().stream()).toList();
     Set<NodeAddress> reached = selectRecent(contacts.listContacts(), MAX_LEADER_SILENCE);
     Set<NodeAddress> missed =
-        Sets.difference(selectRecent(followerContacts, FailureDetector.DOWN_AFTER), reached);
+        Sets.union(Sets.difference(selectRecent(followerContacts, FailureDetector.DOWN_AFTER), reached), pingCallingNodes());
     missCounts = Maps.toMap(missed, address -> missCounts.getOrDefault(address, 0) + 1);
     Set<NodeAddress> partitioned =
         Maps.filterValues(missCounts, count -> count >= MIN_MISS_COUNT).keySet();
@@ -84,15 +84,28 @@ public final class ConnectivityMonitor {
       return null;
     }
     var targets = new AddressList(List.copyOf(Sets.union(reached, partitioned)));
-    long ownPairCount = countPairs(reached);
-    return rpc
-        .callAll(followers, CatalogProtocol.PING_NODES, targets, PING_TIMEOUT.multipliedBy(2))
-        .entrySet()
-        .stream()
-        .filter(reply -> countPairs(reply.getValue().addresses()) > ownPairCount)
-        .map(Map.Entry::getKey)
-        .findFirst()
-        .orElse(null);
+    Set<NodeAddress> unanswered = Sets.difference(reached, Set.copyOf(pingNodes(rpc, new AddressList(List.copyOf(reached))).addresses()));
+    Set<NodeAddress> brokers = getKnownBrokers().keySet();
+    // No member needs to call a broker, so one that answers no ping counts for each of them.
+    long ownPairCount = countPairs(Sets.difference(reached, Sets.difference(unanswered, brokers)));
+    for (var reply : rpc.callAll(followers, CatalogProtocol.PING_NODES, targets, PING_TIMEOUT.multipliedBy(2)).entrySet()) {
+      List<NodeContact> callers = contactsByFollower.getOrDefault(reply.getKey(), new ContactList(List.of())).contacts();
+      Set<NodeAddress> nodes = new HashSet<>(reply.getValue().addresses());
+      nodes.addAll(Sets.intersection(brokers, Sets.union(unanswered, selectRecent(callers, FailureDetector.DOWN_AFTER))));
+      if (countPairs(nodes) > ownPairCount) {
+        return reply.getKey();
+      }
+    }
+    return null;
+  }
+
+  /** Pings the storage nodes that call the leader, and returns those that owe the last answer. */
+  private Set<NodeAddress> pingCallingNodes() {
+    Set<NodeAddress> callers = selectRecent(contacts.listContacts().stream().filter(contact -> !contact.isBroker()).toList(), FailureDetector.DOWN_AFTER);
+    Set<NodeAddress> unanswered =
+        Sets.intersection(callers, Maps.filterValues(pings, ping -> ping.state() != Future.State.SUCCESS).keySet()).immutableCopy();
+    pings = Maps.toMap(callers, address -> rpc.call(address, RpcMethod.PING, Empty.INSTANCE, PING_TIMEOUT));
+    return unanswered;
   }
 
   /** Counts the pairs of a broker and a storage node, since a statement needs both. */

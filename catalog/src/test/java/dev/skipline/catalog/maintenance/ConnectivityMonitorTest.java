@@ -1,5 +1,6 @@
 package dev.skipline.catalog.maintenance;
 
+import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.catalog.CatalogProtocol;
@@ -19,25 +20,48 @@ import org.junit.jupiter.api.Test;
 class ConnectivityMonitorTest {
   private static final ClusterSecret SECRET =
       new ClusterSecret("s".repeat(ClusterSecret.MIN_LENGTH));
-  private static final NodeAddress BROKER = new NodeAddress("broker.invalid", 1);
-  private static final NodeAddress REACHED = new NodeAddress("reached.invalid", 1);
   private static final NodeAddress MISSED = new NodeAddress("missed.invalid", 1);
+
+  private final RpcServer brokerServer = new RpcServer(SECRET);
+  private final RpcServer storageServer = new RpcServer(SECRET);
+  private final NodeAddress broker = new NodeAddress("127.0.0.1", brokerServer.listen("127.0.0.1", 0));
+  private final NodeAddress reached = new NodeAddress("127.0.0.1", storageServer.listen("127.0.0.1", 0));
+
+  @AfterEach
+  void closeServers() {
+    brokerServer.close();
+    storageServer.close();
+  }
+
+  @Test
+  void prefersAFollowerIfOnlyItCanCallAStorageNode() {
+    storageServer.close();
+    assertThat(findsBetterMember(_ -> Long.MAX_VALUE, broker, reached)).isTrue();
+    assertThat(findsBetterMember(_ -> Long.MAX_VALUE, broker)).as("equal reach").isFalse();
+  }
+
+  @Test
+  void countsABrokerThatNoMemberCanCall() {
+    brokerServer.close();
+    assertThat(findsBetterMember(_ -> 0, reached, MISSED)).isTrue();
+    assertThat(findsBetterMember(_ -> 0, MISSED)).as("equal reach").isFalse();
+  }
 
   @Test
   void prefersAFollowerOnlyForALastingGain() {
-    assertThat(findsBetterMember(_ -> 0, BROKER, REACHED, MISSED)).isTrue();
-    assertThat(findsBetterMember(_ -> 0, BROKER, MISSED)).as("equal reach").isFalse();
-    assertThat(findsBetterMember(_ -> 0, REACHED, MISSED)).as("no broker").isFalse();
-    assertThat(findsBetterMember(index -> 1000L * index, BROKER, REACHED, MISSED))
+    assertThat(findsBetterMember(_ -> 0, broker, reached, MISSED)).isTrue();
+    assertThat(findsBetterMember(_ -> 0, broker, MISSED)).as("equal reach").isFalse();
+    assertThat(findsBetterMember(_ -> 0, reached, MISSED)).as("no broker").isFalse();
+    assertThat(findsBetterMember(index -> 1000L * index, broker, reached, MISSED))
         .as("a node that has stopped calling")
         .isFalse();
-    assertThat(findsBetterMember(index -> 1000L * (index % 6), BROKER, REACHED, MISSED))
+    assertThat(findsBetterMember(index -> 1000L * (index % 6), broker, reached, MISSED))
         .as("a node that is mostly paused")
         .isFalse();
   }
 
   /** {@code getSilenceMillis} gives the follower's silence of {@link #MISSED} at each check. */
-  private static boolean findsBetterMember(
+  private boolean findsBetterMember(
       IntToLongFunction getSilenceMillis, NodeAddress... followerReach) {
     try (RpcServer follower = new RpcServer(SECRET);
         RpcClient rpc = new RpcClient(SECRET)) {
@@ -54,8 +78,8 @@ class ConnectivityMonitorTest {
       NodeContacts contacts = new NodeContacts();
       ConnectivityMonitor monitor = new ConnectivityMonitor(rpc, contacts);
       while (checkIndex.incrementAndGet() < 50) {
-        contacts.recordBroker(new NodeReport("broker", null, BROKER, "", "up", null));
-        contacts.recordStorageNode(REACHED);
+        contacts.recordBroker(new NodeReport("broker", null, broker, "", "up", null));
+        contacts.recordStorageNode(reached);
         if (monitor.findBetterMember(followers) != null) {
           return true;
         }
