@@ -1,5 +1,6 @@
 package dev.skipline.catalog.maintenance;
 
+import java.util.concurrent.ConcurrentHashMap;
 import dev.skipline.catalog.CatalogProtocol.ContactList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -37,10 +38,10 @@ public final class ConnectivityMonitor {
 
   private final RpcClient rpc;
   private final NodeContacts contacts;
+ private final Set<NodeAddress> failedPingTargets = ConcurrentHashMap.newKeySet();
   private volatile List<NodeContact> followerContacts = List.of();
 
-  // Confined to the caller of findBetterMember.
- private Map<NodeAddress, CompletableFuture<Empty>> pings = Map.of();
+  /** Confined to the caller of {@link #findBetterMember}. */
   private Map<NodeAddress, Integer> missCounts = Map.of();
 
   ConnectivityMonitor(RpcClient rpc, NodeContacts contacts) {
@@ -99,13 +100,15 @@ public final class ConnectivityMonitor {
     return null;
   }
 
-  /** Pings the storage nodes that call the leader, and returns those that owe the last answer. */
+  /** Pings the storage nodes that call the leader, and returns those whose last ping failed. */
   private Set<NodeAddress> pingCallingNodes() {
     Set<NodeAddress> callers = selectRecent(contacts.listContacts().stream().filter(contact -> !contact.isBroker()).toList(), FailureDetector.DOWN_AFTER);
-    Set<NodeAddress> unanswered =
-        Sets.intersection(callers, Maps.filterValues(pings, ping -> ping.state() != Future.State.SUCCESS).keySet()).immutableCopy();
-    pings = Maps.toMap(callers, address -> rpc.call(address, RpcMethod.PING, Empty.INSTANCE, PING_TIMEOUT));
-    return unanswered;
+    failedPingTargets.retainAll(callers);
+    for (NodeAddress address : callers) {
+      var _ = rpc.call(address, RpcMethod.PING, Empty.INSTANCE, PING_TIMEOUT)
+          .handle((_, failure) -> failure == null ? failedPingTargets.remove(address) : failedPingTargets.add(address));
+    }
+    return Set.copyOf(failedPingTargets);
   }
 
   /** Counts the pairs of a broker and a storage node, since a statement needs both. */

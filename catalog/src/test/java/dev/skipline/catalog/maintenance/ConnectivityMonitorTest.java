@@ -80,6 +80,8 @@ class ConnectivityMonitorTest {
       while (checkIndex.incrementAndGet() < 50) {
         contacts.recordBroker(new NodeReport("broker", null, broker, "", "up", null));
         contacts.recordStorageNode(reached);
+        // Lets the previous check's ping end, as the interval between checks does.
+        var _ = ConnectivityMonitor.pingNodes(rpc, new AddressList(List.of(reached)));
         if (monitor.findBetterMember(followers) != null) {
           return true;
         }
