@@ -13,3 +13,7 @@ node lists its markers, rewrites missing flags and reports missing markers as da
 deletes a leader's `raft`, was not run without it. The snapshot directory has no test. The tester's script passes.
 
 **Cost.** One directory listing per marker write. Not measured.
+
+`CatalogRestoreTest.commitIsInvisibleUntilItIsMarked` used this bug to stop marker writes, and now puts a file in the directory's place.
+The case `06_load_acknowledged_before_marker` did too, and now fails its set-up when it moves the directory back. A copy
+that restores from the recreated directories instead passes.

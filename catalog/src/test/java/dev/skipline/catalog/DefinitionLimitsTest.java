@@ -45,7 +45,8 @@ class DefinitionLimitsTest {
       catalog.submitCommand(
           createCommit()
               .withLoad(
-                  new Commit.NewLoad(loadId, loadId, 1, null, null, List.of(loadId), List.of(), false)));
+                  new Commit.NewLoad(
+                      loadId, loadId, 1, null, null, List.of(loadId), List.of(), false)));
       catalog.submitCommand(
           createCommit().withRemovedLoads(List.of(loadId)).withRetainedParts(List.of()));
     }

@@ -228,8 +228,7 @@ class CatalogRestoreTest {
   }
 
   /** Puts a file in place of each marker directory, which a node cannot recreate then. */
- private static void setMarkersBlocked(TestCluster cluster, boolean isBlocked)
-      throws Exception {
+  private static void setMarkersBlocked(TestCluster cluster, boolean isBlocked) throws Exception {
     for (String node : new StorageFaults(cluster).listNodes()) {
       Path markers = cluster.getDataDirectory(node).resolve("markers");
       Path movedMarkers = markers.resolveSibling("markers-moved");

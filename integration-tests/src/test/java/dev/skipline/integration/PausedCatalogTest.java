@@ -1,18 +1,14 @@
 package dev.skipline.integration;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import org.postgresql.PGConnection;
-import java.io.StringReader;
 import static dev.skipline.integration.CatalogFaults.MEMBERS;
 import static dev.skipline.integration.StorageFaults.waitUntil;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.StringReader;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,10 +16,14 @@ import java.net.http.HttpResponse;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Base64;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 
 /** Requests that wait for a catalog that does not answer. */
 class PausedCatalogTest {
@@ -67,8 +67,10 @@ class PausedCatalogTest {
       executeSql(connection, "BEGIN; SET skipline.load_id = 'sharded'");
       driver.getCopyAPI().copyIn("COPY numbers FROM STDIN (SHARD '0/2')", new StringReader("1\n"));
       // It polls the catalog while it waits for the other shard.
-      Future<Throwable> failure = executor.submit(() -> catchThrowable(() -> executeSql(connection, "COMMIT")));
-      cluster.waitUntilResult("SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = 'COMMIT'", "1");
+      Future<Throwable> failure =
+          executor.submit(() -> catchThrowable(() -> executeSql(connection, "COMMIT")));
+      cluster.waitUntilResult(
+          "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = 'COMMIT'", "1");
       pauseMembers();
       Thread.sleep(300);
       driver.cancelQuery();

@@ -1,14 +1,10 @@
 package dev.skipline.catalog.maintenance;
 
-import java.util.concurrent.ConcurrentHashMap;
-import dev.skipline.catalog.CatalogProtocol.ContactList;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.HashSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.skipline.catalog.CatalogProtocol;
 import dev.skipline.catalog.CatalogProtocol.AddressList;
+import dev.skipline.catalog.CatalogProtocol.ContactList;
 import dev.skipline.catalog.CatalogProtocol.NodeContact;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
@@ -17,9 +13,11 @@ import dev.skipline.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +36,7 @@ public final class ConnectivityMonitor {
 
   private final RpcClient rpc;
   private final NodeContacts contacts;
- private final Set<NodeAddress> failedPingTargets = ConcurrentHashMap.newKeySet();
+  private final Set<NodeAddress> failedPingTargets = ConcurrentHashMap.newKeySet();
   private volatile List<NodeContact> followerContacts = List.of();
 
   /** Confined to the caller of {@link #findBetterMember}. */
@@ -73,11 +71,15 @@ public final class ConnectivityMonitor {
 
   /** Runs one check. Returns one of {@code followers} that should lead instead, or null. */
   @Nullable NodeAddress findBetterMember(List<NodeAddress> followers) {
-    Map<NodeAddress, ContactList> contactsByFollower = rpc.callAll(followers, CatalogProtocol.LIST_CONTACTS, Empty.INSTANCE, PING_TIMEOUT);
-    followerContacts = contactsByFollower.values().stream().flatMap(list -> list.contacts().stream()).toList();
+    Map<NodeAddress, ContactList> contactsByFollower =
+        rpc.callAll(followers, CatalogProtocol.LIST_CONTACTS, Empty.INSTANCE, PING_TIMEOUT);
+    followerContacts =
+        contactsByFollower.values().stream().flatMap(list -> list.contacts().stream()).toList();
     Set<NodeAddress> reached = selectRecent(contacts.listContacts(), MAX_LEADER_SILENCE);
     Set<NodeAddress> missed =
-        Sets.union(Sets.difference(selectRecent(followerContacts, FailureDetector.DOWN_AFTER), reached), pingCallingNodes());
+        Sets.union(
+            Sets.difference(selectRecent(followerContacts, FailureDetector.DOWN_AFTER), reached),
+            pingCallingNodes());
     missCounts = Maps.toMap(missed, address -> missCounts.getOrDefault(address, 0) + 1);
     Set<NodeAddress> partitioned =
         Maps.filterValues(missCounts, count -> count >= MIN_MISS_COUNT).keySet();
@@ -85,14 +87,21 @@ public final class ConnectivityMonitor {
       return null;
     }
     var targets = new AddressList(List.copyOf(Sets.union(reached, partitioned)));
-    Set<NodeAddress> unanswered = Sets.difference(reached, Set.copyOf(pingNodes(rpc, new AddressList(List.copyOf(reached))).addresses()));
+    Set<NodeAddress> unanswered =
+        Sets.difference(
+            reached, Set.copyOf(pingNodes(rpc, new AddressList(List.copyOf(reached))).addresses()));
     Set<NodeAddress> brokers = getKnownBrokers().keySet();
     // No member needs to call a broker, so one that answers no ping counts for each of them.
     long ownPairCount = countPairs(Sets.difference(reached, Sets.difference(unanswered, brokers)));
-    for (var reply : rpc.callAll(followers, CatalogProtocol.PING_NODES, targets, PING_TIMEOUT.multipliedBy(2)).entrySet()) {
-      List<NodeContact> callers = contactsByFollower.getOrDefault(reply.getKey(), new ContactList(List.of())).contacts();
+    for (var reply :
+        rpc.callAll(followers, CatalogProtocol.PING_NODES, targets, PING_TIMEOUT.multipliedBy(2))
+            .entrySet()) {
+      List<NodeContact> callers =
+          contactsByFollower.getOrDefault(reply.getKey(), new ContactList(List.of())).contacts();
       Set<NodeAddress> nodes = new HashSet<>(reply.getValue().addresses());
-      nodes.addAll(Sets.intersection(brokers, Sets.union(unanswered, selectRecent(callers, FailureDetector.DOWN_AFTER))));
+      nodes.addAll(
+          Sets.intersection(
+              brokers, Sets.union(unanswered, selectRecent(callers, FailureDetector.DOWN_AFTER))));
       if (countPairs(nodes) > ownPairCount) {
         return reply.getKey();
       }
@@ -102,11 +111,18 @@ public final class ConnectivityMonitor {
 
   /** Pings the storage nodes that call the leader, and returns those whose last ping failed. */
   private Set<NodeAddress> pingCallingNodes() {
-    Set<NodeAddress> callers = selectRecent(contacts.listContacts().stream().filter(contact -> !contact.isBroker()).toList(), FailureDetector.DOWN_AFTER);
+    Set<NodeAddress> callers =
+        selectRecent(
+            contacts.listContacts().stream().filter(contact -> !contact.isBroker()).toList(),
+            FailureDetector.DOWN_AFTER);
     failedPingTargets.retainAll(callers);
     for (NodeAddress address : callers) {
-      var _ = rpc.call(address, RpcMethod.PING, Empty.INSTANCE, PING_TIMEOUT)
-          .handle((_, failure) -> failure == null ? failedPingTargets.remove(address) : failedPingTargets.add(address));
+      var _ =
+          rpc.call(address, RpcMethod.PING, Empty.INSTANCE, PING_TIMEOUT)
+              .handle((_, failure) ->
+                  failure == null
+                      ? failedPingTargets.remove(address)
+                      : failedPingTargets.add(address));
     }
     return Set.copyOf(failedPingTargets);
   }

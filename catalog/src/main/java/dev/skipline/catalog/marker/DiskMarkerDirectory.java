@@ -66,14 +66,14 @@ final class DiskMarkerDirectory implements MarkerDirectory {
 
   /** An operator accepts a new volume by creating {@code files} on it. */
   private boolean isVolumePresent() throws IOException {
-    return Objects.equals(dataDirectoryKey, readFileKey(dataDirectory)) || Files.isDirectory(dataDirectory.resolve("files"));
+    return Objects.equals(dataDirectoryKey, readFileKey(dataDirectory))
+        || Files.isDirectory(dataDirectory.resolve("files"));
   }
 
   /** Recreates a deleted directory, but not where a returning volume would hide it. */
   @Override
   public List<String> listNames() throws IOException {
-    if (!Files.isDirectory(directory)
-        && isVolumePresent()) {
+    if (!Files.isDirectory(directory) && isVolumePresent()) {
       DurableFiles.createDirectories(directory);
     }
     return MoreFiles.listFiles(directory).stream()

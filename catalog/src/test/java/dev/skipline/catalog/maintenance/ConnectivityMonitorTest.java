@@ -1,6 +1,5 @@
 package dev.skipline.catalog.maintenance;
 
-import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.catalog.CatalogProtocol;
@@ -15,6 +14,7 @@ import dev.skipline.rpc.RpcServer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class ConnectivityMonitorTest {
@@ -24,8 +24,10 @@ class ConnectivityMonitorTest {
 
   private final RpcServer brokerServer = new RpcServer(SECRET);
   private final RpcServer storageServer = new RpcServer(SECRET);
-  private final NodeAddress broker = new NodeAddress("127.0.0.1", brokerServer.listen("127.0.0.1", 0));
-  private final NodeAddress reached = new NodeAddress("127.0.0.1", storageServer.listen("127.0.0.1", 0));
+  private final NodeAddress broker =
+      new NodeAddress("127.0.0.1", brokerServer.listen("127.0.0.1", 0));
+  private final NodeAddress reached =
+      new NodeAddress("127.0.0.1", storageServer.listen("127.0.0.1", 0));
 
   @AfterEach
   void closeServers() {

@@ -12,16 +12,19 @@ import org.junit.jupiter.api.Test;
 
 /** Shows why members must not adopt new addresses: their disks may be copies of a running group. */
 class MovedMembersTest {
-  private final CatalogSimulation simulation = new CatalogSimulation(0, FaultProfile.OLD_DISKS, OldRule.TRUSTED_STORED_MEMBERS);
+  private final CatalogSimulation simulation =
+      new CatalogSimulation(0, FaultProfile.OLD_DISKS, OldRule.TRUSTED_STORED_MEMBERS);
   private final SimulatedGroup copies = new SimulatedGroup(simulation, "copy.invalid", 3, 3);
 
   @Test
   void originalsServeStaleReadsIfCopiesAreTrusted() {
     startCopies();
-    getLeader(copies).submitCommand(new CatalogCommand.ChangeSchema(TestCatalog.createTable("added")), _ -> {});
+    getLeader(copies)
+        .submitCommand(new CatalogCommand.ChangeSchema(TestCatalog.createTable("added")), _ -> {});
     runSteps();
     assertThat(getLeader(copies).history.getServedLog().state().tables()).containsKey("added");
-    assertThat(getLeader(simulation.catalog).history.getServedLog().state().tables()).doesNotContainKey("added");
+    assertThat(getLeader(simulation.catalog).history.getServedLog().state().tables())
+        .doesNotContainKey("added");
   }
 
   private void startCopies() {

@@ -1,0 +1,15 @@
+# N70: a partitioned leader did not resign
+
+**Found by** a model, as a tester. Loads stalled if the storage nodes could call the leader but it could not call them, or if the
+leader was cut off from some storage nodes while no member could call the broker's port.
+
+**Cause.** The leader measured its own reach by incoming calls alone, and a follower's by its pings alone.
+
+**Fix.** The leader pings the storage nodes that call it, and counts only those that answer. A broker counts for a follower if it calls that
+follower, or if it answers no ping of the leader either. A first version counted unfinished pings as failed, which an existing test caught.
+
+**Tests.** `ConnectivityMonitorTest.prefersAFollowerIfOnlyItCanCallAStorageNode` and `countsABrokerThatNoMemberCanCall`, which were
+not run without the fix. The tester's script passes.
+
+**Cost.** One ping per storage node and second. By reading: if such a broker also reaches no member but the partitioned leader, leadership
+alternates until a link returns.
