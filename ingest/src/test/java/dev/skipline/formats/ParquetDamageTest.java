@@ -147,6 +147,11 @@ class ParquetDamageTest {
     InputStream corruptingEnd =
         new InputStream() {
           @Override
+          public int read(byte[] target, int offset, int length) throws IOException {
+            return read();
+          }
+
+          @Override
           public int read() throws IOException {
             // The copy is already unlinked.
             for (File descriptor : new File("/proc/self/fd").listFiles()) {
