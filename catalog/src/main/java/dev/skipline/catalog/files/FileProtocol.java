@@ -40,6 +40,10 @@ public final class FileProtocol {
   public static final RpcMethod<FileId, Empty> SUSPECT =
       new RpcMethod<>("file.suspect", FileId.class, Empty.class);
 
+  /** A ping that fails while the node's disk hangs. */
+  public static final RpcMethod<Empty, Empty> PING_DRIVE =
+      new RpcMethod<>("file.pingDrive", Empty.class, Empty.class);
+
   /**
    * The files on a node.
    *

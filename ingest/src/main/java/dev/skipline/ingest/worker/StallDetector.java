@@ -1,9 +1,9 @@
 package dev.skipline.ingest.worker;
 
+import dev.skipline.catalog.files.FileProtocol;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.RpcClient;
-import dev.skipline.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -11,13 +11,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Finds the nodes that a load should not wait for, by pinging all while one of its calls is slow.
+ * Finds the nodes that a write should not wait for, by pinging all while one of its calls is slow.
  * It counts rounds, not time, so that a pause of this process blames no node. Thread-safe.
  */
 final class StallDetector {
   static final Duration ROUND_INTERVAL = Duration.ofMillis(250);
 
-  private static final int STALLED_ROUND_COUNT = 5;
+  private static final int LOAD_ROUND_COUNT = 5;
+  private static final int REWRITE_ROUND_COUNT = 60;
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(15);
 
   private static final class Probe {
@@ -27,16 +28,34 @@ final class StallDetector {
   }
 
   private final RpcClient client;
+  private final int delayRoundCount;
+  private final int stalledRoundCount;
   private final Map<Integer, Probe> probes = new HashMap<>();
   private long roundNanos = System.nanoTime() - ROUND_INTERVAL.toNanos();
 
-  StallDetector(RpcClient client) {
+  private StallDetector(RpcClient client, int delayRoundCount, int stalledRoundCount) {
     this.client = client;
+    this.delayRoundCount = delayRoundCount;
+    this.stalledRoundCount = stalledRoundCount;
+  }
+
+  static StallDetector createForLoad(RpcClient client) {
+    return new StallDetector(client, 0, LOAD_ROUND_COUNT);
+  }
+
+  /** A rewrite pings only during a call of over 15 s, and tolerates 15 s of failed pings. */
+  static StallDetector createForRewrite(RpcClient client) {
+    return new StallDetector(client, REWRITE_ROUND_COUNT, REWRITE_ROUND_COUNT);
+  }
+
+  /** Returns whether a call that has been pending for {@code roundCount} rounds needs pings. */
+  boolean isSlowCall(int roundCount) {
+    return roundCount > delayRoundCount;
   }
 
   /**
    * Runs a round if one is due. Returns the stalled among {@code nodes}, unless fewer than {@code
-   * requiredCount} others answer, in which case waiting is the load's only chance.
+   * requiredCount} others answer, in which case waiting is the write's only chance.
    */
   synchronized List<StorageNodeInfo> findStalledNodes(
       List<StorageNodeInfo> nodes, int requiredCount) {
@@ -51,13 +70,14 @@ final class StallDetector {
       probe.hasAnswered = !isNew && probe.ping.isDone() && !probe.ping.isCompletedExceptionally();
       probe.failedRoundCount = isNew || probe.hasAnswered ? 0 : probe.failedRoundCount + 1;
       if (probe.ping.isDone()) {
-        probe.ping = client.call(node.address(), RpcMethod.PING, Empty.INSTANCE, PING_TIMEOUT);
+        probe.ping =
+            client.call(node.address(), FileProtocol.PING_DRIVE, Empty.INSTANCE, PING_TIMEOUT);
       }
     }
     return nodes.stream().filter(node -> getProbe(node).hasAnswered).count() < requiredCount
         ? List.of()
         : nodes.stream()
-            .filter(node -> getProbe(node).failedRoundCount >= STALLED_ROUND_COUNT)
+            .filter(node -> getProbe(node).failedRoundCount >= stalledRoundCount)
             .toList();
   }
 

@@ -9,6 +9,7 @@ final class StalledNodeException extends SqlException {
   private static final long serialVersionUID = 1;
 
   StalledNodeException(NodeAddress node) {
-    super(SqlState.CLUSTER_UNAVAILABLE, "node " + node + " does not answer pings");
+    super(
+        SqlState.CLUSTER_UNAVAILABLE, "node " + node + " does not answer pings, or its disk hangs");
   }
 }

@@ -94,7 +94,7 @@ public final class WriteJob implements AutoCloseable {
   private final Map<Integer, Capacity> capacities = new ConcurrentHashMap<>();
   private final Map<Integer, NodeFailure> failures = new ConcurrentHashMap<>();
   private final Set<NodeAddress> stalledNodes = ConcurrentHashMap.newKeySet();
-  private volatile @Nullable StallDetector stallDetector;
+  private volatile StallDetector stallDetector;
   private final Thread renewer;
   private final Object refreshLock = new Object();
   private volatile NodeView nodes;
@@ -113,6 +113,7 @@ public final class WriteJob implements AutoCloseable {
     this.catalog = catalog;
     this.client = client;
     this.isBackground = isBackground;
+    stallDetector = StallDetector.createForRewrite(client);
     uploadPosition = catalog.getCachedState().position();
     write = beginWrite(catalog, tableId);
     nodes = NodeView.of(write.placement(), 0);
@@ -130,7 +131,7 @@ public final class WriteJob implements AutoCloseable {
 
   /** Makes the write give up on a node within two seconds of silence, if it has others. */
   public void detectStalls() {
-    stallDetector = new StallDetector(client);
+    stallDetector = StallDetector.createForLoad(client);
   }
 
   /** Returns the ID that names the write's files, and that is a load's number. */
@@ -218,12 +219,14 @@ public final class WriteJob implements AutoCloseable {
    */
   <R> R awaitCall(CompletableFuture<R> call, Collection<NodeAddress> dependencies) {
     try {
-      while (true) {
+      for (int roundCount = 1; ; roundCount++) {
         try {
           return call.get(StallDetector.ROUND_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
         } catch (TimeoutException _) {
           Cancellation.checkCurrent();
-          checkDependencies(dependencies);
+          if (stallDetector.isSlowCall(roundCount)) {
+            checkDependencies(dependencies);
+          }
         }
       }
     } catch (ExecutionException failure) {
@@ -237,17 +240,16 @@ public final class WriteJob implements AutoCloseable {
   }
 
   private void checkDependencies(Collection<NodeAddress> dependencies) {
-    StallDetector detector = stallDetector;
-    if (detector == null) {
-      return;
-    }
     // A node that was excluded for another reason may still hold runs.
     List<StorageNodeInfo> candidates =
         nodes.writable.stream().filter(node -> !stalledNodes.contains(node.address())).toList();
     for (StorageNodeInfo node :
-        detector.findStalledNodes(candidates, write.placement().replicaCount())) {
+        stallDetector.findStalledNodes(candidates, write.placement().replicaCount())) {
       recordFailure(
-          new NodeFailure(node.id(), SqlState.CLUSTER_UNAVAILABLE, "it does not answer pings"));
+          new NodeFailure(
+              node.id(),
+              SqlState.CLUSTER_UNAVAILABLE,
+              "it does not answer pings, or its disk hangs"));
       stalledNodes.add(node.address());
     }
     for (NodeAddress node : stalledNodes) {

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /** Serves a node's {@link FileStore} to {@link FileClient}s. */
 public final class FileService {
@@ -30,6 +31,7 @@ public final class FileService {
 
   private final FileStore store;
   private final Scrubber scrubber;
+  private final DriveStallProbe stallProbe;
 
   /** The temporary files of uploads in progress; those of dead senders expire. */
   private final Cache<UUID, Path> uploads =
@@ -42,12 +44,14 @@ public final class FileService {
   private FileService(FileStore store, Scrubber scrubber) {
     this.store = store;
     this.scrubber = scrubber;
+    stallProbe = new DriveStallProbe(store.getTemporaryDirectory().resolveSibling("write-probe"));
   }
 
   public static void registerHandlers(
       RpcServer server, FileStore store, Scrubber scrubber, FileClient client) {
     FileService service = new FileService(store, scrubber);
     server.registerBlocking(FileProtocol.WRITE, service::writePiece);
+    server.register(FileProtocol.PING_DRIVE, _ -> service.answerPing());
     server.registerBlocking(FileProtocol.CHECK, service::checkFiles);
     server.registerBlocking(FileProtocol.COPY, request -> service.copyFile(request, client));
     server.registerBlocking(
@@ -56,6 +60,12 @@ public final class FileService {
           scrubber.suspectFile(id);
           return Empty.INSTANCE;
         });
+  }
+
+  private CompletableFuture<Empty> answerPing() {
+    return stallProbe.checkStall()
+        ? CompletableFuture.failedFuture(new SqlException(SqlState.IO_ERROR, "the disk hangs"))
+        : CompletableFuture.completedFuture(Empty.INSTANCE);
   }
 
   private Empty writePiece(WriteRequest request) throws IOException {
@@ -87,6 +97,7 @@ public final class FileService {
               SqlState.DATA_CORRUPTED, "uploaded file %s does not match its checksum", file.id());
         }
         store.publishFile(path, file);
+        stallProbe.recordDurableWrite();
       }
       return Empty.INSTANCE;
     } finally {

@@ -1,0 +1,57 @@
+package dev.skipline.worker.store;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out on demand whether a disk hangs. The result only makes writes prefer other nodes, so it
+ * has a much shorter timeout than the state of the {@link Drive}, which starts repair. Thread-safe.
+ */
+final class DriveStallProbe {
+  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Path probeFile;
+
+  // Guarded by this.
+  private @Nullable Thread writer;
+
+  /** When {@link #writer} started, or a file last became durable. */
+  private long progressNanos = System.nanoTime();
+
+  DriveStallProbe(Path probeFile) {
+    this.probeFile = probeFile;
+  }
+
+  /**
+   * Starts a probe if one is due, without blocking. Returns whether neither the running probe nor
+   * any file has finished within {@link #STALL_TIMEOUT}.
+   */
+  synchronized boolean checkStall() {
+    long idleNanos = System.nanoTime() - progressNanos;
+    if (writer != null && writer.isAlive()) {
+      return idleNanos > STALL_TIMEOUT.toNanos();
+    }
+    if (idleNanos > PROBE_INTERVAL.toNanos()) {
+      progressNanos = System.nanoTime();
+      writer = Thread.ofPlatform().name("drive-stall-probe").daemon().start(this::syncProbeFile);
+    }
+    return false;
+  }
+
+  synchronized void recordDurableWrite() {
+    progressNanos = System.nanoTime();
+  }
+
+  private void syncProbeFile() {
+    try (FileOutputStream output = new FileOutputStream(probeFile.toFile())) {
+      output.write(1);
+      output.getFD().sync();
+    } catch (IOException _) {
+      // A disk that returns an error does not hang.
+    }
+  }
+}
