@@ -59,6 +59,17 @@ public record PlacementInput(int replicaCount, List<NodeUsage> nodes) {
     return nodes.stream().map(NodeUsage::node).filter(StorageNodeInfo::isWritable).toList();
   }
 
+  /**
+   * Throws unless enough nodes of {@code state} are writable for one file. Call it before beginning
+   * a write that adds files: on full disks, the markers of futile writes use up the reserve.
+   */
+  public static void checkAcceptsFiles(CatalogState state) {
+    new PlacementInput(
+            state.replicaCount(),
+            state.nodes().values().stream().map(node -> new NodeUsage(node, 0, 0, 0)).toList())
+        .checkWritable(Set.of());
+  }
+
   /** Throws unless enough nodes outside {@code excludedNodeIds} are writable for one file. */
   public void checkWritable(Set<Integer> excludedNodeIds) {
     long writableCount =

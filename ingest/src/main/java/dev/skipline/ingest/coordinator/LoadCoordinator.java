@@ -6,6 +6,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.files.FileProtocol;
+import dev.skipline.catalog.placement.PlacementInput;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.LoadRecord;
@@ -103,6 +104,7 @@ public final class LoadCoordinator {
           loadId, replacedLoadIds, catalog.getCachedState().getLoads(table.id()));
       new LossRecovery(catalog, client, table.id()).prepareResend(loadId);
     }
+    PlacementInput.checkAcceptsFiles(catalog.getCachedState());
     WriteJob job = new WriteJob(catalog, client, table.id(), false);
     try {
       new LoadIsolator(catalog, client, job).reserveLoads(replacedLoads, false);

@@ -4,6 +4,7 @@ import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.maintenance.CompactionPolicy;
 import dev.skipline.catalog.placement.BucketCountPolicy;
+import dev.skipline.catalog.placement.PlacementInput;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.PartReference;
@@ -230,6 +231,7 @@ final class Compactor {
           || holdsAny(sources, lease.getState().collectReservedLoads())) {
         return;
       }
+      PlacementInput.checkAcceptsFiles(lease.getState());
       try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {
         List<Part> merged = plan.buildParts(job, lease.getState(), context);
         job.commitWrite(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.math.LongMath;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
+import dev.skipline.catalog.placement.PlacementInput;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadRecord;
@@ -116,6 +117,7 @@ public final class Retention {
     if (schema.retentionDays() == 0 || dividedParts.isEmpty()) {
       return;
     }
+    PlacementInput.checkAcceptsFiles(state);
     try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {
       List<Part> addedParts =
           copyRows(

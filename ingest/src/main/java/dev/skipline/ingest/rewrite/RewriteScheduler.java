@@ -1,6 +1,7 @@
 package dev.skipline.ingest.rewrite;
 
 import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.placement.PlacementInput;
 import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -116,6 +117,9 @@ public final class RewriteScheduler implements AutoCloseable {
       if (previous != null
           && Objects.equals(previous.firstMissingDay, firstMissingDay)
           && Collections.disjoint(previous.openWriteIds, openWriteIds)) {
+        if (firstMissingDay != null) {
+          PlacementInput.checkAcceptsFiles(catalog.getCachedState());
+        }
         LOGGER.info("Resuming the build of {}", projection.name());
         Backfill.buildProjection(catalog, client, tableId, projection.id(), false, context);
       }
