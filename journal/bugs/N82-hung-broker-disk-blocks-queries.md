@@ -14,4 +14,4 @@ Dropping at a fixed backlog alone was rejected: a burst of large statements woul
 They use a new constructor, so they were not run without the fix. The tester's script passes.
 
 **Cost.** Statements pause once for up to 5 s. A long hang loses log lines, as a full disk does.
-Statements that write temporary files to the hung disk (loads and spills) still wait for it.
+By the code, a query that spills and a Parquet load still wait for the disk, since they need their temporary files.

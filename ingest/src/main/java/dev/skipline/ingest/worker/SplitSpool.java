@@ -1,7 +1,9 @@
 package dev.skipline.ingest.worker;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.rpc.RpcServer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -9,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +43,7 @@ final class SplitSpool implements AutoCloseable {
   private long spaceCheckOffset;
   private long writeNanos;
   private volatile boolean isStopped;
+  private volatile boolean hasAbandonedWrite;
 
   SplitSpool(Path directory) {
     this.directory = directory;
@@ -52,21 +57,38 @@ final class SplitSpool implements AutoCloseable {
         return null;
       }
       Block block = new Block(byteCount, bytes.remaining(), computeChecksum(bytes));
-      for (ByteBuffer rest = bytes.slice(); rest.hasRemaining(); ) {
-        getChannel().write(rest, block.offset + rest.position());
-      }
+      ByteBuffer content = bytes.slice();
+      // An abandoned write may store a reused buffer, but its block is never read.
+      Uninterruptibles.getUninterruptibly(
+          RpcServer.runBlocking(() -> writeBlock(block, content)),
+          Duration.ofNanos(computeWriteBudgetNanos(nowNanos)));
       byteCount += block.length;
       return block;
-    } catch (IOException failure) {
-      stopGrowth(failure.toString());
+    } catch (ExecutionException failure) {
+      stopGrowth(String.valueOf(failure.getCause()));
+      return null;
+    } catch (TimeoutException _) {
+      hasAbandonedWrite = true;
+      stopGrowth("a write hangs");
       return null;
     } finally {
       writeNanos += System.nanoTime() - nowNanos;
     }
   }
 
+  private Block writeBlock(Block block, ByteBuffer content) throws IOException {
+    while (content.hasRemaining()) {
+      getChannel().write(content, block.offset + content.position());
+    }
+    return block;
+  }
+
+  private long computeWriteBudgetNanos(long nowNanos) {
+    return FREE_WRITE_NANOS + (long) (MAX_WRITE_SHARE * (nowNanos - startNanos));
+  }
+
   private boolean hasRoom(long nowNanos) {
-    if (writeNanos > FREE_WRITE_NANOS + MAX_WRITE_SHARE * (nowNanos - startNanos)) {
+    if (writeNanos > computeWriteBudgetNanos(nowNanos)) {
       stopGrowth("the disk is slower than the load");
     } else if (byteCount >= spaceCheckOffset) {
       spaceCheckOffset = byteCount + SPACE_CHECK_BYTES;
@@ -127,8 +149,17 @@ final class SplitSpool implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
+  public void close() {
     isStopped = true;
+    if (hasAbandonedWrite) {
+      // Closing a channel waits for its writes.
+      Thread.ofPlatform().name("spool-closer").daemon().start(this::closeChannel);
+    } else {
+      closeChannel();
+    }
+  }
+
+  private synchronized void closeChannel() {
     try {
       if (channel != null) {
         channel.close();

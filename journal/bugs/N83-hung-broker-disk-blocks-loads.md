@@ -1,0 +1,14 @@
+# N83: A hung broker disk blocked its loads
+
+**Found by** a model, while searching for other faults like N82. With the broker's file system frozen,
+a load of ten rows had not ended after 20 s.
+
+**Cause.** The spool, an optional copy of a load's input, checked its time budget only between writes.
+
+**Fix.** Each write runs on another thread, and the load waits at most for the budget: 5 s and a fifth of its time so far.
+It then continues without the spool, as on a full or slow disk, and closes the file in the background.
+
+**Test.** `SplitSpoolTest.hungDiskBlocksNeitherAppendNorClose`. Only the script with the frozen file system was run
+without the fix; it now passes.
+
+**Cost.** A thread handoff for each 480 KiB of input, which was not measured.
