@@ -130,6 +130,8 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N26 | fixed | HttpShutdownTest | none | a stop waits for unread responses |
 | N27 | fixed | SharedCacheTest.cacheNodeIsUsedAgainAfterFailedProbe | none | |
 | N28 | fixed | CachedStatisticsTest | none | none |
+| N29 | fixed | BrokerRelayTest | none | none |
+| N90 | fixed | BucketRoutingTest | none | one disk serves a cold lookup |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
 | Leads: stale `incomplete` flag; grace_period = 0.4 | not attempted |  |  |  |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |

@@ -26,9 +26,11 @@ import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.worker.read.ExchangeProtocol;
 import dev.skipline.worker.read.ReadProtocol;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -192,7 +194,17 @@ final class DistributedScan implements ScanStream, Dispatcher.Protocol<ScanTask>
 
   @Override
   public StoredFile getFile(ScanTask task, UnaryOperator<Part> locator) {
-    return locator.apply(task.part()).segments().get(task.segmentIndex());
+    Part part = locator.apply(task.part());
+    StoredFile file = part.segments().get(task.segmentIndex());
+    if (part.buckets() == null) {
+      return file;
+    }
+    // All days of a bucket share a home replica, so that a lookup contacts only one of them.
+    long seed = HashCommon.murmurHash3((long) part.buckets().getBucket(task.segmentIndex()));
+    return file.replicas().stream()
+        .min(Comparator.comparingLong(nodeId -> HashCommon.murmurHash3(seed + nodeId)))
+        .map(file::withHomeReplica)
+        .orElse(file);
   }
 
   @Override

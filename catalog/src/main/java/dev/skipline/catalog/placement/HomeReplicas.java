@@ -48,8 +48,7 @@ public final class HomeReplicas {
       Collections.rotate(replicas, -segment.getHomeIndex());
       Integer home =
           Collections.min(replicas, Comparator.comparingLong(id -> bytesByNode.get((int) id)));
-      Collections.rotate(replicas, segment.getHomeIndex() - replicas.indexOf(home));
-      assigned.add(segment.withReplicas(replicas));
+      assigned.add(segment.withHomeReplica(home));
       addHomeBytes(assigned.getLast(), bytesByNode);
     }
     return assigned;
