@@ -87,7 +87,14 @@ public final class LoadCoordinator {
     client
         .getRelayRouter()
         .serveRelays(
-            server, address, List.of(RpcMethod.PING, WriteProtocol.FETCH, FileProtocol.WRITE));
+            server,
+            address,
+            List.of(
+                RpcMethod.PING,
+                WriteProtocol.FETCH,
+                WriteProtocol.CHECKSUM,
+                FileProtocol.WRITE,
+                FileProtocol.CHECK));
     this.scratchDirectory = Files.createDirectories(scratchDirectory);
     MoreFiles.deleteDirectoryContents(scratchDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
   }

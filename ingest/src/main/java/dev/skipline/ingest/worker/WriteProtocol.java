@@ -52,7 +52,7 @@ public final class WriteProtocol {
       new RpcMethod<>("write.build", BuildRequest.class, BuildResult.class).asBulk();
   public static final RpcMethod<FetchRequest, FetchResult> FETCH =
       new RpcMethod<>("write.fetch", FetchRequest.class, FetchResult.class).asTransfer();
-  static final RpcMethod<FetchRequest, SliceChecksum> CHECKSUM =
+  public static final RpcMethod<FetchRequest, SliceChecksum> CHECKSUM =
       new RpcMethod<>("write.checksum", FetchRequest.class, SliceChecksum.class).asBulk();
   public static final RpcMethod<RelocateRequest, Relocation> RELOCATE =
       new RpcMethod<>("write.relocate", RelocateRequest.class, Relocation.class).asBulk();
