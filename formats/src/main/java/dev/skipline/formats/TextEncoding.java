@@ -10,6 +10,12 @@ import java.nio.charset.Charset;
  * each of {@code decodedCharacters} stands for the one at the same index of {@code replacements}.
  */
 public record TextEncoding(Charset charset, String decodedCharacters, String replacements) {
+  /** The JDK's GB18030-2022 exchanges these codes of the 2000 edition, which PostgreSQL 15 has. */
+  private static final String GB18030_STANDARD_CHARACTERS = "︐︒︑︓︔︕︖︗︘︙ḿ龴龵龶龷龸龹龺龻";
+
+  private static final String GB18030_PRIVATE_CHARACTERS = "\ue78d\ue78e\ue78f\ue790\ue791\ue792\ue793\ue794\ue795\ue796"
+ + "\ue7c7\ue81e\ue826\ue82b\ue82c\ue832\ue843\ue854\ue864";
+
   TextEncoding(Charset charset) {
     this(charset, "", "");
   }
@@ -32,6 +38,12 @@ public record TextEncoding(Charset charset, String decodedCharacters, String rep
           new TextEncoding(
               ISO_8859_1, "¡¢¤¥¦¨ª«¬¯°±²³´µ·¸¹º»¼½¾¿Ð×Þð÷þ", "ḂḃĊċḊẀẂḋỲŸḞḟĠġṀṁṖẁṗẃṠỳẄẅṡŴṪŶŵṫŷ");
       case "eucjp" -> new TextEncoding(Charset.forName("x-eucJP-Open"), "—〜‖−¢£¬¦", "―～∥－￠￡￢￤");
+      case "shiftjis2004" -> new TextEncoding(Charset.forName("x-SJIS_0213"), "＼～", "\\~");
+      case "gb18030" ->
+          new TextEncoding(
+              Charset.forName("GB18030"),
+              GB18030_STANDARD_CHARACTERS + GB18030_PRIVATE_CHARACTERS,
+              GB18030_PRIVATE_CHARACTERS + GB18030_STANDARD_CHARACTERS);
       default -> new TextEncoding(Charset.forName(findJavaName(key, name)));
     };
   }
@@ -46,7 +58,6 @@ public record TextEncoding(Charset charset, String decodedCharacters, String rep
       case "win" -> "windows-1251";
       case "abc", "tcvn", "tcvn5712", "vscii" -> "windows-1258";
       case "sjis", "shiftjis", "mskanji" -> "windows-31j";
-      case "shiftjis2004" -> "x-SJIS_0213";
       case "euccn" -> "GB2312";
       case "euckr" -> "EUC-KR";
       case "euctw" -> "x-EUC-TW";

@@ -96,14 +96,14 @@ class KnownIssueTest {
 
   @Test
   @ExpectedFailure("W17")
-  void decodesShiftJis2004AsPostgresDoes() throws Exception {
+  void decodesBig5AsPostgresDoes() throws Exception {
     try (Connection connection = cluster.connect()) {
       executeSql(connection, "CREATE TABLE decoded (s text)");
       copyBytes(
           connection,
-          "COPY decoded FROM STDIN (FORMAT csv, ENCODING 'SHIFT_JIS_2004')",
-          HexFormat.of().parseHex("81b00a"));
-      assertThat(queryRows(connection, "SELECT ascii(s) FROM decoded")).containsExactly("126");
+          "COPY decoded FROM STDIN (FORMAT csv, ENCODING 'BIG5')",
+          HexFormat.of().parseHex("a2cc0a"));
+      assertThat(queryRows(connection, "SELECT ascii(s) FROM decoded")).containsExactly("65533");
     }
   }
 
