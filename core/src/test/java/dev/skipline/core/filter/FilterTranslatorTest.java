@@ -282,6 +282,10 @@ class FilterTranslatorTest {
           factory.createCall(
               chooseOne(COMPARISONS), random.nextBoolean() ? operands : operands.reversed());
       assertEquivalent(predicate, List.of(inputs));
+      Filter pruning = removeResiduals(FilterTranslator.translate(predicate));
+      assertThat(selectRows(pruning, List.of(inputs)))
+          .as("rows that pruning keeps for %s", predicate)
+          .isEqualTo(selectRows(new Filter.Residual(predicate), List.of(inputs)));
       Filter bounded =
           FilterTranslator.translate(
               predicate, _ -> LongDomain.ofKeys(((LongVector) inputs).values().clone()));
@@ -289,6 +293,16 @@ class FilterTranslatorTest {
       assertThat(selectRows(bounded, List.of(inputs)))
           .isEqualTo(selectRows(new Filter.Residual(predicate), List.of(inputs)));
     }
+  }
+
+  /** Replaces each residual by TRUE, because it cannot exclude rows by a synopsis. */
+  private static Filter removeResiduals(Filter filter) {
+    return switch (filter) {
+      case Filter.And and -> new Filter.And(and.operands().stream().map(FilterTranslatorTest::removeResiduals).toList());
+      case Filter.Or or -> new Filter.Or(or.operands().stream().map(FilterTranslatorTest::removeResiduals).toList());
+      case Filter.InDomain _ -> filter;
+      case Filter.Residual _ -> new Filter.And(List.of());
+    };
   }
 
   private static void assertEquivalent(Expression predicate, List<Vector> columns) {
