@@ -16,3 +16,6 @@ failed with 22012 for rows that the first conjunct excludes.
 - **Cost.** A query with a real value error can run up to three times, and the repetition holds its result on the broker.
 - **Open.** Guards over a join or a `FROM` subquery (two tests of that class are expected to fail), and an
   error after the first row. Keeping such conjuncts above the join would stop `date_trunc` and arithmetic from pruning; that was not built.
+
+**Also open, not attempted.** A tester showed that a correlated `EXISTS` does not guard a later `IN (SELECT ...)` operand, or a
+`HAVING` conjunct on a group key. The expected failure is `SessionSemanticsTest.subqueryGuardPrecedesCastInHaving`.

@@ -14,3 +14,4 @@ The cost is one more catalog read for such a prepared statement, and for SHOW ov
 
 **Regression.** Inferring the types refused statements that bind only with their values, such as SQLAlchemy's index reflection
 (`CatalogClientTest`). Those keep their values as literals, so a repeated parameter can still have two types there.
+The expected failure is `SessionSemanticsTest.repeatedParameterHasOneTypeIfInferenceFails`.

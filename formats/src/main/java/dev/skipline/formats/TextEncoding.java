@@ -13,8 +13,9 @@ public record TextEncoding(Charset charset, String decodedCharacters, String rep
   /** The JDK's GB18030-2022 exchanges these codes of the 2000 edition, which PostgreSQL 15 has. */
   private static final String GB18030_STANDARD_CHARACTERS = "︐︒︑︓︔︕︖︗︘︙ḿ龴龵龶龷龸龹龺龻";
 
-  private static final String GB18030_PRIVATE_CHARACTERS = "\ue78d\ue78e\ue78f\ue790\ue791\ue792\ue793\ue794\ue795\ue796"
- + "\ue7c7\ue81e\ue826\ue82b\ue82c\ue832\ue843\ue854\ue864";
+  private static final String GB18030_PRIVATE_CHARACTERS =
+      "\ue78d\ue78e\ue78f\ue790\ue791\ue792\ue793\ue794\ue795\ue796"
+          + "\ue7c7\ue81e\ue826\ue82b\ue82c\ue832\ue843\ue854\ue864";
 
   TextEncoding(Charset charset) {
     this(charset, "", "");

@@ -5,6 +5,7 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.ZoneOffsets;
 import dev.skipline.planner.database.QueryStatistics;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,9 @@ public interface Session extends AutoCloseable {
   Map<String, String> getReportedSettings();
 
   ZoneOffsets getTimeZone();
+
+  /** Returns the value of {@code now()}. */
+  Instant getTransactionStartTime();
 
   /**
    * Returns the load version that the last query read or the last load created; before both, the

@@ -18,6 +18,7 @@ final class SessionCursors {
 
   private final SessionControl control;
   private final Map<String, Cursor> cursors = new HashMap<>();
+  private long declarationCount;
 
   SessionCursors(SessionControl control) {
     this.control = control;
@@ -26,12 +27,14 @@ final class SessionCursors {
   private static final class Cursor {
     final StatementResult.Rows rows;
     final boolean isHoldable;
+    final long declarationIndex;
     boolean isCommitted;
     boolean hasEnded;
     @Nullable Batch batch;
     int nextRow;
 
-    Cursor(StatementResult.Rows rows, boolean isHoldable) {
+    Cursor(StatementResult.Rows rows, boolean isHoldable, long declarationIndex) {
+      this.declarationIndex = declarationIndex;
       this.rows = rows;
       this.isHoldable = isHoldable;
     }
@@ -57,7 +60,7 @@ final class SessionCursors {
           SqlState.DUPLICATE_CURSOR, "cursor \"%s\" already exists", command.name());
     }
     SqlLimits.checkCount(cursors.size() + 1L, MAX_CURSOR_COUNT, "cursors");
-    cursors.put(command.name(), new Cursor(query.get(), command.isHoldable()));
+    cursors.put(command.name(), new Cursor(query.get(), command.isHoldable(), declarationCount++));
     control.suspendResults();
   }
 
@@ -108,6 +111,15 @@ final class SessionCursors {
   void closeCursor(@Nullable String name) {
     Cursor named = name == null ? null : getCursor(name);
     closeCursors(cursor -> named == null || cursor.equals(named));
+  }
+
+  long getDeclarationCount() {
+    return declarationCount;
+  }
+
+  /** Closes the cursors declared since {@link #getDeclarationCount} returned {@code count}. */
+  void closeLaterCursors(long count) {
+    closeCursors(cursor -> cursor.declarationIndex >= count);
   }
 
   void endTransaction(boolean hasCommitted) {

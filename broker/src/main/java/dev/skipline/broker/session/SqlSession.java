@@ -24,6 +24,7 @@ import dev.skipline.sql.Query;
 import dev.skipline.sql.SqlStatement;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -178,6 +179,9 @@ final class SqlSession implements Session {
 
   private StatementResult startExecution(
       SqlStatement tree, List<Constant> parameters, RunningStatement statement) {
+    if (tree instanceof SqlStatement.CopyFrom || tree instanceof SqlStatement.Definition) {
+      transaction.beginChange();
+    }
     QueryProcessor processor = createProcessor(statement);
     return switch (tree) {
       case Query query -> openRows(processor.planQuery(query, parameters), statement);
@@ -383,6 +387,11 @@ final class SqlSession implements Session {
   @Override
   public Map<String, String> getReportedSettings() {
     return transaction.getSettings().getReported();
+  }
+
+  @Override
+  public Instant getTransactionStartTime() {
+    return transaction.getStartTime();
   }
 
   @Override

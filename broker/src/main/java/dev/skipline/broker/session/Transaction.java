@@ -49,7 +49,7 @@ final class Transaction {
     }
   }
 
-  private record Savepoint(SettingState settings, int inputCount) {}
+  private record Savepoint(SettingState settings, int inputCount, long cursorDeclarationCount) {}
 
   private record PendingLoad(TableLoad load, TableSchema table, Settings settings) {}
 
@@ -72,6 +72,9 @@ final class Transaction {
 
   /** What every statement of a REPEATABLE READ transaction reads, from the first on. */
   private @Nullable SharedSnapshot snapshot;
+
+  /** After a change, an implicit transaction reads the latest version, which includes it. */
+  private boolean hasImplicitChange;
 
   Transaction(Settings defaults, SessionCursors cursors, Database database) {
     this.database = database;
@@ -110,7 +113,7 @@ final class Transaction {
   }
 
   private boolean isRepeatableRead() {
-    return status != TransactionStatus.IDLE
+    return (status != TransactionStatus.IDLE || !hasImplicitChange)
         && getSettings()
             .getValue(Setting.TRANSACTION_ISOLATION)
             .equals(SettingValues.REPEATABLE_READ);
@@ -129,6 +132,14 @@ final class Transaction {
       throw new SqlException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
           "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  /** Call before a statement that changes data or definitions chooses its snapshot. */
+  void beginChange() {
+    if (status == TransactionStatus.IDLE) {
+      hasImplicitChange = true;
+      releaseSnapshot();
     }
   }
 
@@ -171,6 +182,13 @@ final class Transaction {
   /** Changes a setting; a null {@code value} restores its value at the start of the session. */
   void setValue(Setting setting, @Nullable String value, boolean local) {
     String newValue = value == null ? defaults.getValue(setting) : value;
+    if (setting == Setting.TRANSACTION_ISOLATION
+        && snapshot != null
+        && !setting.parseValue(newValue).equals(SettingValues.REPEATABLE_READ)) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    }
     boolean lasts =
         !local
             && setting != Setting.TRANSACTION_READ_ONLY
@@ -282,11 +300,16 @@ final class Transaction {
     startTime = null;
     savepoints.clear();
     cursors.endTransaction(keepsSettings);
+    hasImplicitChange = false;
+    releaseSnapshot();
+    discardChanges();
+  }
+
+  private void releaseSnapshot() {
     if (snapshot != null) {
       snapshot.releaseReference();
       snapshot = null;
     }
-    discardChanges();
   }
 
   void fail() {
@@ -313,7 +336,8 @@ final class Transaction {
 
   void createSavepoint(String name) {
     checkAllowsSavepoints();
-    savepoints.addSavepoint(name, new Savepoint(settings, inputCount));
+    savepoints.addSavepoint(
+        name, new Savepoint(settings, inputCount, cursors.getDeclarationCount()));
   }
 
   void releaseSavepoint(String name) {
@@ -330,6 +354,7 @@ final class Transaction {
       throw SqlErrors.createUnsupportedError("rolling back only some of a load's COPY statements");
     }
     savepoints.removeLaterSavepoints(name);
+    cursors.closeLaterCursors(savepoint.cursorDeclarationCount);
     // Discarding a load clears its settings in the savepoints too.
     settings = savepoints.getState(name).settings;
     status = TransactionStatus.IN_BLOCK;
@@ -342,8 +367,11 @@ final class Transaction {
       defaults = LoadSettings.clearValues(defaults);
       committed = committed.recordFailedLoad(attempted);
       settings = settings.recordFailedLoad(attempted);
-      savepoints.updateStates(
-          saved -> new Savepoint(saved.settings.recordFailedLoad(attempted), saved.inputCount));
+      savepoints.updateStates(saved ->
+          new Savepoint(
+              saved.settings.recordFailedLoad(attempted),
+              saved.inputCount,
+              saved.cursorDeclarationCount));
     }
     PendingLoad closing = pending;
     pending = null;

@@ -103,6 +103,13 @@ public final class ExpressionFactory {
    * value)}.
    */
   public Expression createCall(String name, List<Expression> arguments) {
+    if (name.equals("substr")
+        && arguments.size() == 2
+        && arguments.get(1).type().kind() == UNKNOWN) {
+      // Unlike substring, substr reads an untyped argument as a position, not as a pattern.
+      return createCall(
+          "substring", arguments.get(0), createCast(arguments.get(1), DataType.INTEGER));
+    }
     String function = ALIASES.getOrDefault(name, name);
     Expression call =
         switch (arguments.size()) {
@@ -349,6 +356,11 @@ public final class ExpressionFactory {
   private Expression createDatePart(Expression fieldName, Expression operand) {
     Expression source =
         operand.type().kind() == DATE ? createCast(operand, DataType.TIMESTAMP) : operand;
+    if (fieldName instanceof Expression.Parameter parameter && parameter.number() > 0) {
+      // A statement without parameter values is only described.
+      return new Expression.Call(
+          "date_part", List.of(createCast(fieldName, DataType.TEXT), source), DataType.DOUBLE);
+    }
     DateTimeField field = parseField(fieldName);
     if (source.type().kind() == TypeKind.TIME) {
       return createDatePart(fieldName, convertTime(source, field));

@@ -298,8 +298,11 @@ class FilterTranslatorTest {
   /** Replaces each residual by TRUE, because it cannot exclude rows by a synopsis. */
   private static Filter removeResiduals(Filter filter) {
     return switch (filter) {
-      case Filter.And and -> new Filter.And(and.operands().stream().map(FilterTranslatorTest::removeResiduals).toList());
-      case Filter.Or or -> new Filter.Or(or.operands().stream().map(FilterTranslatorTest::removeResiduals).toList());
+      case Filter.And and ->
+          new Filter.And(
+              and.operands().stream().map(FilterTranslatorTest::removeResiduals).toList());
+      case Filter.Or or ->
+          new Filter.Or(or.operands().stream().map(FilterTranslatorTest::removeResiduals).toList());
       case Filter.InDomain _ -> filter;
       case Filter.Residual _ -> new Filter.And(List.of());
     };

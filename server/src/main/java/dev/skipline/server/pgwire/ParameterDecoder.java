@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import dev.skipline.broker.session.Session;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.type.BinaryFormat;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Interval;
@@ -15,6 +18,8 @@ import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.VectorBuilder;
 import java.math.BigInteger;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +55,18 @@ final class ParameterDecoder {
     VectorBuilder builder = new VectorBuilder(type, 1);
     textFormat.parseInto(type, bytes, 0, bytes.length, builder);
     return requireNonNull(builder.build().getValue(0));
+  }
+
+  /** Reads a date or timestamp as a literal, which may also be {@code now} or {@code today}. */
+  static Object decodeDateTime(
+      DataType type, byte[] bytes, TextFormat textFormat, Session session) {
+    ExpressionFactory factory =
+        new ExpressionFactory(
+            session.getTimeZone(),
+            ChronoUnit.MICROS.between(Instant.EPOCH, session.getTransactionStartTime()));
+    Expression literal =
+        new Expression.Constant(decodeText(DataType.TEXT, bytes, textFormat), DataType.UNKNOWN);
+    return requireNonNull(ExpressionEvaluator.evaluateConstant(factory.createCast(literal, type)));
   }
 
   static Object decodeBinary(DataType type, byte[] bytes) {

@@ -17,6 +17,7 @@ import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a Parse message. It is analyzed only if the client needs the inferred types. */
@@ -27,6 +28,8 @@ final class PreparedStatement {
       super(SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
     }
   }
+
+  private static final Set<String> BINDING_ERROR_CLASSES = Set.of("0A", "22", "42");
 
   private final String sql;
 
@@ -113,7 +116,7 @@ final class PreparedStatement {
       inferTypes(session);
     } catch (SqlException failure) {
       // Some statements bind only with their values. Execution reports any error that remains.
-      if (!failure.getState().getCode().startsWith("42")) {
+      if (!BINDING_ERROR_CLASSES.contains(failure.getState().getCode().substring(0, 2))) {
         throw failure;
       }
     }
@@ -169,6 +172,8 @@ final class PreparedStatement {
       Object value = null;
       if (bytes != null && isBinary[index]) {
         value = ParameterDecoder.decodeBinary(parameterTypes[index], bytes);
+      } else if (bytes != null && parameterTypes[index].kind().isDateTime()) {
+        value = ParameterDecoder.decodeDateTime(parameterTypes[index], bytes, textFormat, session);
       } else if (bytes != null) {
         value = ParameterDecoder.decodeText(parameterTypes[index], bytes, textFormat);
       }

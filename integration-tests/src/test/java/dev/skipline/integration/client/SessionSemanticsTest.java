@@ -1,0 +1,148 @@
+package dev.skipline.integration.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.integration.ExpectedFailure;
+import dev.skipline.integration.TestCluster;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Untyped parameters, isolation levels and cursors behave as in PostgreSQL. */
+@Timeout(120)
+class SessionSemanticsTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.start(3, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          now() = $1 | now
+          localtimestamp = $1 | NOW
+          current_date = $1 | now
+          current_date - 1 = $1 | yesterday
+          date_trunc('day', now()) = $1 | today
+          timestamptz '2020-01-01 00:00Z' = $1 | 2020-01-01 09:00
+          date_part($1, timestamp '2020-01-01 11:00') = 11 | hour
+          substr('a2cd', $1) = '2cd' | 2
+          """)
+  void untypedParameterIsAcceptedWithAndWithoutInference(String condition, String value)
+      throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("SET TimeZone = 'Asia/Tokyo'");
+      for (String other : List.of("$2 = 'x'", "($2 = 'x' OR $2 = 'y')")) {
+        sendStatement(client, "SELECT " + condition + " AND " + other, value, "x");
+        assertThat(client.synchronize()).isEqualTo("1 2 D:t C:SELECT 1 Z:I");
+      }
+      client.sendParse("", "SELECT " + condition);
+      client.sendMessage('D', "S");
+      assertThat(client.synchronize()).doesNotContain("E:");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("W20")
+  void repeatedParameterHasOneTypeIfInferenceFails() throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      sendStatement(
+          client,
+          """
+          SELECT date '2027-01-05' = $1 AND date_trunc($2, t) >= $1
+          FROM (VALUES (timestamp '2027-01-05 06:00')) v(t) GROUP BY date_trunc($3, t)
+          """,
+          "2027-01-05 18:00",
+          "hour",
+          "hour");
+      assertThat(client.synchronize()).doesNotContain("D:f");
+    }
+  }
+
+  @Test
+  void implicitRepeatableReadKeepsItsSnapshotUntilItsOwnChange() throws Exception {
+    cluster.executeSql("CREATE TABLE events (n int)");
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("SET default_transaction_isolation = 'repeatable read'");
+      sendStatement(client, "SELECT count(*) FROM events");
+      client.sendMessage('H');
+      for (String expected : List.of("1", "2", "D:0", "C:SELECT 1")) {
+        assertThat(client.readMessage()).isEqualTo(expected);
+      }
+      cluster.copyCsv("events", "1\n");
+      sendStatement(client, "SELECT count(*) FROM events");
+      assertThat(client.synchronize()).isEqualTo("1 2 D:0 C:SELECT 1 Z:I");
+      assertThat(client.runQuery("TABLE events; CREATE TABLE created (n int); TABLE created"))
+          .isEqualTo("T D:1 C:SELECT 1 C:CREATE TABLE T C:SELECT 0 Z:I");
+    }
+  }
+
+  @Test
+  void isolationLevelCannotChangeAfterSnapshot() throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      assertThat(client.runQuery("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"))
+          .isEqualTo("C:SET Z:T");
+      assertThat(client.runQuery("SET TRANSACTION ISOLATION LEVEL READ COMMITTED"))
+          .isEqualTo("E:25001 Z:E");
+    }
+  }
+
+  @Test
+  void savepointRollbackClosesOnlyLaterCursors() throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      client.runQuery("BEGIN; DECLARE a CURSOR FOR SELECT 1; SAVEPOINT s");
+      client.runQuery("DECLARE b CURSOR WITH HOLD FOR SELECT 2; ROLLBACK TO s");
+      assertThat(client.runQuery("FETCH a")).isEqualTo("T D:1 C:FETCH 1 Z:T");
+      assertThat(client.runQuery("FETCH b")).isEqualTo("E:34000 Z:E");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("B3")
+  void subqueryGuardPrecedesCastInHaving() throws Exception {
+    cluster.executeSql("CREATE TABLE readings (kind int, value text)");
+    cluster.copyCsv("readings", "0,abc\n1,1\n2,7\n");
+    cluster.executeSql("CREATE TABLE kinds (kind int)");
+    cluster.copyCsv("kinds", "1\n2\n");
+    try (WireClient client = WireClient.logIn(cluster)) {
+      String sql =
+          """
+          SELECT kind FROM readings r GROUP BY kind, value
+          HAVING EXISTS (SELECT 1 FROM kinds k WHERE k.kind = r.kind) AND value::int > 5
+          """;
+      assertThat(client.runQuery(sql)).isEqualTo("T D:2 C:SELECT 1 Z:I");
+    }
+  }
+
+  /** Sends Parse, Bind and Execute, without Describe or Sync. */
+  private static void sendStatement(WireClient client, String sql, String... values)
+      throws IOException {
+    client.sendParse("", sql);
+    List<Object> fields = new ArrayList<>(List.of("", "", (short) 0, (short) values.length));
+    for (String value : values) {
+      byte[] bytes = value.getBytes(UTF_8);
+      fields.add(bytes.length);
+      fields.add(bytes);
+    }
+    fields.add((short) 0);
+    client.sendMessage('B', fields.toArray());
+    client.sendMessage('E', "", 0);
+  }
+}
