@@ -14,7 +14,7 @@ expression keeps reusable buffers for 4,096 rows. An aggregation of over 128 exp
 **A later failure under load.** `stalledReadersOfWideRowsAllFinish` failed once with `53000`. While a row stream fetched a
 page, at twice its size, it was still charged for the page that its client had read: 31 MiB for each statement, and more for
 its session. Fifteen of them exceed 512 MiB if all wait for a slow storage node at once. A page of under 8 MiB also let a
-second fetch start. Under CPU starvation the pool reached 470 MiB; the failure itself did not recur.
+second fetch start. Under CPU starvation the pool reached 470 MiB, and 383 MiB after the fix; the failure itself did not recur.
 
 The charge now ends before the next fetch, and concurrent fetches total at most their limit. So that a paused node does not
 hold that limit for 15 s, its fetch is dropped once a hedge has the result. Hedges of hung requests were a wrong guess: they
