@@ -19,10 +19,12 @@ record ClientContext(
     AtomicInteger nextLoadNumber,
     AtomicInteger multiConnectionLoadCount,
     CountDownLatch stopSignal) {
+  static final int SOCKET_TIMEOUT_SECONDS = 60;
+
   Connection openConnection(int broker) throws SQLException {
     Properties properties = new Properties();
     properties.setProperty("connectTimeout", "10");
-    properties.setProperty("socketTimeout", "60");
+    properties.setProperty("socketTimeout", String.valueOf(SOCKET_TIMEOUT_SECONDS));
     properties.setProperty("binaryTransfer", "false");
     return urls.get(broker).connect(properties);
   }

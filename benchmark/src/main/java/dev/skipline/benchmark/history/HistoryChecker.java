@@ -22,6 +22,7 @@ import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks a recorded history against the guarantees, and summarizes it. */
 public final class HistoryChecker {
@@ -128,8 +129,7 @@ public final class HistoryChecker {
         }
       } else if (!TRANSIENT_WRITE_ERROR.matcher(error).lookingAt()) {
         violations.accept("errors: not retryable: " + attempt);
-      } else if (!isExplained(
-          error, attempt.broker(), attempt.startMicros(), attempt.endMicros(), episodes)) {
+      } else if (!isExplained(error, null, attempt.startMicros(), attempt.endMicros(), episodes)) {
         violations.accept("errors: no fault explains " + attempt);
       }
     }
@@ -143,21 +143,33 @@ public final class HistoryChecker {
     }
   }
 
-  /** A history without {@code episodes} was recorded under faults that it does not list. */
+  /**
+   * A history without {@code episodes} was recorded under faults that it does not list. {@code
+   * broker} is null for a write, which may connect to several.
+   */
   private static boolean isExplained(
-      String error, int broker, long startMicros, long endMicros, List<Episode> episodes) {
+      String error,
+      @Nullable Integer broker,
+      long startMicros,
+      long endMicros,
+      List<Episode> episodes) {
     return episodes.isEmpty()
         || CONTENTION_ERROR.matcher(error).lookingAt()
         || episodes.stream()
             .anyMatch(episode ->
                 episode.startMicros() - endMicros < FAULT_GRACE_MICROS
                     && startMicros - episode.recoveredMicros() < FAULT_GRACE_MICROS
-                    && canCauseError(episode, error, broker));
+                    && canCauseError(episode, error, broker, endMicros - startMicros));
   }
 
-  private static boolean canCauseError(Episode episode, String error, int broker) {
+  private static boolean canCauseError(
+      Episode episode, String error, @Nullable Integer broker, long elapsedMicros) {
     if (error.startsWith(CONNECTION_ERROR_CLASS)) {
-      return !episode.requiresAvailability() || episode.disconnectedBrokers().contains(broker);
+      return !episode.requiresAvailability()
+          || elapsedMicros >= TimeUnit.SECONDS.toMicros(ClientContext.SOCKET_TIMEOUT_SECONDS)
+          || (broker == null
+              ? !episode.disconnectedBrokers().isEmpty()
+              : episode.disconnectedBrokers().contains(broker));
     }
     return !error.startsWith(DISK_FULL_STATE)
         || episode.faults().stream().anyMatch(fault -> fault.startsWith(Episode.FULL_DISK_PREFIX));

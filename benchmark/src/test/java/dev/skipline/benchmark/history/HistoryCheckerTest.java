@@ -234,7 +234,13 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"510,0,08006", "510,1,08P01", "510,1,53100", "40000000,1,58000", "40000000,1,40003"})
+  @CsvSource({
+    "90000010,0,08006",
+    "510,1,08P01",
+    "510,1,53100",
+    "40000000,1,58000",
+    "40000000,1,40003"
+  })
   void detectsWriteErrorThatNoFaultExplains(long startMicros, int broker, String error)
       throws IOException {
     entries.add(
@@ -249,7 +255,7 @@ class HistoryCheckerTest {
             true,
             List.of()));
     entries.add(new HistoryEntry.Attempt(400, 410, 0, "load 4", false, "40001"));
-    entries.add(new HistoryEntry.Attempt(490, 520, 1, "load 4", false, "08006"));
+    entries.add(new HistoryEntry.Attempt(490, 520, 0, "load 4", false, "08006"));
     entries.add(new HistoryEntry.Attempt(90_000_010, 90_000_020, 0, "load 4", false, "53100"));
     assertThat(findViolations()).isEmpty();
     entries.add(
