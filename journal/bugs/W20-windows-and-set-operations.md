@@ -15,3 +15,8 @@ Only the case script was seen to fail before the fix. There is no measurable cos
 function of its own. In a `SELECT` with `GROUP BY` or `DISTINCT`, subqueries with equal syntax now bind to one expression, in every
 clause. A volatile one is shared only between a whole output and an equal key. Two spellings of one subquery, such as `x` and `v.x`, are
 still different keys. The tests are in `SubqueryGroupKeyTest`, and the case script passes.
+
+A model, as a tester, then found that an unmatched subquery gave a wrong answer in `ROLLUP` if its columns were keys too: it was not NULL in
+subtotals. Equal subqueries with a `WITH` did not match, because the parser counts references over the whole statement; they do now.
+With several grouping sets, a subquery that occurs only in `GROUP BY` is refused with `0A000` if an ungrouped one has the same type and
+outer columns. That also refuses some that do differ. Grouping by position works.

@@ -12,7 +12,22 @@ public record Query(
     @Nullable Node offset)
     implements SqlStatement {
   /** One query of a WITH clause. */
-  public record CommonTable(String name, List<String> columnNames, Sharing sharing, Query query) {}
+  public record CommonTable(String name, List<String> columnNames, Sharing sharing, Query query) {
+    /** Ignores any {@code sharing} but RECURSIVE, since it depends on the rest of the statement. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof CommonTable table
+          && name.equals(table.name)
+          && columnNames.equals(table.columnNames)
+          && (sharing == Sharing.RECURSIVE) == (table.sharing == Sharing.RECURSIVE)
+          && query.equals(table.query);
+    }
+
+    @Override
+    public int hashCode() {
+      return query.hashCode();
+    }
+  }
 
   /** Whether the references to a CTE share one execution of it. */
   public enum Sharing {

@@ -58,6 +58,18 @@ class SubqueryGroupKeyTest extends SqlTestBase {
   }
 
   @Test
+  void subqueryKeyIsNullInSubtotalsOrRefused() throws SQLException {
+    String template =
+        "SELECT x, coalesce(%s, 0) FROM (VALUES (1)) v(x) GROUP BY x, ROLLUP (%s) ORDER BY 2";
+    for (String key : List.of("(SELECT x + 10)", "(WITH w AS (SELECT 10 n) SELECT n + x FROM w)")) {
+      assertThat(queryRows(template.formatted(key, key))).containsExactly("1|0", "1|11");
+    }
+    assertThat(queryRows(template.formatted("(SELECT x + 10)", "(SELECT x > 0)")))
+        .containsExactly("1|11", "1|11");
+    assertFails(admin, "0A000", template.formatted("(SELECT v.x + 10)", "(SELECT x + 10)"));
+  }
+
+  @Test
   void differentSubqueryIsNotTheGroupKey() {
     assertFails(
         admin, "42803", "SELECT (SELECT x + 2) FROM (VALUES (1)) v(x) GROUP BY (SELECT x + 1)");

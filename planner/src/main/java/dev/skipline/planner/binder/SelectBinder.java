@@ -9,6 +9,7 @@ import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.function.FunctionProperties;
 import dev.skipline.core.type.DataType;
+import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
@@ -29,7 +30,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -288,8 +291,12 @@ final class SelectBinder {
   }
 
   private Plan addAggregate(Plan filtered) {
+    Set<Expression> targetSubqueries = collectSharedSubqueries();
     List<BitSet> sets =
         select.groupBy() == null ? List.of(new BitSet()) : bindGroupingSets(select.groupBy());
+    if (sets.size() > 1) {
+      checkSubqueryKeys(targetSubqueries);
+    }
     List<Expression> keys = List.copyOf(groupKeys.keySet());
     Map<ColumnReference, List<Integer>> groupings = new LinkedHashMap<>();
     calls.groupings.forEach((arguments, result) -> {
@@ -311,6 +318,38 @@ final class SelectBinder {
             PlanExpressions.concatenate(
                 List.copyOf(groupKeys.values()), List.copyOf(calls.aggregates.values())));
     return new GroupingSets(context, sets).planAggregate(aggregate, groupings);
+  }
+
+  private Set<Expression> collectSharedSubqueries() {
+    Set<Expression> subqueries = new HashSet<>();
+    if (sharedSubqueries != null) {
+      sharedSubqueries.values().stream()
+          .filter(BrokerExpressions::requiresBroker)
+          .forEach(subqueries::add);
+    }
+    return subqueries;
+  }
+
+  /**
+   * Refuses a subquery that occurs only in GROUP BY if one of {@code targetSubqueries} may be
+   * another spelling of it, which would have to be NULL in the sets that omit it.
+   */
+  private void checkSubqueryKeys(Set<Expression> targetSubqueries) {
+    Function<Expression, List<?>> getSignature =
+        subquery -> List.of(subquery.type(), PlanExpressions.collectColumnIds(List.of(subquery)));
+    Set<List<?>> keySignatures =
+        collectSharedSubqueries().stream()
+            .filter(key -> !targetSubqueries.contains(key))
+            .map(getSignature)
+            .collect(Collectors.toSet());
+    if (targetSubqueries.stream()
+        .filter(target -> !groupKeys.containsKey(target))
+        .map(getSignature)
+        .anyMatch(keySignatures::contains)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a subquery in grouping sets may equal a differently written one; write both alike, or group by its position in the select list");
+    }
   }
 
   /** Fills {@link #groupKeys}, and returns the indexes of each set's keys. */
