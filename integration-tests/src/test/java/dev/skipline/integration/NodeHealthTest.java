@@ -46,6 +46,14 @@ class NodeHealthTest {
   }
 
   @Test
+  void failedStartLeavesNoReadyFileOfEarlierRun() throws Exception {
+    Files.createFile(directory.resolve("ready"));
+    String setup = "set -- \"$@\" --metrics-token-file=" + directory.resolve("missing");
+    assertThat(runNode("catalog", setup, Main.class, VECTOR_MODULE).exitStatus()).isEqualTo(1);
+    assertThat(directory.resolve("ready")).doesNotExist();
+  }
+
+  @Test
   void refusesLowLimitOfOpenFiles() throws Exception {
     assertRefusal(
         runNode("storage", "ulimit -n 512", Main.class, VECTOR_MODULE),

@@ -55,6 +55,9 @@ public final class ServerCommand implements Callable<Integer> {
     FatalErrors.enableExit();
     PauseMonitor.start();
     lockDataDirectory();
+    if (options.readyFile != null) {
+      Files.deleteIfExists(options.readyFile);
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(this::closeServices, "shutdown"));
     SSLContext tlsContext = options.loadClientTlsContext();
     HttpService http =
