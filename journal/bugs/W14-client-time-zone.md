@@ -5,11 +5,13 @@ in the URL was ignored.
 
 **Cause.** pgjdbc always sends the JVM's default zone as a startup parameter, which overrides `options`.
 
-**Fix.** `ConnectionUrl` makes UTC the JVM's default, and applies a zone in the URL's `options` with SET.
+**Fix.** `ConnectionUrl` makes UTC the JVM's default, and applies a zone in the URL's `options` with SET. The user's default
+zone comes from the reported parameter `skipline.user_time_zone` (`SessionStateTest`, an expected failure before). A startup option
+was rejected, since poolers refuse unknown ones.
 
 **Test.** `CommandInputTest.ignoresTimeZoneOfClientMachine`. Both cases are named `sql_command_uses_client_time_zone`.
 Without the fix, only the cases were seen to fail. They pass now.
 
 **Cost.** Scripts that relied on the machine's zone must set one.
 
-**Expected failure** for the open part: `KnownIssueTest.sqlCommandUsesDefaultTimeZoneOfUser`.
+**Expected failure** for the open part, that `RESET TimeZone` gives UTC: `KnownIssueTest.sqlCommandResetsToDefaultTimeZoneOfUser`.

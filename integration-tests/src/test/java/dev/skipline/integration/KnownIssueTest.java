@@ -66,29 +66,29 @@ class KnownIssueTest {
   }
 
   @Test
-  @ExpectedFailure("W19")
-  void volatileFilterRunsOnlyForRowsWithinLimit() throws Exception {
-    try (Connection connection = cluster.connect()) {
-      executeSql(
-          connection,
-          "SELECT n FROM generate_series(1, 9) n WHERE set_config('application_name', 'row ' || n, false) <> '' LIMIT 1");
-      assertThat(queryRows(connection, "SHOW application_name")).containsExactly("row 1");
-    }
-  }
-
-  @Test
   @ExpectedFailure("W14")
-  void sqlCommandUsesDefaultTimeZoneOfUser() throws Exception {
+  void sqlCommandResetsToDefaultTimeZoneOfUser() throws Exception {
     String user = cluster.queryRows("SELECT current_user").getFirst();
     cluster.executeSql("ALTER USER " + user + " SET TimeZone = 'Asia/Tokyo'");
     try {
       CommandResult psql =
           CommandResult.run(
-              "psql", "--no-psqlrc", "--csv", "--command=SHOW TimeZone", cluster.getUrl());
+              "psql",
+              "--no-psqlrc",
+              "--csv",
+              "--quiet",
+              "--command=RESET TimeZone; SHOW TimeZone",
+              cluster.getUrl());
       CommandResult skipline =
           CommandResult.runSkipline(
-              "sql", "--url", cluster.getUrl(), "--format", "csv", "-c", "SHOW TimeZone");
-      assertThat(skipline.assertSuccess()).isEqualTo(psql.assertSuccess());
+              "sql",
+              "--url",
+              cluster.getUrl(),
+              "--format",
+              "csv",
+              "-c",
+              "RESET TimeZone; SHOW TimeZone");
+      assertThat(skipline.assertSuccess()).endsWith(psql.assertSuccess());
     } finally {
       cluster.executeSql("ALTER USER " + user + " RESET TimeZone");
     }

@@ -56,6 +56,8 @@ enum Setting {
   REPLACE_LOAD_ID("skipline.replace_load_id", "", false, SettingValues::parseText),
   REPLACE_LOAD_IDS("skipline.replace_load_ids", "", false, LoadSettings::parseLoadIds),
   TIME_ZONE_RULES("skipline.time_zone_rules", ZoneDatabase.getVersion(), false),
+  /** The user's default zone, for clients whose driver always overrides it. */
+  USER_TIME_ZONE("skipline.user_time_zone", "UTC", true, _ -> null),
   STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on", true),
   STATEMENT_TIMEOUT("statement_timeout", "0", false, SettingValues::parseDuration),
   /** Has no effect, because only ORDER BY fixes the order of rows. */

@@ -55,6 +55,9 @@ final class Settings {
             Set.of("user", "database", "options").contains(name) || name.startsWith("_pq_."));
     Map<Setting, String> values = new EnumMap<>(Setting.class);
     defaults.forEach((name, value) -> values.put(Setting.getByName(name), value));
+    values.put(
+        Setting.USER_TIME_ZONE,
+        values.getOrDefault(Setting.TIME_ZONE, Setting.TIME_ZONE.defaultValue));
     assignments.forEach((name, value) -> {
       Setting setting = Setting.getByName(name);
       values.put(setting, setting.parseValue(value));

@@ -15,6 +15,7 @@ import java.util.TimeZone;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.postgresql.PGConnection;
 
 /** A {@code postgresql://user:password@host:port[,host:port...]/database?option=value} URL. */
 public final class ConnectionUrl {
@@ -88,24 +89,35 @@ public final class ConnectionUrl {
     return connect(new Properties());
   }
 
-  /** Connects with additional pgjdbc {@code properties}, in UTC unless the URL names a zone. */
+  /**
+   * Connects with additional pgjdbc {@code properties}, in the URL's time zone or else the user's.
+   */
   public Connection connect(Properties properties) throws SQLException {
     // pgjdbc always sends the JVM's default zone, as a parameter that overrides the URL's options.
     TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
     Connection connection = openConnection(properties);
     try (Statement statement = connection.createStatement()) {
+      String userZone =
+          connection.unwrap(PGConnection.class).getParameterStatus("skipline.user_time_zone");
+      if (userZone != null && !userZone.equals("UTC")) {
+        setTimeZone(statement, userZone);
+      }
       Matcher options = OPTIONS.matcher(jdbcUrl);
       Matcher zone =
           TIME_ZONE_OPTION.matcher(
               options.find() ? URLDecoder.decode(options.group(1), UTF_8) : "");
       while (zone.find()) {
-        statement.execute("SET TimeZone = " + statement.enquoteLiteral(zone.group(1)));
+        setTimeZone(statement, zone.group(1));
       }
     } catch (SQLException failure) {
       connection.close();
       throw failure;
     }
     return connection;
+  }
+
+  private static void setTimeZone(Statement statement, String zone) throws SQLException {
+    statement.execute("SET TimeZone = " + statement.enquoteLiteral(zone));
   }
 
   private Connection openConnection(Properties properties) throws SQLException {

@@ -12,6 +12,7 @@ import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.ChargedCursor;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.RowLayout;
 import dev.skipline.engine.plan.ScanOutput;
@@ -58,10 +59,15 @@ public final class PlanExecutor {
           new ChargedCursor(List.of(TaskMemory.callScoped(() -> evaluateValues(values))), memory);
       case Plan.Selection(Plan input, var conjuncts) -> {
         BatchEvaluator evaluator = new BatchEvaluator(conjuncts, input.outputs(), context);
-        yield OperatorCursor.mapBatches(
+        BatchCursor source =
             input instanceof Plan.Window window
                 ? new LazyCursor(() -> computeWindows(window, conjuncts), context.cancellation())
-                : openCursor(input),
+                : openCursor(input);
+        // One row at a time, so that a LIMIT above stops the side effects.
+        yield OperatorCursor.mapBatches(
+            conjuncts.stream().anyMatch(BrokerExpressions::hasSideEffect)
+                ? splitBatches(source, 1, 1)
+                : source,
             batch -> {
               int[] rows = evaluator.findMatchingRows(batch);
               return rows.length == batch.rowCount() ? batch : batch.selectRows(rows, rows.length);
@@ -100,6 +106,11 @@ public final class PlanExecutor {
 
   /** Bounds the rows of each batch, and with them the memory of the expressions above. */
   private static BatchCursor splitBatches(BatchCursor input) {
+    return splitBatches(input, 2 * Vectors.MAX_OUTPUT_ROWS, Vectors.MAX_OUTPUT_ROWS);
+  }
+
+  /** Divides each batch of over {@code maxRowCount} rows into slices of {@code sliceRowCount}. */
+  private static BatchCursor splitBatches(BatchCursor input, int maxRowCount, int sliceRowCount) {
     return new OperatorCursor(input) {
       private Batch rows = new Batch(0, List.of());
       private int nextRow;
@@ -108,13 +119,13 @@ public final class PlanExecutor {
       public @Nullable Batch readBatch() {
         if (nextRow == rows.rowCount()) {
           Batch next = input.readBatch();
-          if (next == null || next.rowCount() <= 2 * Vectors.MAX_OUTPUT_ROWS) {
+          if (next == null || next.rowCount() <= maxRowCount) {
             return next;
           }
           rows = next;
           nextRow = 0;
         }
-        int count = Math.min(Vectors.MAX_OUTPUT_ROWS, rows.rowCount() - nextRow);
+        int count = Math.min(sliceRowCount, rows.rowCount() - nextRow);
         nextRow += count;
         return rows.sliceRows(nextRow - count, count);
       }

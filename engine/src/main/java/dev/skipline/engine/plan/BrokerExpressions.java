@@ -4,6 +4,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.type.DataType;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Calls that only the broker of a statement can evaluate. The name of such a call is a prefix, the
@@ -26,7 +27,7 @@ public final class BrokerExpressions {
 
   /** Whether {@code expression} has a call that storage nodes cannot evaluate. */
   public static boolean requiresBroker(Expression expression) {
-    return containsCall(expression, BROKER_PREFIX);
+    return containsCall(expression, name -> name.startsWith(BROKER_PREFIX));
   }
 
   public static boolean isBrokerCall(Call call) {
@@ -34,19 +35,29 @@ public final class BrokerExpressions {
   }
 
   public static boolean isVolatile(Expression expression) {
-    return containsCall(expression, VOLATILE_PREFIX);
+    return containsCall(expression, name -> name.startsWith(VOLATILE_PREFIX));
   }
 
-  private static boolean containsCall(Expression expression, String prefix) {
+  /** Whether {@code expression} has a volatile call that may do more than return a value. */
+  public static boolean hasSideEffect(Expression expression) {
+    return containsCall(
+        expression,
+        name ->
+            name.startsWith(VOLATILE_PREFIX)
+                && !name.endsWith(":random")
+                && !name.endsWith(":clock_timestamp"));
+  }
+
+  private static boolean containsCall(Expression expression, Predicate<String> matchesName) {
     if (!(expression instanceof Call call)) {
       return false;
     }
     for (Expression argument : call.arguments()) {
-      if (containsCall(argument, prefix)) {
+      if (containsCall(argument, matchesName)) {
         return true;
       }
     }
-    return call.function().startsWith(prefix);
+    return matchesName.test(call.function());
   }
 
   /** Returns the variable of a let-call that is inside the bodies of {@code depth} others. */
