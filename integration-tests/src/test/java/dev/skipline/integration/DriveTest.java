@@ -54,6 +54,28 @@ class DriveTest {
   }
 
   @Test
+  void runningNodeRefusesVolumeWithoutItsIdentity() throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 1)) {
+      StorageFaults faults = new StorageFaults(cluster);
+      Path directory = cluster.getDataDirectory("storage-1");
+      Path original = Files.move(directory, directory.resolveSibling("original"));
+      Files.createDirectories(directory.resolve("files"));
+      waitUntil(
+          "the node has examined the volume",
+          () ->
+              faults
+                  .readLog("storage-1")
+                  .matches("(?s).*(lacks this node's identity|in service again).*"));
+      assertThat(faults.readLog("storage-1")).doesNotContain("in service again");
+      Files.move(directory, directory.resolveSibling("replacement"));
+      Files.move(original, directory);
+      waitUntil(
+          "the drive is in service",
+          () -> faults.readLog("storage-1").contains("in service again"));
+    }
+  }
+
+  @Test
   void readOnlyNodeIsEmptiedWhileTheClusterServes() throws Exception {
     try (TestCluster cluster = TestCluster.start(4, 1)) {
       StorageFaults faults = new StorageFaults(cluster);

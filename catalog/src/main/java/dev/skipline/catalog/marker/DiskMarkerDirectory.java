@@ -64,10 +64,9 @@ final class DiskMarkerDirectory implements MarkerDirectory {
     return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
   }
 
-  /** An operator accepts a new volume by creating {@code files} on it. */
   private boolean isVolumePresent() throws IOException {
     return Objects.equals(dataDirectoryKey, readFileKey(dataDirectory))
-        || Files.isDirectory(dataDirectory.resolve("files"));
+        && Files.isDirectory(dataDirectory.resolve("files"));
   }
 
   /** Recreates a deleted directory, but not where a returning volume would hide it. */

@@ -64,6 +64,7 @@ final class NodeRegistrar {
     this.store = store;
     NodeIdentity stored = NodeIdentity.readFrom(config.dataDirectory());
     setIdentity(stored);
+    store.getDrive().setVolumeCheck(this::checkVolume);
     markers =
         new MarkerService(
             config.dataDirectory(),
@@ -86,6 +87,15 @@ final class NodeRegistrar {
 
   MarkerService getMarkers() {
     return markers;
+  }
+
+  /** The next start would refuse files on a volume without this node's identity. */
+  private void checkVolume() throws IOException {
+    NodeIdentity expected = identity;
+    if (expected != null && !expected.equals(NodeIdentity.readFrom(config.dataDirectory()))) {
+      throw new IOException(
+          "it lacks this node's identity; mount the node's volume, or restart the node on an empty one");
+    }
   }
 
   private void setIdentity(@Nullable NodeIdentity value) {

@@ -47,6 +47,11 @@ public final class Drive implements AutoCloseable {
     void removeFiles();
   }
 
+  /** Throws unless the volume belongs to this node. */
+  public interface VolumeCheck {
+    void checkVolume() throws IOException;
+  }
+
   private enum State {
     ONLINE,
     /** Its files are served until they have been copied elsewhere. */
@@ -64,6 +69,7 @@ public final class Drive implements AutoCloseable {
   final Path temporaryDirectory;
   private final Listener listener;
   private final AtomicInteger changeCount = new AtomicInteger();
+  private volatile VolumeCheck volumeCheck = () -> {};
   private volatile Health health = new Health(State.FAILED, "");
 
   /** False while the file system refuses new files, as when it has no free inode. */
@@ -88,6 +94,11 @@ public final class Drive implements AutoCloseable {
     this.listener = listener;
     fileDirectory = directory.resolve("files");
     temporaryDirectory = directory.resolve("temporary");
+  }
+
+  /** A failed drive returns to service only if it passes {@code check}. */
+  public void setVolumeCheck(VolumeCheck check) {
+    volumeCheck = check;
   }
 
   public void startProbes() {
@@ -156,9 +167,9 @@ public final class Drive implements AutoCloseable {
   }
 
   private void reopenDrive() throws IOException {
+    volumeCheck.checkVolume();
     if (!Files.isDirectory(fileDirectory)) {
-      throw new IOException(
-          "its directory is missing; mount its volume, or create the directory on a new one");
+      throw new IOException("its directory \"files\" is missing; restore or create it");
     }
     if (++goodProbeCount >= RECOVERY_PROBE_COUNT) {
       openDrive();
