@@ -21,3 +21,6 @@ the sharded load was removed or replaced, even if its content is new. It then ne
 
 **Limit.** A live load that is repeated with another division gets 23505 if the shards finish over 20 s apart, or if an
 earlier release stored it. Nothing changes.
+
+A model, as a tester, then blocked a COMMIT past its timeout with 14 plain COPYs, since N19 repeats the search for about 630 zones.
+The limit now counts them, and the search checks for cancellation (`ContentDigestsTest.searchCountsEachZoneAndCanBeCanceled`).

@@ -19,6 +19,10 @@ waits in COMMIT. If a shard had waited over 2 s when another began, `InputGather
 that beginning, so that the keepalive expires or the rerun's shard arrives. Test:
 `LoadOutcomeTest.rerunSupersedesShardThatWaitsInCommit`. Cost: that delay, and one new call.
 
+**Broken by a model, as a tester.** A storage node's crash moved the group to a node that saw all members arrive together, which
+ended the delay. A request now carries its wait so far (`InputGathererTest`). And shards that start 10 s apart never commit
+under a `statement_timeout` of 30 s, since each retry restarts the delay. That cost stays, with an upgrade step: doubled rows are worse.
+
 **Remaining.** A dead client's shard still joins a rerun that starts within 2 s of its COMMIT, or whose own shard of that
 index starts over 25 s after the others while a proxy keeps the dead connection open. No full fix exists: the protocol
 has no message that a client answers during COMMIT, so the server receives the same bytes as from a live shard, which

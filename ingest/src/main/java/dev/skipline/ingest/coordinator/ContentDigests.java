@@ -1,6 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
 import com.google.common.collect.Sets;
+import com.google.common.math.IntMath;
 import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.core.error.SqlException;
@@ -12,6 +13,7 @@ import dev.skipline.core.type.ZoneOffsets;
 import dev.skipline.formats.InputOptions;
 import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
 import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
+import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -36,8 +38,8 @@ final class ContentDigests {
   private static final Set<String> LEGACY_CSV_OPTIONS =
       Set.of("null", "date_order", "decimal_separator");
 
-  /** A search for the inputs of a legacy shard hashes every subset of the load's inputs. */
-  private static final int MAX_SEARCHED_INPUT_COUNT = 20;
+  /** A search for a legacy shard hashes every subset of the load's inputs, in each variant. */
+  private static final int MAX_SEARCHED_SUBSET_COUNT = 1 << 21;
 
   private static final Set<TypeKind> ZONE_DEPENDENT_KINDS =
       Set.of(TypeKind.TIMESTAMPTZ, TypeKind.TIMESTAMP, TypeKind.DATE);
@@ -141,7 +143,10 @@ final class ContentDigests {
    * removed and there are too many inputs to tell.
    */
   static List<String> listContentDigests(
-      List<ContentDigest> shards, List<ContentDigest> inputs, @Nullable LoadRecord record) {
+      List<ContentDigest> shards,
+      List<ContentDigest> inputs,
+      @Nullable LoadRecord record,
+      Runnable cancellationCheck) {
     List<String> digests = new ArrayList<>(sumShards(shards));
     String legacyDigest = record == null ? null : record.findLegacyDigest();
     if (record == null
@@ -151,11 +156,16 @@ final class ContentDigests {
       return digests;
     }
     List<String> legacyShards = LoadDigests.splitShards(legacyDigest);
-    if (legacyShards.size() == 1 || inputs.size() <= MAX_SEARCHED_INPUT_COUNT) {
-      if (IntStream.range(1, digests.size())
-          .mapToObj(index -> selectVariant(inputs, index))
-          .distinct()
-          .anyMatch(variant -> canFormLegacyShards(variant, legacyShards))) {
+    List<List<String>> variants =
+        IntStream.range(1, digests.size())
+            .mapToObj(index -> selectVariant(inputs, index))
+            .distinct()
+            .toList();
+    int maxInputCount =
+        IntMath.log2(MAX_SEARCHED_SUBSET_COUNT / Math.max(2, variants.size()), RoundingMode.FLOOR);
+    if (legacyShards.size() == 1 || inputs.size() <= maxInputCount) {
+      if (variants.stream()
+          .anyMatch(variant -> canFormLegacyShards(variant, legacyShards, cancellationCheck))) {
         digests.add(LoadDigests.computeContentDigest(legacyDigest));
       }
     } else if (record.removed() || !record.digest().equals(legacyDigest)) {
@@ -163,13 +173,14 @@ final class ContentDigests {
           SqlState.UNIQUE_VIOLATION,
           "load ID \"%s\" had a sharded load of an earlier release, which was removed or replaced and cannot be compared with over %d files; use another load ID",
           record.loadId(),
-          MAX_SEARCHED_INPUT_COUNT);
+          maxInputCount);
     }
     return digests;
   }
 
   /** Returns whether some division of {@code inputDigests} gives {@code shardDigests}. */
-  private static boolean canFormLegacyShards(List<String> inputDigests, List<String> shardDigests) {
+  private static boolean canFormLegacyShards(
+      List<String> inputDigests, List<String> shardDigests, Runnable cancellationCheck) {
     Set<Integer> remaining =
         new TreeSet<>(IntStream.range(0, inputDigests.size()).boxed().toList());
     for (int shard = 0; shard < shardDigests.size(); shard++) {
@@ -180,9 +191,11 @@ final class ContentDigests {
               : Sets.powerSet(remaining);
       Optional<Set<Integer>> match =
           candidates.stream()
-              .filter(indexes ->
-                  hashLegacyDigests(indexes.stream().map(inputDigests::get).toList())
-                      .equals(expected))
+              .filter(indexes -> {
+                cancellationCheck.run();
+                return hashLegacyDigests(indexes.stream().map(inputDigests::get).toList())
+                    .equals(expected);
+              })
               .findFirst();
       if (match.isEmpty()) {
         return false;

@@ -380,7 +380,8 @@ final class DistributedLoad implements TableLoad {
                 .catalog
                 .getCachedState()
                 .getLoads(job.getSchema().id())
-                .get(exchange.loadId()));
+                .get(exchange.loadId()),
+            context::checkCancellation);
     // The legacy digests of equal files in two partitions are equal.
     UniqueFile uniqueFile =
         uniqueIdPrefix == null || uniqueFiles.isEmpty()

@@ -89,8 +89,9 @@ final class GatherCalls implements AutoCloseable {
     if (result.isDone()) {
       return;
     }
+    long waitMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     CompletableFuture<GatherResult> call =
-        router.call(node, WriteProtocol.GATHER, request, callTimeout);
+        router.call(node, WriteProtocol.GATHER, request.withWaitMillis(waitMillis), callTimeout);
     var _ = result.whenComplete((_, _) -> call.cancel(false));
     var _ =
         call.whenComplete((answer, failure) -> {

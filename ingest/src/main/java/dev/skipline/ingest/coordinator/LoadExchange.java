@@ -148,7 +148,8 @@ record LoadExchange(
                 position.count(),
                 input,
                 replacedLoadIds,
-                shardAgeMillis),
+                shardAgeMillis,
+                0),
             GATHER_TIMEOUT.multipliedBy(2))) {
       calls.startCalls(readState());
       while (!awaitCompletion(calls.getResult(), context)) {

@@ -49,7 +49,11 @@ final class InputGatherer {
   private final Map<List<String>, NavigableMap<Integer, Member>> groups = new HashMap<>();
 
   CompletableFuture<GatherResult> addMember(GatherRequest request) {
-    Member member = new Member(request, new CompletableFuture<>(), System.nanoTime());
+    Member member =
+        new Member(
+            request,
+            new CompletableFuture<>(),
+            System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.waitMillis()));
     Member replaced;
     Optional<Member> conflicting;
     List<Member> members = List.of();

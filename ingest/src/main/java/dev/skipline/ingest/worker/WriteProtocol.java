@@ -236,6 +236,7 @@ public final class WriteProtocol {
    * Waits until {@code count} requests with the same {@code key} and distinct indexes are pending.
    *
    * @param shardAgeMillis the time since the first COPY of a shard; null in other groups
+   * @param waitMillis how long the member has waited before this call, which its age excludes
    */
   public record GatherRequest(
       List<String> key,
@@ -243,7 +244,12 @@ public final class WriteProtocol {
       int count,
       SortedInput input,
       List<String> replacedLoadIds,
-      @Nullable Long shardAgeMillis) {}
+      @Nullable Long shardAgeMillis,
+      long waitMillis) {
+    public GatherRequest withWaitMillis(long millis) {
+      return new GatherRequest(key, index, count, input, replacedLoadIds, shardAgeMillis, millis);
+    }
+  }
 
   /** Says that write {@code writeId} has begun to send member {@code index} of {@code key}. */
   public record SupersedeRequest(List<String> key, int index, long writeId) {}

@@ -16,9 +16,11 @@ import dev.skipline.formats.InputOptions;
 import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,6 +99,27 @@ class ContentDigestsTest {
   }
 
   @Test
+  void searchCountsEachZoneAndCanBeCanceled() {
+    assertThatThrownBy(() -> searchAllZones(11)).hasMessageContaining("canceled");
+    assertThatThrownBy(() -> searchAllZones(12)).hasMessageContaining("over 11 files");
+  }
+
+  private static void searchAllZones(int inputCount) {
+    var inputs =
+        Collections.nCopies(
+            inputCount,
+            new ContentDigest(IntStream.range(0, 630).mapToObj("%064x"::formatted).toList()));
+    String legacyDigest = LoadDigests.joinShards(List.of("a".repeat(64), "b".repeat(64)));
+    ContentDigests.listContentDigests(
+        List.of(ContentDigests.combineInputs(inputs)),
+        inputs,
+        createOverwrittenRecord(legacyDigest),
+        () -> {
+          throw new IllegalStateException("canceled");
+        });
+  }
+
+  @Test
   void overwrittenIdKeepsItsLegacyClientZones() {
     assertThat(ContentDigests.listLegacyClientZones(createOverwrittenRecord("1"), TIME_COLUMNS))
         .contains("Europe/Berlin");
@@ -119,7 +142,8 @@ class ContentDigestsTest {
     return ContentDigests.listContentDigests(
             createShards(shards),
             createInputs(shards.replace(" ", "")),
-            createOverwrittenRecord(legacyDigest))
+            createOverwrittenRecord(legacyDigest),
+            () -> {})
         .contains(LoadDigests.computeContentDigest(legacyDigest));
   }
 

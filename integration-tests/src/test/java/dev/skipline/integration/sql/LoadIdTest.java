@@ -121,9 +121,11 @@ class LoadIdTest extends SqlTestBase {
 
   @Test
   void endOfDataMarkerAloneReplacesNoLoad() throws Exception {
-    executeSql("CREATE TABLE marker_only (n int)");
+    executeSql("CREATE TABLE marker_only (n text)");
     copyLoad("marker_only", "x", "", "1\n");
-    assertRefused("22P04", () -> copyLoad("marker_only", "y", "x", "\\.\n"));
+    for (String input : new String[] {"\\.\n", "\\."}) {
+      assertRefused("22P04", () -> copyLoad("marker_only", "y", "x", input));
+    }
     executeSql("RESET skipline.load_id");
     assertThat(queryRows("TABLE marker_only")).containsExactly("1");
   }
