@@ -15,7 +15,12 @@ final class TypeParser {
   private TypeParser() {}
 
   static TypeName parseType(TokenStream tokens) {
-    tokens.accept(RelationName.CATALOG_SCHEMA, ".");
+    if (tokens.isAtIdentifier()
+        && tokens.peekToken(0).text().equals(RelationName.CATALOG_SCHEMA)
+        && tokens.peekSymbol(1).equals(".")) {
+      tokens.readIdentifier();
+      tokens.expect(".");
+    }
     TypeName type = parseScalarType(tokens);
     return tokens.accept("[", "]")
         ? new TypeName(type.name(), DataType.ofArray(checkElementType(type)))

@@ -3,6 +3,7 @@ package dev.skipline.integration.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import dev.skipline.integration.ExpectedFailure;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,13 @@ class SubqueryGroupKeyTest extends SqlTestBase {
     assertThat(queryRows(template.formatted("(SELECT x + 10)", "(SELECT x > 0)")))
         .containsExactly("1|11", "1|11");
     assertFails(admin, "0A000", template.formatted("(SELECT v.x + 10)", "(SELECT x + 10)"));
+  }
+
+  @Test
+  @ExpectedFailure("W20")
+  void qualifiedColumnMatchesInGroupKey() {
+    String sql = "SELECT (SELECT v.x + 1) FROM (VALUES (1)) v(x) GROUP BY (SELECT x + 1)";
+    assertThat(assertDoesNotThrow(() -> queryRows(sql))).containsExactly("2");
   }
 
   @Test

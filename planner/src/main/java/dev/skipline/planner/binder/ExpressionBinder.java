@@ -141,7 +141,7 @@ final class ExpressionBinder {
               when subquery.kind() == Node.SubqueryKind.SET
                   && operator.equals(all ? "<>" : "=") -> {
             Expression membership =
-                new SubqueryBinder(this, subquery).bindRowMembership(bindAll(row.fields()));
+                new SubqueryBinder(this, subquery).bindRowMembership(row.fields());
             yield all ? context.createCall("not", List.of(membership)) : membership;
           }
           case Node.Quantified quantified ->
@@ -212,7 +212,7 @@ final class ExpressionBinder {
    * String parameters and casts to VARCHAR are bound as TEXT. Beside a CHAR(n) they need the type
    * VARCHAR, so that their trailing spaces are ignored.
    */
-  private Expression restoreVarchar(Node node, Expression value) {
+  Expression restoreVarchar(Node node, Expression value) {
     if (node instanceof Node.Placeholder
         || (node instanceof Node.Cast cast && cast.target().name().equals("varchar"))) {
       if (value.type().equals(DataType.TEXT)) {
@@ -399,6 +399,13 @@ final class ExpressionBinder {
     Expression array = bindExpression(node.array());
     if (left.type().hasBlankPadding()) {
       array = restoreVarchar(node.array(), array);
+    } else if (array.type().elementType() instanceof DataType element
+        && element.hasBlankPadding()
+        && !PATTERN_OPERATORS.contains(node.operator())) {
+      left =
+          left.type().equals(DataType.UNKNOWN)
+              ? context.createCast(left, DataType.UNLIMITED_VARCHAR)
+              : restoreVarchar(node.left(), left);
     }
     if (PATTERN_OPERATORS.contains(node.operator())) {
       left = context.factory.padBlanks(left);
@@ -436,10 +443,13 @@ final class ExpressionBinder {
     if (array instanceof Constant constant && constant.value() instanceof List<?> elements) {
       for (Object element : elements) {
         // Binding the operand anew counts each copy against the statement's size limit.
+        Expression operand = bindExpression(node.left());
+        if (elementType.hasBlankPadding()) {
+          operand = restoreVarchar(node.left(), operand);
+        }
         comparisons.add(
             bindOperation(
-                node.operator(),
-                Arrays.asList(bindExpression(node.left()), new Constant(element, elementType))));
+                node.operator(), Arrays.asList(operand, new Constant(element, elementType))));
       }
     } else {
       Expression element =

@@ -80,7 +80,7 @@ final class SubqueryBinder {
   }
 
   /** Binds {@code (fields) IN (subquery)}. */
-  Expression bindRowMembership(List<Expression> fields) {
+  Expression bindRowMembership(List<Node> fields) {
     if (fields.size() != types.size()) {
       throw SqlException.of(
           SqlState.SYNTAX_ERROR,
@@ -89,8 +89,14 @@ final class SubqueryBinder {
           fields.size());
     }
     List<Expression> operands = new ArrayList<>();
-    for (Expression field : fields) {
+    for (Expression field : outer.bindAll(fields)) {
       DataType type = types.get(operands.size());
+      if (type.hasBlankPadding()) {
+        field =
+            field.type().equals(DataType.UNKNOWN)
+                ? context.createCast(field, DataType.UNLIMITED_VARCHAR)
+                : outer.restoreVarchar(fields.get(operands.size()), field);
+      }
       operands.add(
           context.createCast(
               field,

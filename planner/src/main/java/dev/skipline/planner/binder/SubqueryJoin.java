@@ -171,6 +171,11 @@ final class SubqueryJoin {
     }
     boolean isCorrelated = !valuesByPlaceholder.isEmpty();
     List<Expression> tests = new ArrayList<>();
+    for (int index = 0; index < operands.size(); index++) {
+      if (body.values.get(index).type().hasBlankPadding()) {
+        operands.set(index, outer.restoreVarchar(fields.get(index), operands.get(index)));
+      }
+    }
     for (Expression operand : operands) {
       tests.add(
           context.factory.coerceToBoolean(
