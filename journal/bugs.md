@@ -24,14 +24,14 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | D22, D13 | fixed, by refusal | SessionSafetyTest.retryOfFailedLoadNeedsAllItsSettings, copyInFailedTransactionUsesUpItsSettings | status 2 (it expects no refusal); adapted copy 0 | A retry repeats its SETs. One step of LoadIdTest.failedLoadUsesUpItsSettings asserted the bug and now expects 55000 |
 | D23 | fixed | SessionSafetyTest.timeoutEndsDropThatWaitsForTheCatalog | pass | None measured |
 | D24 | fixed | LoadOutcomeTest.cancelledShardIsNotCommitted | both pass | catalog command |
-| D25 | fixed, with limits below | LoadOutcomeTest.divisionAmongShardsIsNotPartOfTheContent | pass | new digests; a lone differing shard waits 20 s for 23505 |
+| D25 | fixed | LoadOutcomeTest.divisionAmongShardsIsNotPartOfTheContent, ContentDigestsTest | pass | new digests; a lone differing shard waits 20 s for 23505; a removed legacy ID refuses over 20 files |
 | D26 | fixed earlier | RestoreHistoryTest.abandonedMarkerIsNotReplayed | original 2, adapted passes | a restore needs every holder's address |
 | D27 | fixed | RestoreHistoryTest.nodesJoinASecondRestoreThatRanWithoutThem, .singleNodeWithoutMarkersShowsWhichGenerationIsUsed (both seen failing) | pass | the version may jump twice |
 | D28 | fixed | TombstoneExecutorTest (not run without the fix); the leader's check before a drop and the drain race have no test | pass on base and after | a move reads 3 copies, not 1 |
 | D29 | fixed (refused) | CommandInputTest.refusesCopyThatWouldMissItsRows | pass | one COPY FROM STDIN per run |
 | D30 | fixed | ParquetDamageTest.damagedFooterChangesNoRow | pass |  |
 | D31 | fixed | LoadOutcomeTest.delayedStatementKeepsLaterLoadWithTheSameId | status 2 on the base; adapted copy passes with AND without the fix | 55000/40001 for racing replacements |
-| D32 | fixed for `load`; partly for plain COPY | LoadOutcomeTest.shardOfSilentCommandDoesNotJoinTheRerun | pass | COPY option AWAIT_SHARDS; 20 s keepalive during a load |
+| D32 | fixed for `load`; narrowed for plain COPY, and the rest open after an attempt | LoadOutcomeTest, InputGathererTest, KnownIssueTest (expected failure) | pass | COPY option AWAIT_SHARDS; 20 s keepalive; staggered plain shards commit up to 25 s later |
 | D33, L2 | fixed | RestoreHistoryTest.changeWithoutMarkerIsNotAcknowledgedAndItsBackupIsNotExtended, .nodesJoinASecondRestoreThatRanWithoutThem (seen failing) | pass | DDL fails while all storage nodes are down |
 | D34 | fixed earlier | RestoreHistoryTest.changeWithoutMarkerIsNotAcknowledgedAndItsBackupIsNotExtended | pass | none |
 | D35 | fixed | RestoreHistoryTest.emptyCatalogServesOnceTheForeignNodesAreEmptied (seen failing), CatalogLossTest.emptyCatalogRemembersThatItNeedsARestore | pass | stopping a stray node no longer unblocks an empty catalog |
@@ -39,20 +39,20 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | D37 | fixed | LoadOutcomeTest.acknowledgedIndexSurvivesCancellationOfAnotherBuild | pass | IF NOT EXISTS waits for the build |
 | W2, W3, W4 | fixed earlier | RewriteDifferentialTest | none | |
 | W5, W6 | fixed earlier | TimeZoneRulesTest, the differential tests | 13 of 13 pass | |
-| W9 | fixed | SegmentCorruptionTest.changeUnderTheMappingIsNeverReturned | both: defect, then pass | ScanBenchmark, busy machine: range count 0.27 to 0.45 ns/row; grouped sum 1.6-2.1 to 2.2-2.3; 512 KiB per reading thread. Lookups not timed |
+| W9 | fixed, except the scrubber without direct I/O | SegmentCorruptionTest.changeUnderTheMappingIsNeverReturned, CheckedRangeTest, ParquetDamageTest | both: defect, then pass | range count 0.27 to 0.45 ns/row; 512 KiB per reading thread; see docs/performance.md |
 | W10 | fixed (earlier; multi-block frames added) | ParquetDamageTest.readsHadoopLz4Frames | pass |  |
 | W11 | fixed | RequestOutcomeTest.refusedExtendedCopyGetsOneReadyForQuery | pass | The error follows the client's first copy message |
 | W12, J3 | fixed | FilterTranslatorTest.overflowRaisesTheErrorOfTheEvaluator | pass | more planning; an index on a wrapped column may go unused |
 | W13 | fixed earlier | RegexDifferentialTest.chosenPatternsAgree | pass |  |
-| W14 | fixed; a default zone from ALTER USER SET is still overridden (documented, no test) | CommandInputTest.ignoresTimeZoneOfClientMachine | both pass |  |
+| W14 | fixed, except after RESET | CommandInputTest.ignoresTimeZoneOfClientMachine, SessionStateTest, KnownIssueTest (expected failure) | both pass | a reported parameter |
 | W15 | fixed | TextMisreadTest | three pass | uneven trailing separators refused; 1 wire member |
 | W16 | fixed | TextMisreadTest, ParquetDamageTest.refusesDateOutOfRange | five pass |  |
-| W17 | fixed, except 26 CJK codes | TextMisreadTest.resolvesEncodingAsPostgresDoes | both pass | `UTC+3` refused |
+| W17 | fixed, except five BIG5 codes (not attempted) | TextMisreadTest.resolvesEncodingAsPostgresDoes, KnownIssueTest (expected failure) | both pass | `UTC+3` refused |
 | W18 | fixed | RestoreHistoryTest.refusesBackupOfAnotherCluster, .backupWithoutNodesNeedsTheMarkers (both seen failing) | original 2, adapted passes | a catalog that never had a storage node needs --accept-data-loss |
-| W19 | fixed | SessionTest.volatileOutputRunsOnlyForRowsWithinLimit | pass |  |
+| W19 | fixed | SessionTest.volatileOutputRunsOnlyForRowsWithinLimit, SessionStateTest | pass | a filter with a side effect runs row by row |
 | W20 FORCE_NULL | fixed | SqlCommandTest.appliesColumnListOptionsOnlyToNamedColumns | its line is ok; the script exits 1 on three HTTP lines |  |
-| W20 (protocol) | fixed | RequestOutcomeTest.repeatedParameterHasOneType, HttpApiTest.refusesStringsThatAreNotText, showReportsNoOlderLoadVersion | pass | One more catalog read |
-| W20 (queries) | fixed; one refusal not attempted | RewriteDifferentialTest, SubqueryGroupKeyTest | not rerun; the refusal remains | |
+| W20 (protocol) | fixed, except where parameter inference fails (not attempted) | RequestOutcomeTest.repeatedParameterHasOneType, HttpApiTest, SessionSemanticsTest (expected failure) | pass | one more catalog read |
+| W20 (queries) | fixed; two spellings of one subquery key are refused | RewriteDifferentialTest, SubqueryGroupKeyTest (one expected failure) | pass | some grouping sets are refused |
 | W21 | fixed earlier | RestoreHistoryTest.clientFollowsNeitherASiblingRestoreNorAnotherCluster | new_cluster passes; forced_restore: original 2, adapted passes | such a broker needs a restart |
 | W22 | fixed | ParquetDamageTest, TextMisreadTest.readsLeadingRowsThatExceedOneBlock | both pass | 1 wire member |
 | S3 | fixed | SessionSafetyTest.commitChecksPrivilegesAgain, commitChecksTheUserOfEveryShard | pass | New catalog command |
@@ -60,20 +60,20 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | S5 | fixed | ClusterReconfigurationTest.addsOptionsToSavedOptions | pass | edit cluster.json to remove an option |
 | S6 | fixed | DataDirectoryPermissionTest (not run without the fix) | none |  |
 | C1, C2, C3, C5, C6, C10 | fixed earlier | see journal/bugs; C10's index XX000 checked by reading only | seqs_table.parquet not rerun |  |
-| C1 (stalled readers) | open: failed once under CPU overload; cause not found | BrokerMemoryTest.stalledReadersOfWideRowsAllFinish | none | |
-| C8 | four forms fixed earlier; moved members OPEN (considered, not built) | CatalogLossTest.membersServeAfterAllMovedToNewAddressesWithTheirDisks (@ExpectedFailure) | 09-12 pass |  |
+| C1 (stalled readers) | a cause fixed; the one failure did not recur, but the peak under CPU starvation fell from 470 to 383 of 512 MiB | DistributedScanTest.rowStreamIsChargedForOnePageAtATime | none | fewer overlapping fetches |
+| C8 | four forms fixed earlier; moved members open after a failed attempt | CatalogLossTest (expected failure), MovedMembersTest | 09-12 pass |  |
 | C9 | fixed (readiness was already) | CommandInputTest.serverIgnoresSighup, ClientTlsTest; the rolling-restart snippet is untested | none | One handshake at start |
 | C10, rollup | fixed earlier | RewriteDifferentialTest.rewrittenQueriesMatch (read, not run) | No case | None |
 | C11 | fixed earlier | AccessPathTest.rollupErrorLeavesItsLoadUncovered (passes) | No case | Uncovered loads are scanned |
 | C14 | stall and read-only drive fixed earlier; refusals not reproduced (no test) | DriveTest, LoadFailoverTest | none |  |
 | C16 | fixed earlier | ConsoleTest | none | |
-| C17 | fixed | MaterializedViewTest.deepestViewsSurviveLoadsAndRestart, CatalogCodecTest.encodesDeepExpressionsAndLongMapKeys | 0; upgrade of a blocked cluster 0 | None |
+| C17 | fixed; file and load records have no size limit | MaterializedViewTest.deepestViewsSurviveLoadsAndRestart, CatalogCodecTest, DefinitionLimitsTest | pass, also the upgrade of a blocked cluster | definitions are limited to 128 MiB |
 | C18 | fixed | DistributedScanTest.failsWhenEveryReplicaIsSilent, .readsLostReplicaThatAnswersAgain | pass | error for down, silent replicas takes up to 1 s |
 | C19 | fixed (cases earlier, two more of the kind now) | RetainedMemoryTest.statisticsRetainNoGroupingKey, .suspendedResultIsChargedEvenIfItIsCached | 3 pass | cached results are charged per reader |
 | C20 | fixed earlier | MarkerHolderTest.servesWithoutTheNodeThatStoppedLast | pass | none |
 | C21 | fixed | MaterializedViewTest.sketchesOfManyGroupsFitTheHeap, .textFunctionCoversCompactedLoads, .statesThatOverflowWhenMergedDoNotBlockCompaction | All five 0 (sketch_view as a stricter copy); upgrade 0 | One more sort above 8 MiB of groups; fewer concurrent rollup builds; slower backfill with sketches. Not measured |
 | C22 | fixed (cases earlier, one more now) | RetainedMemoryTest.correlatedSubqueryChargesItsOuterValues | 2 pass |  |
-| C23 | fixed; catalog calls inside a running load or commit keep their own 10-30 s timeouts | CancellationTest.timeoutEndsWaitForCatalog | 2 pass | a virtual thread per statement |
+| C23 | fixed | CancellationTest.timeoutEndsWaitForCatalog, PausedCatalogTest | both pass | a virtual thread per statement; 40003 if the catalog is silent |
 | C24 | fixed | LoadOutcomeTest.everyShardReportsAPermanentRefusal | both pass |  |
 | C25 | fixed (all three) | RoleRepairTest.campaignsAgainAfterAFailedWriteOfTheTerm; CatalogLeadershipTest.replacesALeaderWhoseDiskHangs; StallDetectorTest; ConfigurationFileTest; MemberChangeTest.memberWithADamagedConfigurationRecoversFromTheOthers | 3 pass | One more durable write per election; reflection into Ratis |
 | C26 | fixed | MemberChangeTest.storageNodeLearnsMembersWithoutAFailover, .addedMembersVoteOnceTheChangeReturns; RoleRepairTest.votesBeforeItsLogListsIt | Adapted copies (an unadded member is 503). storage_nodes_miss: pass. added_member: the first fix timed out once and failed once; with the second (a234245) it passes, in one run of three trials | A heartbeat field; set-members waits for every running member |
@@ -86,7 +86,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | B1 (broker) | fixed | BrokerShutdownTest | pass |  |
 | B2 | fixed | ClusterReconfigurationTest.restartsAndStartsWithoutDrainedNode | pass |  |
 | B3 (memory parts) | fixed earlier | RetainedMemoryTest.join*, .topGroups* | 3 pass |  |
-| B3 (guards) | fixed in WHERE and HAVING; otherwise open after a failed attempt | ConjunctOrderTest | not rerun | a failing query may run three times |
+| B3 (guards) | fixed for uncorrelated subqueries in WHERE and aggregates in HAVING; joins open after a failed attempt; correlated EXISTS not attempted | ConjunctOrderTest, SessionSemanticsTest (expected failures in both) | pass | a failing query may run three times |
 | B4 | fixed | SessionTest.acceptsDeallocateBetweenDefinitionAndCommit, showsPasswordEncryptionForPsql | both 0 |  |
 | B5 "healed" | fixed | RepairSchedulingTest.clusterIsNotHealedBeforeItHasTheRaisedReplicaCount | check 1 clean; script exited 1 at 37c183f on checks 2 and 3 (metrics) |  |
 | B5 (log) | fixed | RequestOutcomeTest.disconnectDuringResultIsRecordedAsFailure | pass |  |
@@ -96,48 +96,63 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | B8 | fixed | LoadOutcomeTest.indexBuildThatCannotBeUndoneReportsUnknownOutcome, idleLoadDoesNotKeepUnusedNodeFromDraining | both pass (the index case also on the base) | one RPC |
 | J1, J4 | see W9; D19 and C25 | | | |
 | J2; J9 (two tests) | fixed | SharedCacheTest, ReadFailureTest | none |  |
-| J5 | reproduced, fixed | PartialPartitionTest.brokerRelaysForNodeThatNoPeerReaches | own script: defect, then pass | broker relays |
+| J5 | reproduced, fixed | PartialPartitionTest.brokerRelaysForNodeThatNoPeerReaches, PartitionedCompactionTest | own script: defect, then pass | brokers relay |
 | J7 | drain reproduced and fixed; lost runs fixed earlier; slow replacement not reproduced | LoadFailoverTest | own script: defect, then pass |  |
 | J8 | fixed | SessionSafetyTest.droppedUserCannotFinishCopyAndIsDisconnected, QueryLogTest.nextProcessLogsStatementsThatRanAtCrash (no real crash) | none | One synced file per second |
 | J9 SegmentCorruptionTest | fixed | SegmentCorruptionTest.mutatedSegmentsFailOnlyFormatAndBoundsChecks | none |  |
-| J9 (HistoryChecker, SecuredClusterTest, differential tests) | not attempted | | | |
+| J9 (HistoryChecker, SecuredClusterTest, differential tests) | fixed | HistoryCheckerTest, SecuredClusterTest, ScanOutcomeDifferentialTest | none |  |
 | L1 | kept, since its removal caused R1 | CatalogRollbackTest | none | availability |
 | L3 | not attempted | | | |
 | R1 | fixed | RecoveryStepTest.restartedMemberWaitsForTheAbsentOne (seen failing), CatalogMemberTest.twoMembersWaitForWhatOnlyTheThirdHas | none | L1 returns; five members, most of them empty, wait for all five |
-| R2 | fixed; open for results over half the broker's free spill quota | StageRecoveryTest.dividedWindowNumbersEachRowOnceDespiteAKill (unchanged), .lossOfNondeterministicOutputAfterTheFirstRowChangesNoRow; ResultFailoverTest (one @ExpectedFailure) | none | first row waits for a copy on the broker's disk |
+| R2 | fixed, unless no node has spill space for a copy | StageRecoveryTest, ResultFailoverTest | none | the first row waits for a copy on the broker's disk, or two on storage nodes |
 | R3 | fixed. The journal shows that the base already had the fix for CI's failure (class loading without descriptors). Same kind, new: zstd/Snappy native loading | DescriptorExhaustionTest (seen failing); FileIdentityTest passed every run | none | two libraries unpacked at start |
 | R4 | not reproduced (30 clients, all within 0.7 s) | CancellationTest with -Dcancellation.clientCount=30 | none |  |
 | N1 | fixed | ContentDigestsTest (only the case seen failing) | pass | a third input hash |
 | N2 | fixed | LoadOutcomeTest.restoresInReverseOrderKeepUnrelatedLoad | pass |  |
-| N3 | fixed, with limits below | LoadOutcomeTest.resendAfterLongerRetentionLoadsTheExpiredRows | adapted (--replace), pass |  |
+| N3 | fixed | LoadOutcomeTest.resendAfterLongerRetentionLoadsTheExpiredRows, RemovalLineageTest | adapted (--replace), pass | a field per load |
 | N4 | fixed | LoadOutcomeTest.reloadAfterRestoreFillsAddedColumn | adapted, pass |  |
 | N5 | fixed | LoadOutcomeTest.resendsTwoLoadsWithLostFilesAndMergedProjections; removalWithLostFileDoesNotReplaceIntactLoad (run only with the fix) | pass |  |
 | N6 | fixed | LoadOutcomeTest.concurrentOverwritesOfAnUnusedIdSucceedOrMayBeRepeated (run only with the fix) | pass | loser gets 40001 |
-| N10 | fixed, with one remainder | MaterializedViewTest.pgDumpKeepsTheTimeZoneOfAView, EarlierViewTest.optionsHaveTheZoneOfTheStoredKeys | 0 | New option WITH (timezone) |
+| N10 | fixed, except for fixed offsets that no region has | MaterializedViewTest.pgDumpKeepsTheTimeZoneOfAView, EarlierViewTest | pass | option WITH (timezone) |
 | N11 | fixed | MaterializedViewTest.viewHasCharColumns | 0 | None |
 | N12, N13 | fixed | RewriteDifferentialTest, SqlFeatureDifferentialTest | not rerun | |
 | N14 | fixed | RetainedMemoryTest.groupsThatGrowWhenDecodedAreStreamed | pass | such a merge uses one thread |
-| N15 | fixed while the common removal exists | RemovalLineageTest.restoreKeepsLoadOfSeparateLineage | not rerun | |
+| N15 | fixed | RemovalLineageTest.restoreKeepsLoadOfSeparateLineageAfterPurge | pass | roots in load records |
 | N16 | fixed | RemovalLineageTest.delayedDropKeepsRestoredLoad | not rerun | a catalog field |
-| N17 | the skipped file is refused; the stale flag not attempted | RemovalLineageTest | not rerun | |
+| N17 | fixed | RemovalLineageTest.restoreAfterRefusedResendLeavesLoadComplete | pass | a field per commit |
 | N18 | fixed | RemovalLineageTest.openLoadAvoidsDrainedNodes | not rerun | |
-| N19 | fixed until the ID is overwritten | ContentDigestsTest | rows correct | a COPY under an earlier release's ID is hashed about 630 times |
+| N19 | fixed | ContentDigestsTest | rows correct | a COPY under an earlier release's ID is hashed about 630 times |
 | N20 | fixed, by refusal | LegacyLoadIdsTest | rows correct; it expects no refusal | |
 | N21 | fixed | ClusterLayoutTest | pass | |
-| N22 | fixed, except after a rolled-back RESET | LoadIdTest.retryNeedsBothReplacementSettings | defect, for that form | |
-| N23, N25 | not attempted | none | defect | |
+| N22 | fixed | LoadIdTest.undoneResetDoesNotAllowLoadWithoutId | pass |  |
+| N23 | fixed for files; load versions can repeat | RestoreHistoryTest.skipsGenerationThatBeganWithoutAnIncarnation | pass | IDs start higher after a forced restore |
+| N25 | fixed | DeletedDirectoryTest, RestoreHistoryTest | pass; durability/06 used this fault, and passes as an adapted copy | a listing per marker write |
 | N24 | fixed | RestoreHistoryTest.refusesUncheckedBackupWhileKnownNodesAreStopped | not rerun | a forced restore needs one known node |
 | N26 | fixed | HttpShutdownTest | none | a stop waits for unread responses |
 | N27 | fixed | SharedCacheTest.cacheNodeIsUsedAgainAfterFailedProbe | none | |
 | N28 | fixed | CachedStatisticsTest | none | none |
 | N29 | fixed | BrokerRelayTest | none | none |
+| N30 to N33 | fixed; N33 only for SQL cursors | SessionSemanticsTest | N30 passes |  |
+| N40 | fixed | DistributedScanTest.readsWhicheverLostReplicaAnswersFirst | 3 of 7 rounds failed, then none | none |
+| N41 | fixed | BrokerMemoryTest.firstAndLastValueSpillALargePartition | none | none |
+| N42 | fixed | ScanOutcomeDifferentialTest | none | a hash entry per group and value |
+| N50, N51 | fixed | OperandTypeTest | pass |  |
+| N52, N53 | not attempted | OperandTypeTest (expected failures) | defect |  |
+| N60 to N62 | fixed | RemovalLineageTest, ContentDigestsTest, LoadIdTest | pass |  |
+| N70 | fixed | ConnectivityMonitorTest | pass | a ping per node and second |
+| N71 | fixed for refused loads and rewrites; other changes not attempted | MarkerReserveTest (one expected failure) | pass |  |
+| N80 | fixed | RepairSchedulingTest.dropsSurplusReplicasWithoutAbortingMaintenance | pass | none |
+| N81 | fixed | HungDiskTest | pass | call file.pingDrive; a rewrite fails if its input's only replica stalls |
+| N82 | fixed | QueryLogTest.hungWriteBlocksNoAppendAndBoundsTheBacklog | pass | log lines can be dropped during a hang |
+| N83 | fixed for text; Parquet not attempted | SplitSpoolTest.hungDiskBlocksNeitherAppendNorClose | text passes; Parquet: defect | a thread handoff per 480 KiB |
 | N90 | fixed | BucketRoutingTest | none | one disk serves a cold lookup |
+| N91 | fixed | NodeHealthTest.failedStartLeavesNoReadyFileOfEarlierRun | none | none |
+| N92 | fixed | DriveTest.runningNodeRefusesVolumeWithoutItsIdentity | see its file | a new volume needs a restart |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
-| Leads: stale `incomplete` flag; grace_period = 0.4 | not attempted |  |  |  |
+| Lead: grace_period = 0.4 | not attempted | | | |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |
 | Lead: hung read | fixed | DistributedScanTest.repeatsHungRequestOnAnotherReplica, .repeatsHungStageTaskOnAnotherNode | none | a very slow scan may be repeated |
 | Lead: one node's error | fixed | DistributedScanTest.internalErrorFailsQueryOnlyIfEveryReplicaRaisesIt | none |  |
 | Lead: DistributedMerge | fixed | ReadFailureTest.brokerMergesOneTaskAtATimeIfNoNodeReachesAnother | none |  |
 | LargeValueScanTest (CI) | fixed | LargeValueScanTest.sortsAndAggregatesWideRows | none | smaller blocks above 128 expressions |
 | Leads: StoredSource, replace_load_id (by reading), correlated IN list | not reproduced |  |  |  |
-| Lead: first_value 53200 | not attempted; a limit in docs/sql.md |  |  |  |
