@@ -139,12 +139,12 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N50, N51 | fixed | OperandTypeTest | pass |  |
 | N52, N53 | not attempted | OperandTypeTest (expected failures) | defect |  |
 | N60 to N62 | fixed | RemovalLineageTest, ContentDigestsTest, LoadIdTest | pass |  |
-| N70 | fixed | ConnectivityMonitorTest | pass | a ping per node and second |
+| N70 | fixed; leaders can alternate if a broker's port is closed | ConnectivityMonitorTest | pass | a ping per node and second |
 | N71 | fixed for refused loads and rewrites; other changes not attempted | MarkerReserveTest (one expected failure) | pass |  |
 | N80 | fixed | RepairSchedulingTest.dropsSurplusReplicasWithoutAbortingMaintenance | pass | none |
 | N81 | fixed | HungDiskTest | pass | call file.pingDrive; a rewrite fails if its input's only replica stalls |
 | N82 | fixed | QueryLogTest.hungWriteBlocksNoAppendAndBoundsTheBacklog | pass | log lines can be dropped during a hang |
-| N83 | fixed for text; Parquet not attempted | SplitSpoolTest.hungDiskBlocksNeitherAppendNorClose | text passes; Parquet: defect | a thread handoff per 480 KiB |
+| N83 | fixed for text; Parquet not attempted | SplitSpoolTest, HungDiskTest (expected failure) | text passes; Parquet: defect | a thread handoff per 480 KiB |
 | N90 | fixed | BucketRoutingTest | none | one disk serves a cold lookup |
 | N91 | fixed | NodeHealthTest.failedStartLeavesNoReadyFileOfEarlierRun | none | none |
 | N92 | fixed | DriveTest.runningNodeRefusesVolumeWithoutItsIdentity | see its file | a new volume needs a restart |

@@ -11,5 +11,5 @@ follower, or if it answers no ping of the leader either. A first version counted
 **Tests.** `ConnectivityMonitorTest.prefersAFollowerIfOnlyItCanCallAStorageNode` and `countsABrokerThatNoMemberCanCall`, which were
 not run without the fix. The tester's script passes.
 
-**Cost.** One ping per storage node and second. By reading: if such a broker also reaches no member but the partitioned leader, leadership
-alternates until a link returns.
+**Cost.** One ping per storage node and second. If such a broker cannot reach the better member, leadership alternates until a link
+returns: a tester saw four resignations in 54 s, while all 18 loads committed. The fix stays, since no load committed without it.

@@ -12,3 +12,6 @@ It then continues without the spool, as on a full or slow disk, and closes the f
 without the fix; it now passes.
 
 **Cost.** A thread handoff for each 480 KiB of input, which was not measured.
+
+**Open, not attempted.** A tester showed that `ParquetSplitter` still waits for its temporary file, beyond `statement_timeout`.
+Expected failure: `HungDiskTest.timeoutEndsParquetCopyOnHungBrokerDisk`.

@@ -1,10 +1,16 @@
 package dev.skipline.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.sql.Connection;
 import java.time.Duration;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
 
 /** Writes while the disk of a storage node hangs and its process still answers. */
 class HungDiskTest {
@@ -35,6 +41,35 @@ class HungDiskTest {
       assertThat(faults.queryUncached("SELECT count(*) FROM t WHERE v = 7")).isEqualTo("2");
       assertThat(faults.queryUncached("SELECT count(*), sum(v % 2) FROM t"))
           .isEqualTo("80000|40000");
+    }
+  }
+
+  @Test
+  @ExpectedFailure("N83")
+  void timeoutEndsParquetCopyOnHungBrokerDisk() throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 1)) {
+      SyncFaults syncFaults = new SyncFaults(cluster);
+      syncFaults.restartWithLibrary("broker-1");
+      cluster.executeSql("CREATE TABLE t (v integer)");
+      try (Connection connection = cluster.connect();
+          var executor = Executors.newSingleThreadExecutor()) {
+        var copier = connection.unwrap(PGConnection.class).getCopyAPI();
+        var content = new ByteArrayOutputStream();
+        copier.copyOut("COPY (SELECT 1 AS v) TO STDOUT (FORMAT parquet)", content);
+        TestCluster.executeSql(connection, "SET statement_timeout = '15s'");
+        syncFaults.beginStall("broker-1");
+        var failure =
+            executor.submit(() ->
+                catchThrowable(() ->
+                    copier.copyIn(
+                        "COPY t FROM STDIN (FORMAT parquet)",
+                        new ByteArrayInputStream(content.toByteArray()))));
+        try {
+          assertThat(failure).succeedsWithin(Duration.ofSeconds(25));
+        } finally {
+          syncFaults.endStall("broker-1");
+        }
+      }
     }
   }
 }
