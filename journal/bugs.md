@@ -136,7 +136,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N40 | fixed | DistributedScanTest.readsWhicheverLostReplicaAnswersFirst | 3 of 7 rounds failed, then none | none |
 | N41 | fixed | BrokerMemoryTest.firstAndLastValueSpillALargePartition | none | none |
 | N42 | fixed | ScanOutcomeDifferentialTest | none | a hash entry per group and value |
-| N50, N51 | fixed | OperandTypeTest | pass |  |
+| N50, N51 | fixed; N50 with the sides exchanged not attempted | OperandTypeTest (one expected failure) | pass |  |
 | N52, N53 | not attempted | OperandTypeTest (expected failures) | defect |  |
 | N60 to N62 | fixed | RemovalLineageTest, ContentDigestsTest, LoadIdTest | pass |  |
 | N70 | fixed; leaders can alternate if a broker's port is closed | ConnectivityMonitorTest | pass | a ping per node and second |
@@ -147,7 +147,9 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N83 | fixed for text; Parquet not attempted | SplitSpoolTest, HungDiskTest (expected failure) | text passes; Parquet: defect | a thread handoff per 480 KiB |
 | N90 | fixed | BucketRoutingTest | none | one disk serves a cold lookup |
 | N91 | fixed | NodeHealthTest.failedStartLeavesNoReadyFileOfEarlierRun | none | none |
-| N92 | fixed | DriveTest.runningNodeRefusesVolumeWithoutItsIdentity | see its file | a new volume needs a restart |
+| N92 | fixed | DriveTest.runningNodeRefusesVolumeWithoutItsIdentity | adapted (it restarts the node), pass | a new volume needs a restart |
+| N93 | two equal keys are refused; an equal output not attempted | SubqueryGroupKeyTest (one expected failure) | not rerun | some grouping sets are refused |
+| N94 | fixed | SessionStateTest | not rerun | none |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
 | Lead: grace_period = 0.4 | not attempted | | | |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |

@@ -44,6 +44,13 @@ class OperandTypeTest {
   }
 
   @Test
+  @ExpectedFailure("N50")
+  void charMatchesPaddedVarcharCastInSubquery() throws Exception {
+    assertThat(cluster.queryRows("SELECT 'a'::char(4) = (SELECT 'a '::varchar)"))
+        .containsExactly("t");
+  }
+
+  @Test
   void castAcceptsQuotedCatalogSchema() throws Exception {
     assertThat(cluster.queryRows("SELECT '1'::\"pg_catalog\".\"int4\"")).containsExactly("1");
   }

@@ -38,7 +38,7 @@ final class Settings {
             : DEFAULT_SEARCH_PATH;
     timeoutMillis = SettingValues.parseMillis(getValue(Setting.STATEMENT_TIMEOUT));
     for (Setting setting : Setting.values()) {
-      if (setting.reported) {
+      if (setting.reported && (setting != Setting.USER_TIME_ZONE || values.containsKey(setting))) {
         reported.put(setting.sqlName, getValue(setting));
       }
     }
@@ -55,9 +55,7 @@ final class Settings {
             Set.of("user", "database", "options").contains(name) || name.startsWith("_pq_."));
     Map<Setting, String> values = new EnumMap<>(Setting.class);
     defaults.forEach((name, value) -> values.put(Setting.getByName(name), value));
-    values.put(
-        Setting.USER_TIME_ZONE,
-        values.getOrDefault(Setting.TIME_ZONE, Setting.TIME_ZONE.defaultValue));
+    values.computeIfAbsent(Setting.USER_TIME_ZONE, _ -> values.get(Setting.TIME_ZONE));
     assignments.forEach((name, value) -> {
       Setting setting = Setting.getByName(name);
       values.put(setting, setting.parseValue(value));

@@ -216,14 +216,27 @@ final class Transaction {
     settings =
         new SettingState(
             defaults,
-            defaults.withValue(
-                Setting.TRANSACTION_READ_ONLY,
-                getSettings().getValue(Setting.TRANSACTION_READ_ONLY)),
+            defaults
+                .withValue(
+                    Setting.TRANSACTION_READ_ONLY,
+                    getSettings().getValue(Setting.TRANSACTION_READ_ONLY))
+                .withValue(
+                    Setting.TRANSACTION_ISOLATION,
+                    status == TransactionStatus.IDLE
+                        ? null
+                        : getSettings().getValue(Setting.TRANSACTION_ISOLATION)),
             null,
             null);
   }
 
   void beginBlock() {
+    if (snapshot == null) {
+      // A later change of the default applies to the next transaction.
+      setValue(
+          Setting.TRANSACTION_ISOLATION,
+          getSettings().getValue(Setting.TRANSACTION_ISOLATION),
+          true);
+    }
     startTime = getStartTime();
     status = TransactionStatus.IN_BLOCK;
   }

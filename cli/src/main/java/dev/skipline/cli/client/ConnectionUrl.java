@@ -99,7 +99,7 @@ public final class ConnectionUrl {
     try (Statement statement = connection.createStatement()) {
       String userZone =
           connection.unwrap(PGConnection.class).getParameterStatus("skipline.user_time_zone");
-      if (userZone != null && !userZone.equals("UTC")) {
+      if (userZone != null) {
         setTimeZone(statement, userZone);
       }
       Matcher options = OPTIONS.matcher(jdbcUrl);

@@ -112,7 +112,7 @@ final class LoadAttempt {
         Statement statement = connection.createStatement()) {
       var _ = end.thenRun(() -> abortConnection(connection));
       PGConnection postgres = connection.unwrap(PGConnection.class);
-      statement.execute("BEGIN");
+      statement.execute("BEGIN ISOLATION LEVEL READ COMMITTED");
 
       statement.execute("SET skipline.load_id = " + quoteLiteral(postgres, request.loadId()));
       if (!request.replacedLoadIds().isEmpty()) {

@@ -78,6 +78,23 @@ class SubqueryGroupKeyTest extends SqlTestBase {
   }
 
   @Test
+  void refusesDifferentKeysWithEqualValues() throws SQLException {
+    String template =
+        "SELECT x + (SELECT 1), x + (SELECT 3 - %d) FROM (VALUES (1)) v(x) GROUP BY ROLLUP (1, 2)";
+    assertThat(queryRows(template.formatted(1))).hasSize(3).doesNotHaveDuplicates();
+    assertFails(admin, "0A000", template.formatted(2));
+  }
+
+  @Test
+  @ExpectedFailure("N93")
+  void outputWithValueOfKeyIsNotNullInSubtotals() throws SQLException {
+    assertThat(
+            queryRows(
+                "SELECT x + (SELECT 1) IS NULL, x + (SELECT 3 - 2) FROM (VALUES (1)) v(x) GROUP BY x, ROLLUP (x + (SELECT 1))"))
+        .containsExactlyInAnyOrder("f|2", "t|2");
+  }
+
+  @Test
   void differentSubqueryIsNotTheGroupKey() {
     assertFails(
         admin, "42803", "SELECT (SELECT x + 2) FROM (VALUES (1)) v(x) GROUP BY (SELECT x + 1)");

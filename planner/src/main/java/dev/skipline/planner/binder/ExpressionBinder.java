@@ -397,10 +397,11 @@ final class ExpressionBinder {
   private Expression bindQuantified(Node.Quantified node) {
     Expression left = bindExpression(node.left());
     Expression array = bindExpression(node.array());
+    DataType boundElement = array.type().elementType();
     if (left.type().hasBlankPadding()) {
       array = restoreVarchar(node.array(), array);
-    } else if (array.type().elementType() instanceof DataType element
-        && element.hasBlankPadding()
+    } else if (boundElement != null
+        && boundElement.hasBlankPadding()
         && !PATTERN_OPERATORS.contains(node.operator())) {
       left =
           left.type().equals(DataType.UNKNOWN)

@@ -1,5 +1,7 @@
 package dev.skipline.planner.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Ints;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -62,6 +64,7 @@ final class SelectBinder {
    */
   private final Map<Node, Integer> volatileOutputs = new HashMap<>();
 
+  private final Map<Integer, Node> nodesByOutput = new HashMap<>();
   private final Map<Integer, Expression> untypedValues = new HashMap<>();
   private final Map<Expression, ColumnReference> groupKeys = new LinkedHashMap<>();
 
@@ -139,6 +142,7 @@ final class SelectBinder {
   private void bindItem(QueryBody.SelectItem item) {
     if (!(item.expression() instanceof Node.Star star)) {
       int volatileCount = context.getVolatileCount();
+      nodesByOutput.put(names.size(), item.expression());
       addOutput(
           targetBinder.bindExpression(item.expression()),
           item.alias() != null ? item.alias() : OutputNames.deriveName(item.expression()));
@@ -378,15 +382,53 @@ final class SelectBinder {
         throw SqlErrors.createUnsupportedError("a constant key in only some of the grouping sets");
       }
     });
+    if (sets.size() > 1) {
+      checkMergedKeys(groupBy, indexesByNode, sets);
+    }
     return groupBy.distinct() ? sets.stream().distinct().toList() : sets;
   }
 
+  /**
+   * Refuses differently written keys that became one, as equal parameters or subquery results make
+   * them, if a set has only one of them. The other would have to be NULL there.
+   */
+  private void checkMergedKeys(
+      QueryBody.GroupBy groupBy, IdentityHashMap<Node, Integer> indexesByNode, List<BitSet> sets) {
+    List<Expression> keys = List.copyOf(groupKeys.keySet());
+    IdentityHashMap<Node, BitSet> setsByNode = new IdentityHashMap<>();
+    Map<Node, BitSet> setsBySyntax = new HashMap<>();
+    for (int setIndex = 0; setIndex < sets.size(); setIndex++) {
+      for (Node node : groupBy.sets().get(setIndex)) {
+        setsByNode
+            .computeIfAbsent(
+                node,
+                _ ->
+                    setsBySyntax.computeIfAbsent(
+                        nodesByOutput.getOrDefault(findGroupOutput(node), node), _ -> new BitSet()))
+            .set(setIndex);
+      }
+    }
+    setsByNode.forEach((node, ownSets) -> {
+      int keyIndex = requireNonNull(indexesByNode.get(node));
+      if (!(nodesByOutput.getOrDefault(findGroupOutput(node), node) instanceof Node.ColumnName)
+          && !(keys.get(keyIndex) instanceof ColumnReference)
+          && sets.stream().filter(set -> set.get(keyIndex)).count() != ownSets.cardinality()) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "differently written keys of grouping sets have equal values; write them alike or omit one");
+      }
+    });
+  }
+
   /** Unlike in ORDER BY, an input column takes precedence over an output of the same name. */
+  private int findGroupOutput(Node node) {
+    return node instanceof Node.ColumnName name && input.findColumn(name) != null
+        ? -1
+        : findOutput(node, "GROUP BY");
+  }
+
   private Expression bindGroupKey(Node node) {
-    int index =
-        node instanceof Node.ColumnName name && input.findColumn(name) != null
-            ? -1
-            : findOutput(node, "GROUP BY");
+    int index = findGroupOutput(node);
     Expression key =
         index < 0
             ? createBinder("GROUP BY").shareSubqueries(sharedSubqueries).bindValue(node)
