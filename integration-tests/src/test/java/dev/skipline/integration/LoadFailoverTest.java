@@ -1,10 +1,13 @@
 package dev.skipline.integration;
 
+import static com.google.common.io.Files.fileTraverser;
 import static dev.skipline.integration.TestCluster.executeSql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import dev.skipline.server.node.Role;
+import java.io.File;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -201,7 +204,10 @@ class LoadFailoverTest {
       executeSql(connection, "BEGIN");
       copyToEveryNode(connection, "corrupted", "");
       int changedCount = 0;
-      try (Stream<Path> files = Files.walk(cluster.getDataDirectory("storage-3"))) {
+      try (Stream<Path> files =
+          Streams.stream(
+                  fileTraverser().breadthFirst(cluster.getDataDirectory("storage-3").toFile()))
+              .map(File::toPath)) {
         for (Path file :
             files.filter(path -> path.getFileName().toString().startsWith("runs-")).toList()) {
           try (var runs = new RandomAccessFile(file.toFile(), "rw")) {

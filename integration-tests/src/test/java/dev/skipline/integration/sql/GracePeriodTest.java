@@ -23,7 +23,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Removed rows can be listed, restored and purged. */
@@ -286,11 +285,10 @@ class GracePeriodTest extends SqlTestBase {
   private Set<Path> listFiles(String table, String nodeId) throws Exception {
     List<String> segmentIds =
         queryRows("SELECT segment_id FROM system.segments WHERE table_name = '" + table + "'");
-    try (Stream<Path> paths = Files.walk(cluster.getDataDirectory(nodeId).resolve("files"))) {
-      return paths
-          .filter(path -> segmentIds.contains(MoreFiles.getNameWithoutExtension(path)))
-          .collect(Collectors.toSet());
-    }
+    // Unlike Files.walk, this reads no attributes, so concurrent deletions cannot fail it.
+    return MoreFiles.listFiles(cluster.getDataDirectory(nodeId).resolve("files")).stream()
+        .filter(path -> segmentIds.contains(MoreFiles.getNameWithoutExtension(path)))
+        .collect(Collectors.toSet());
   }
 
   private static void waitUntilDeleted(Set<Path> files) throws InterruptedException {
