@@ -150,6 +150,8 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N92 | fixed | DriveTest.runningNodeRefusesVolumeWithoutItsIdentity | adapted (it restarts the node), pass | a new volume needs a restart |
 | N93 | two equal keys are refused; an equal output not attempted | SubqueryGroupKeyTest (one expected failure) | not rerun | some grouping sets are refused |
 | N94 | fixed | SessionStateTest | not rerun | none |
+| N95 | fixed by reading | StageRecoveryTest | none | recovery can start 10 s later |
+| N96 | mitigated; cause of the failed login unknown | LoadCommandTest | none | a second round of logins |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
 | Lead: grace_period = 0.4 | not attempted | | | |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |
