@@ -1,9 +1,14 @@
-# N96: `load` gave up after one round of logins to several brokers
+# N96: a silent broker used up the connect timeout of the next one
 
 Found by `LoadCommandTest.skipsBrokerThatNeverAnswers`, which failed once on a busy machine with 08001 after 21 s.
 
-- **Cause.** Unknown in part: the login to the live broker failed too, and no node logged anything. The time fits two login
-  timeouts of 10 s. `load` repeated nothing until it had connected once.
-- **Change.** With several brokers, it makes a second round. Why that login failed is still open.
-- **Test.** That test, unchanged. No test forces the second round.
-- **Cost.** A URL with several unreachable hosts takes twice as long to fail.
+- **Cause.** pgjdbc 42.7.15 shares one `connectTimeout` of 10 s among all hosts of a URL
+  (`ConnectionFactoryImpl.remainingConnectTimeout`). A silent host takes 15 s, which left 1 ms for the TCP handshake with
+  the next one. That is enough only on an idle loopback interface.
+- **Fix.** `ConnectionUrl` passes `ConnectTimeoutSocketFactory`, which gives each socket the full timeout. A loop over the
+  hosts was rejected, because it would lose pgjdbc's `loadBalanceHosts` and its cache of failed hosts.
+- **Wrong guess.** The failure was first blamed on `load`, which got a second round of logins. The test also runs `sql`, and
+  only `sql` passes several hosts to the driver. The second round is removed.
+- **Test.** `ConnectionUrlTest.silentHostDoesNotConsumeConnectTimeoutOfNextHost` delays the handshake with a full accept
+  queue. It was seen to fail without the fix.
+- **Cost.** A URL whose hosts all drop packets takes 10 s per host to fail, instead of 10 s in all.

@@ -122,6 +122,7 @@ public final class ConnectionUrl {
 
   private Connection openConnection(Properties properties) throws SQLException {
     Properties merged = new Properties();
+    merged.setProperty("socketFactory", ConnectTimeoutSocketFactory.class.getName());
     merged.putAll(credentials);
     merged.putAll(properties);
     if (merged.containsKey("socketTimeout") || jdbcUrl.matches(".*[?&]socketTimeout=.*")) {

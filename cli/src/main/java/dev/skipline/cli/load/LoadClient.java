@@ -76,9 +76,7 @@ public final class LoadClient {
       try {
         return load.runStreams();
       } catch (SQLException failure) {
-        // Each of several brokers has a short login timeout, which a busy one can miss.
-        boolean mayBeBusy = attempt == 1 && brokers.size() > 1;
-        if (!(hasConnected || mayBeBusy) || attempt == MAX_ATTEMPTS || !isRetryable(failure)) {
+        if (!hasConnected || attempt == MAX_ATTEMPTS || !isRetryable(failure)) {
           throw failure;
         }
         listener.addSentBytes(-load.getSentBytes());
