@@ -155,6 +155,8 @@ class TaskAdmissionTest {
                   1, WorkloadGroup.DEFAULT, TaskContext.NO_DEADLINE, SemanticsVersion.CURRENT),
               TIMEOUT);
       StartedTask started = awaitStart();
+      // The same event loop answers the ping, so the server has subscribed to the response by then.
+      stalledClient.callBlocking(proxy.getAddress(), RpcMethod.PING, Empty.INSTANCE, TIMEOUT);
       proxy.pauseTraffic();
       started.response.complete(new byte[28 * MEBIBYTE]);
       assertThat(server.getTaskMemoryBytes()).isGreaterThan(28L * MEBIBYTE);

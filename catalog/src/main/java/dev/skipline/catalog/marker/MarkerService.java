@@ -1,5 +1,6 @@
 package dev.skipline.catalog.marker;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.catalog.CatalogConnection;
 import dev.skipline.catalog.marker.MarkerProtocol.Announcement;
 import dev.skipline.catalog.state.Lineage;
@@ -31,6 +32,7 @@ public final class MarkerService implements AutoCloseable {
   private static final Duration MIN_VERIFICATION_INTERVAL = Duration.ofSeconds(10);
   private static final long VERIFIED_BYTES_PER_SECOND = 256 << 10;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_HEARTBEAT_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   private final Path dataDirectory;
@@ -168,9 +170,14 @@ public final class MarkerService implements AutoCloseable {
     }
   }
 
+  /** Waits for the background tasks, which write to the data directory, unless the disk hangs. */
   @Override
   public void close() {
     announcer.shutdownNow();
     verifier.shutdown();
+    if (!Uninterruptibles.awaitTerminationUninterruptibly(announcer, CLOSE_TIMEOUT)
+        || !Uninterruptibles.awaitTerminationUninterruptibly(verifier, CLOSE_TIMEOUT)) {
+      LOGGER.warn("A commit marker task has not ended in {} s", CLOSE_TIMEOUT.toSeconds());
+    }
   }
 }

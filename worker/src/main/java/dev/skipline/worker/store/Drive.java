@@ -45,6 +45,9 @@ public final class Drive implements AutoCloseable {
     void addFiles() throws IOException;
 
     void removeFiles();
+
+    /** Called after each probe that finds the drive writable. */
+    void completeDeletions();
   }
 
   /** Throws unless the volume belongs to this node. */
@@ -132,7 +135,7 @@ public final class Drive implements AutoCloseable {
   }
 
   /** Updates the state, and opens the drive if it has become readable. */
-  private void probeDrive() {
+  void probeDrive() {
     probeStartNanos = System.nanoTime();
     try {
       if (health.state == State.FAILED) {
@@ -151,6 +154,9 @@ public final class Drive implements AutoCloseable {
       }
     } finally {
       probeStartNanos = null;
+    }
+    if (acceptsWrites()) {
+      listener.completeDeletions();
     }
   }
 

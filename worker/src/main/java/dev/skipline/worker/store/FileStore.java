@@ -54,6 +54,10 @@ public final class FileStore {
   private final Set<FileId> blockedFiles = ConcurrentHashMap.newKeySet();
 
   private final Set<FileId> damagedFiles = ConcurrentHashMap.newKeySet();
+
+  /** The copies that were deleted while the drive took no writes. */
+  private final Set<LocalFile> deferredDeletions = ConcurrentHashMap.newKeySet();
+
   private final Striped<Lock> fileLocks = Striped.lock(256);
   private final List<Consumer<FileId>> changeListeners = new CopyOnWriteArrayList<>();
   private volatile @Nullable Integer nodeId;
@@ -72,6 +76,11 @@ public final class FileStore {
               @Override
               public void removeFiles() {
                 removeDriveFiles();
+              }
+
+              @Override
+              public void completeDeletions() {
+                deleteDeferredCopies();
               }
             });
     drive.openDrive();
@@ -214,7 +223,15 @@ public final class FileStore {
         deleteCopy(getFile(file.id()));
       }
       long modificationNanos = stampFile(source);
-      DurableFiles.moveFile(source, target);
+      try {
+        DurableFiles.moveFile(source, target);
+      } catch (IOException failure) {
+        // The sync after the rename may have failed, and nothing collects an unlisted file.
+        if ((existing == null || hasOtherName) && !Files.exists(source)) {
+          Files.deleteIfExists(target);
+        }
+        throw failure;
+      }
       putEntry(new Entry(file, modificationNanos));
       damagedFiles.remove(file.id());
       if (drive.hasFailed()) {
@@ -245,10 +262,30 @@ public final class FileStore {
     notifyListeners(id);
   }
 
-  /** Leaves the copy on a drive that takes no writes; it is an orphan if the drive returns. */
   private void deleteCopy(LocalFile file) throws IOException {
     if (drive.acceptsWrites()) {
       Files.deleteIfExists(getPath(file));
+    } else {
+      deferredDeletions.add(file);
+    }
+  }
+
+  /** Skips a copy that is listed again, since it may have become a replica. */
+  private void deleteDeferredCopies() {
+    for (LocalFile file : List.copyOf(deferredDeletions)) {
+      Lock lock = fileLocks.get(file.id());
+      lock.lock();
+      try {
+        Entry listed = files.get(file.id());
+        if (listed == null || listed.file().checksum() != file.checksum()) {
+          Files.deleteIfExists(getPath(file));
+        }
+        deferredDeletions.remove(file);
+      } catch (IOException failure) {
+        LOGGER.debug("Cannot delete file {}", getPath(file), failure);
+      } finally {
+        lock.unlock();
+      }
     }
   }
 
