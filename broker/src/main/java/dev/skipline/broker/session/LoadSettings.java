@@ -1,10 +1,13 @@
 package dev.skipline.broker.session;
 
-import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -13,36 +16,53 @@ import org.jspecify.annotations.Nullable;
 /**
  * The values of the settings that apply to one load only.
  *
- * @param assignedSettings those of {@link #SETTINGS} that are not empty
+ * @param values those of {@link #SETTINGS} that are not empty
  */
-record LoadSettings(
-    @Nullable String loadId, List<String> replacedLoadIds, List<Setting> assignedSettings) {
+record LoadSettings(Map<Setting, String> values) {
   static final List<Setting> SETTINGS =
       List.of(Setting.LOAD_ID, Setting.REPLACE_LOAD_ID, Setting.REPLACE_LOAD_IDS);
+  static final LoadSettings EMPTY = new LoadSettings(Map.of());
   static final int MAX_LIST_LENGTH = 1 << 16;
 
-  static LoadSettings of(Settings settings) {
-    Set<String> replacedIds = new TreeSet<>();
-    splitLoadIds(settings.getValue(Setting.REPLACE_LOAD_IDS))
-        .forEach(id -> replacedIds.add((String) id));
-    replacedIds.add(settings.getValue(Setting.REPLACE_LOAD_ID));
-    replacedIds.remove("");
-    return new LoadSettings(
-        Strings.emptyToNull(settings.getValue(Setting.LOAD_ID)),
-        List.copyOf(replacedIds),
-        SETTINGS.stream().filter(setting -> !settings.getValue(setting).isEmpty()).toList());
+  LoadSettings {
+    values = Map.copyOf(Maps.filterValues(values, value -> !value.isEmpty()));
   }
 
-  /** Returns these settings, of which a retry need not assign {@code setting}. */
-  LoadSettings withoutAssignment(Setting setting) {
-    return new LoadSettings(
-        loadId,
-        replacedLoadIds,
-        assignedSettings.stream().filter(other -> !other.equals(setting)).toList());
+  static LoadSettings of(Settings settings) {
+    return new LoadSettings(Maps.toMap(SETTINGS, settings::getValue));
+  }
+
+  @Nullable String loadId() {
+    return values.get(Setting.LOAD_ID);
+  }
+
+  /** Returns the IDs in sorted order. */
+  Set<String> getReplacedLoadIds() {
+    Set<String> replacedIds = new TreeSet<>();
+    splitLoadIds(values.getOrDefault(Setting.REPLACE_LOAD_IDS, ""))
+        .forEach(id -> replacedIds.add((String) id));
+    replacedIds.add(values.getOrDefault(Setting.REPLACE_LOAD_ID, ""));
+    replacedIds.remove("");
+    return replacedIds;
+  }
+
+  Set<Setting> getReplacementSettings() {
+    return Sets.difference(values.keySet(), Set.of(Setting.LOAD_ID));
   }
 
   boolean hasSameIds(LoadSettings other) {
-    return Objects.equals(loadId, other.loadId) && replacedLoadIds.equals(other.replacedLoadIds);
+    return Objects.equals(loadId(), other.loadId())
+        && getReplacedLoadIds().equals(other.getReplacedLoadIds());
+  }
+
+  boolean containsValues(LoadSettings other) {
+    return values.entrySet().containsAll(other.values.entrySet());
+  }
+
+  LoadSettings withValues(LoadSettings other) {
+    Map<Setting, String> merged = new HashMap<>(values);
+    merged.putAll(other.values);
+    return new LoadSettings(merged);
   }
 
   /** Accepts the empty string, or a text array without NULL or empty elements. */
@@ -58,31 +78,18 @@ record LoadSettings(
         : (List<?>) TextFormat.UTC.parseValue(DataType.ofArray(DataType.TEXT), value);
   }
 
-  static Settings clearValues(Settings settings) {
+  /** Clears each load setting whose value is not that of {@code retained}. */
+  static Settings clearValues(Settings settings, LoadSettings retained) {
     for (Setting setting : SETTINGS) {
-      settings = settings.withValue(setting, null);
+      if (!settings.getValue(setting).equals(retained.values.get(setting))) {
+        settings = settings.withValue(setting, null);
+      }
     }
     return settings;
   }
 
-  /**
-   * Returns whether a load with these settings may be a retry of {@code failed} that lacks its ID
-   * or a replacement setting. Either could leave the rows in the table twice.
-   */
-  boolean mayBeIncompleteRetryOf(LoadSettings failed) {
-    return (loadId == null && failed.loadId != null)
-        || (Objects.equals(loadId, failed.loadId)
-            && !assignedSettings.containsAll(failed.assignedSettings)
-            && !Set.copyOf(replacedLoadIds).containsAll(failed.replacedLoadIds));
-  }
-
-  /** Returns what a retry must assign after a load with these settings has failed too. */
-  LoadSettings selectRequiredSettings(@Nullable LoadSettings failed) {
-    return failed != null && mayBeIncompleteRetryOf(failed) ? failed : this;
-  }
-
   /** Replacing a load also removes rows. */
   User.Privilege getRequiredPrivilege() {
-    return replacedLoadIds.isEmpty() ? User.Privilege.LOAD : User.Privilege.ADMIN;
+    return getReplacedLoadIds().isEmpty() ? User.Privilege.LOAD : User.Privilege.ADMIN;
   }
 }

@@ -23,35 +23,42 @@ import org.jspecify.annotations.Nullable;
  */
 final class Transaction {
 
-  /**
-   * The settings that remain after COMMIT, and those in effect, which include SET LOCAL. Each has
-   * the cleared settings of a failed load, until a load commits or the client resets them.
-   */
+  /** The settings that remain after COMMIT, and those in effect, which include SET LOCAL. */
   private record SettingState(
       Settings lasting,
       Settings effective,
-      @Nullable LoadSettings lastingFailedLoad,
-      @Nullable LoadSettings failedLoad) {
+      LoadRetryGuard lastingGuard,
+      LoadRetryGuard effectiveGuard) {
     SettingState discardLocalValues() {
-      return new SettingState(lasting, lasting, lastingFailedLoad, lastingFailedLoad);
+      return new SettingState(lasting, lasting, lastingGuard, lastingGuard);
     }
 
-    SettingState clearFailedLoad() {
-      return new SettingState(lasting, effective, null, null);
-    }
-
-    SettingState recordFailedLoad(LoadSettings attempted) {
+    SettingState recordFailedLoads(List<LoadSettings> attempts, LoadSettings retained) {
       return new SettingState(
-          LoadSettings.clearValues(lasting),
-          LoadSettings.clearValues(effective),
-          attempted.selectRequiredSettings(lastingFailedLoad),
-          attempted.selectRequiredSettings(failedLoad));
+          LoadSettings.clearValues(lasting, retained),
+          LoadSettings.clearValues(effective, retained),
+          lastingGuard.recordFailure(attempts, LoadSettings.of(lasting)),
+          effectiveGuard.recordFailure(attempts, LoadSettings.of(effective)));
+    }
+
+    /** Returns the state after the COMMIT of {@code load}. */
+    SettingState recordCommittedLoad(LoadSettings load) {
+      Settings remaining = lasting;
+      for (Setting setting : LoadSettings.SETTINGS) {
+        // Another value was set after the last COPY, for the next load.
+        if (lasting.getValue(setting).equals(load.values().get(setting))) {
+          remaining = remaining.withValue(setting, null);
+        }
+      }
+      LoadRetryGuard guard =
+          lastingGuard.recordCommit(load, effectiveGuard, LoadSettings.of(remaining));
+      return new SettingState(remaining, remaining, guard, guard);
     }
   }
 
   private record Savepoint(SettingState settings, int inputCount, long cursorDeclarationCount) {}
 
-  private record PendingLoad(TableLoad load, TableSchema table, Settings settings) {}
+  private record PendingLoad(TableLoad load, TableSchema table, LoadSettings settings) {}
 
   private final SessionCursors cursors;
   private Settings defaults;
@@ -65,7 +72,7 @@ final class Transaction {
   private @Nullable Consumer<QueryContext> pendingDefinition;
   private int inputCount;
 
-  /** The settings of the first COPY since the last load ended; null without one. */
+  /** The settings of the latest COPY since the last load ended; null without one. */
   private @Nullable LoadSettings attemptedLoad;
 
   private @Nullable Instant startTime;
@@ -80,7 +87,7 @@ final class Transaction {
     this.database = database;
     this.cursors = cursors;
     this.defaults = defaults;
-    committed = new SettingState(defaults, defaults, null, null);
+    committed = new SettingState(defaults, defaults, LoadRetryGuard.EMPTY, LoadRetryGuard.EMPTY);
     settings = committed;
   }
 
@@ -198,18 +205,9 @@ final class Transaction {
             lasts ? settings.lasting.withValue(setting, newValue) : settings.lasting,
             settings.effective.withValue(setting, newValue),
             lasts
-                ? updateFailedLoad(settings.lastingFailedLoad, setting, newValue)
-                : settings.lastingFailedLoad,
-            updateFailedLoad(settings.failedLoad, setting, newValue));
-  }
-
-  /** Returns what a retry must assign once {@code setting} has {@code value}. */
-  private static @Nullable LoadSettings updateFailedLoad(
-      @Nullable LoadSettings failedLoad, Setting setting, String value) {
-    if (failedLoad == null || !value.isEmpty()) {
-      return failedLoad;
-    }
-    return setting == Setting.LOAD_ID ? null : failedLoad.withoutAssignment(setting);
+                ? settings.lastingGuard.recordAssignment(setting, newValue)
+                : settings.lastingGuard,
+            settings.effectiveGuard.recordAssignment(setting, newValue));
   }
 
   void resetSettings() {
@@ -225,8 +223,8 @@ final class Transaction {
                     status == TransactionStatus.IDLE
                         ? null
                         : getSettings().getValue(Setting.TRANSACTION_ISOLATION)),
-            null,
-            null);
+            LoadRetryGuard.EMPTY,
+            LoadRetryGuard.EMPTY);
   }
 
   void beginBlock() {
@@ -243,9 +241,7 @@ final class Transaction {
 
   /** Makes a COPY use up the load settings, even if it fails before it reads any input. */
   void recordLoadAttempt() {
-    if (attemptedLoad == null) {
-      attemptedLoad = LoadSettings.of(getSettings());
-    }
+    attemptedLoad = LoadSettings.of(getSettings());
   }
 
   /**
@@ -255,20 +251,15 @@ final class Transaction {
    */
   TableLoad joinLoad(TableSchema table, List<Column> columns) {
     LoadSettings loadSettings = LoadSettings.of(getSettings());
+    settings.effectiveGuard.checkLoad(loadSettings);
     if (pending == null) {
-      LoadSettings failedLoad = settings.failedLoad;
-      if (failedLoad != null && loadSettings.mayBeIncompleteRetryOf(failedLoad)) {
-        throw new SqlException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "the previous load did not commit and its load IDs were cleared; SET all of them again to repeat it, or RESET skipline.load_id before another load");
-      }
       pending =
           new PendingLoad(
-              database.beginLoad(table, loadSettings.loadId(), loadSettings.replacedLoadIds()),
+              database.beginLoad(
+                  table, loadSettings.loadId(), List.copyOf(loadSettings.getReplacedLoadIds())),
               table,
-              getSettings());
-    } else if (pending.table.id() != table.id()
-        || !LoadSettings.of(pending.settings).hasSameIds(loadSettings)) {
+              loadSettings);
+    } else if (pending.table.id() != table.id() || !pending.settings.hasSameIds(loadSettings)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "the COPY statements of a transaction form one load and must have the same table and load ID");
@@ -282,30 +273,25 @@ final class Transaction {
     return pending.load;
   }
 
-  /** Commits the pending change. A load uses up its load IDs and returns its load version. */
+  /** Commits the pending change. A load returns its load version. */
   OptionalLong commitChange(QueryContext context) {
     if (pendingDefinition != null) {
       pendingDefinition.accept(context);
       return OptionalLong.empty();
     }
-    PendingLoad current = requireNonNull(pending);
-    long loadVersion = current.load.commit(context);
-    attemptedLoad = null;
-    committed = committed.clearFailedLoad();
-    settings = settings.clearFailedLoad();
-    defaults = LoadSettings.clearValues(defaults);
-    for (Setting setting : LoadSettings.SETTINGS) {
-      // Another value was set after the last COPY, for the next load.
-      if (settings.lasting.getValue(setting).equals(current.settings.getValue(setting))) {
-        setValue(setting, "", false);
-      }
-    }
-    return OptionalLong.of(loadVersion);
+    return OptionalLong.of(requireNonNull(pending).load.commit(context));
   }
 
-  /** Ends the transaction, aborting its load unless {@link #commitChange} succeeded. */
+  /**
+   * Ends the transaction, aborting its load unless {@link #commitChange} succeeded. Only then may
+   * {@code keepsSettings} be true. A load uses up its load IDs either way.
+   */
   void end(boolean keepsSettings) {
-    if (keepsSettings) {
+    if (keepsSettings && pending != null) {
+      defaults = LoadSettings.clearValues(defaults, LoadSettings.EMPTY);
+      committed = settings.recordCommittedLoad(pending.settings);
+      attemptedLoad = null;
+    } else if (keepsSettings) {
       committed = settings.discardLocalValues();
     }
     settings = committed;
@@ -365,6 +351,12 @@ final class Transaction {
       discardChanges();
     } else if (savepoint.inputCount != inputCount) {
       throw SqlErrors.createUnsupportedError("rolling back only some of a load's COPY statements");
+    } else if (pending != null
+        && attemptedLoad != null
+        && !attemptedLoad.hasSameIds(pending.settings)) {
+      // A COPY of another load has failed, and the pending load continues.
+      recordFailedLoads(List.of(attemptedLoad), pending.settings);
+      attemptedLoad = pending.settings;
     }
     savepoints.removeLaterSavepoints(name);
     cursors.closeLaterCursors(savepoint.cursorDeclarationCount);
@@ -373,18 +365,24 @@ final class Transaction {
     status = TransactionStatus.IN_BLOCK;
   }
 
+  /** Clears the load settings in every state, except for the values of {@code retained}. */
+  private void recordFailedLoads(List<LoadSettings> attempts, LoadSettings retained) {
+    defaults = LoadSettings.clearValues(defaults, retained);
+    committed = committed.recordFailedLoads(attempts, retained);
+    settings = settings.recordFailedLoads(attempts, retained);
+    savepoints.updateStates(saved ->
+        new Savepoint(
+            saved.settings.recordFailedLoads(attempts, retained),
+            saved.inputCount,
+            saved.cursorDeclarationCount));
+  }
+
   private void discardChanges() {
-    LoadSettings attempted = attemptedLoad;
-    if (attempted != null) {
+    if (attemptedLoad != null) {
+      recordFailedLoads(
+          pending == null ? List.of(attemptedLoad) : List.of(pending.settings, attemptedLoad),
+          LoadSettings.EMPTY);
       attemptedLoad = null;
-      defaults = LoadSettings.clearValues(defaults);
-      committed = committed.recordFailedLoad(attempted);
-      settings = settings.recordFailedLoad(attempted);
-      savepoints.updateStates(saved ->
-          new Savepoint(
-              saved.settings.recordFailedLoad(attempted),
-              saved.inputCount,
-              saved.cursorDeclarationCount));
     }
     PendingLoad closing = pending;
     pending = null;

@@ -142,6 +142,11 @@ final class InMemoryDatabase implements Database {
     batchesByTable.put(table.name(), new ArrayList<>());
   }
 
+  void dropTables() {
+    tables.clear();
+    batchesByTable.clear();
+  }
+
   /** Declares {@code rollup} as the only projection of a table. No scan reads it. */
   void declareRollup(String tableName, Projection.Rollup rollup) {
     Table table = tables.get(tableName);

@@ -102,6 +102,21 @@ class LoadIdTest extends SqlTestBase {
   }
 
   @Test
+  void retryAfterAnotherLoadNeedsItsReplacement() throws Exception {
+    executeSql("CREATE TABLE later_retry (n int)");
+    copyLoad("later_retry", "x", "", "1\n");
+    assertRefused("22P02", () -> copyLoad("later_retry", "a", "x", "bad\n"));
+    for (String end : List.of("ROLLBACK", "COMMIT")) {
+      executeSql("BEGIN");
+      copyLoad("later_retry", "b", "", "2\n");
+      executeSql(end + "; SET skipline.load_id = 'a'");
+      assertRefused("55000", () -> TestCluster.copyCsv(admin, "later_retry", "1\n"));
+    }
+    copyLoad("later_retry", "a", "x", "1\n");
+    assertThat(queryRows("TABLE later_retry ORDER BY n")).containsExactly("1", "2");
+  }
+
+  @Test
   void undoneResetDoesNotAllowLoadWithoutId() throws Exception {
     executeSql("CREATE TABLE undone_reset (n int)");
     assertRefused("22P02", () -> copyLoad("undone_reset", "x", "", "bad\n"));
