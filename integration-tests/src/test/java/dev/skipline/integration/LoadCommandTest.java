@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 
 /** How the {@code load} command treats its files and options. */
@@ -72,6 +74,36 @@ class LoadCommandTest {
             "_SUCCESS: skipped");
     assertThat(cluster.queryRows("SELECT * FROM hive ORDER BY day"))
         .containsExactly("7|2026-05-01|null", "7|2026-05-02|null", "7|2026-05-03|null");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "delta, _delta_log/0.json",
+    "hudi, .hoodie/hoodie.properties",
+    "iceberg, metadata/v1.metadata.json",
+    "streaming, _spark_metadata/0"
+  })
+  void refusesFilesOfTableWithLog(String table, String logFile) throws Exception {
+    cluster.executeSql("CREATE TABLE " + table + " (id int)");
+    Path log = writeFile("lake/" + logFile, "{}").getParent();
+    Path file = writeFile("lake/data/day=1/part-0.csv", "id\n1\n");
+    assertThat(runLoad(table, file).errors()).contains(log + " is the log", "--current-files");
+    assertThat(runLoad(table, "--current-files", directory.resolve("lake/data")).errors())
+        .contains(log + " is the log");
+    assertThat(listIds(table)).isEmpty();
+    runLoad(table, "--current-files", file).assertSuccess();
+    assertThat(listIds(table)).containsExactly("1");
+  }
+
+  @Test
+  void refusesUncommittedJobOutput() throws Exception {
+    cluster.executeSql("CREATE TABLE job_output (id int)");
+    Path committed = writeFile("out/metadata/part-0.csv", "id\n1\n");
+    writeFile("out/_temporary/0/part-1.csv", "id\n2\n");
+    assertThat(runLoad("job_output", directory.resolve("out/_temporary"), committed).errors())
+        .contains("_temporary holds uncommitted output");
+    runLoad("job_output", directory.resolve("out")).assertSuccess();
+    assertThat(listIds("job_output")).containsExactly("1");
   }
 
   @Test

@@ -17,9 +17,6 @@ import java.util.Set;
 /** Expands the arguments of the {@code load} command into files. */
 final class FileLister {
 
-  /** The data files of these table formats include ones that were replaced or deleted. */
-  private static final Set<String> TABLE_LOG_NAMES = Set.of("_delta_log", ".hoodie");
-
   /**
    * A file to load.
    *
@@ -30,15 +27,24 @@ final class FileLister {
   private final List<String> skippedNames = new ArrayList<>();
   private final List<IOException> failures = new ArrayList<>();
 
-  /** Returns the usable files in {@code arguments} and, in name order, below its directories. */
-  List<ListedFile> listFiles(List<String> arguments) throws IOException {
+  /**
+   * Returns the usable files in {@code arguments} and, in name order, below its directories.
+   *
+   * @param areFilesCurrent whether arguments that are files are exempt from {@link StaleFileGuard}
+   */
+  List<ListedFile> listFiles(List<String> arguments, boolean areFilesCurrent) throws IOException {
+    StaleFileGuard guard = new StaleFileGuard();
     List<ListedFile> files = new ArrayList<>();
     for (String argument : arguments) {
       checkArgument(!argument.isEmpty(), "a FILE argument must not be empty");
       Path path = Path.of(argument);
       for (Path file : Files.isDirectory(path) ? walkDirectory(path) : List.of(path)) {
         try {
-          files.add(describeFile(file));
+          ListedFile listed = describeFile(file);
+          if (!areFilesCurrent || !file.equals(path)) {
+            guard.checkFile(file);
+          }
+          files.add(listed);
         } catch (IOException failure) {
           failures.add(failure);
         }
@@ -79,13 +85,6 @@ final class FileLister {
     return name.matches("\\..*|_[^=]*");
   }
 
-  private static void checkNoTableLog(String name, String path) {
-    checkArgument(
-        !TABLE_LOG_NAMES.contains(name),
-        "%s is the log of a table whose directory may hold deleted rows; list its current files instead",
-        path);
-  }
-
   private List<Path> walkDirectory(Path root) throws IOException {
     List<Path> files = new ArrayList<>();
     Files.walkFileTree(
@@ -98,7 +97,6 @@ final class FileLister {
             if (directory.equals(root)) {
               return FileVisitResult.CONTINUE;
             }
-            checkNoTableLog(directory.getFileName().toString(), directory.toString());
             return skipIfHidden(directory)
                 ? FileVisitResult.SKIP_SUBTREE
                 : FileVisitResult.CONTINUE;

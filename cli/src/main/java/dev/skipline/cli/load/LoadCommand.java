@@ -96,6 +96,12 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Loads the rows of a file even if another file has the same content.")
   private boolean allowsIdenticalFiles;
 
+  @Option(
+      names = "--current-files",
+      description =
+          "Confirms that the named files of a Delta Lake, Iceberg or Hudi table hold only current rows.")
+  private boolean areFilesCurrent;
+
   @Mixin private ReadingOptions reading;
 
   @Parameters(
@@ -120,7 +126,7 @@ public final class LoadCommand implements Callable<Integer> {
 
     ConnectionUrl url = connection.getUrl();
     FileLister lister = new FileLister();
-    List<ListedFile> files = lister.listFiles(arguments);
+    List<ListedFile> files = lister.listFiles(arguments, areFilesCurrent);
     List<IOException> failures = lister.getFailures();
     failures.forEach(failure -> System.err.println("error: " + Failures.describeFailure(failure)));
     if (!isPerFile && !failures.isEmpty()) {
