@@ -1,11 +1,14 @@
 package dev.skipline.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.formats.ValueOptions.DateOrder;
 import java.time.Month;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -42,12 +45,17 @@ final class DateNormalizer {
 
   /** PostgreSQL follows POSIX and counts GMT+1 west, but programs that write it mean east. */
   private static final Pattern PREFIXED_OFFSET =
-      Pattern.compile("(?i)(?<=\\d|[AP]M) ?(?:GMT|UTC?) ?([+-][\\d:]+)(?: \\(.*\\))?$");
+      Pattern.compile("(?i)(?<=[\\d.]|[AP]M),? ?(?:GMT|UTC?) ?([+-][\\d:]+)(?: \\(.*\\)$)?");
+
+  private static final Pattern NAMED_OFFSET =
+      Pattern.compile("(?i):\\d[^/]*?([A-Z]+[+-]?\\d[\\d:]*)");
 
   /** Spellings that PostgreSQL's syntax cannot misread: the year is first, or the month a name. */
   private static final Pattern UNAMBIGUOUS_FIELD_ORDER =
       Pattern.compile(
           "\\d{4,7}[./-]\\d{1,2}[./-]\\d.*|(?=.*\\d{4})(?:\\d{8}|\\d{0,4})[ ./-]*[A-Za-z]{3}.*|epoch");
+
+  private static final Set<String> PLAIN_SUFFIXES = Set.of("UTC", "GMT", "AM", "PM");
 
   private DateNormalizer() {}
 
@@ -59,15 +67,13 @@ final class DateNormalizer {
         || !Character.isDigit(bytes[start])) {
       return false;
     }
-    boolean hasName = false;
     for (int index = start + "yyyy-mm-ddT".length(); index < end; index++) {
-      if (hasName && (bytes[index] == '+' || bytes[index] == '-')) {
-        return false;
+      if (bytes[index] > ':') {
+        return index == end - 1
+            || PLAIN_SUFFIXES.contains(new String(bytes, index, end - index, UTF_8));
       }
-      hasName |= bytes[index] > ':';
     }
-    // The abbreviations that several zones share end in ST or DT.
-    return !hasName || ("SsDd".indexOf(bytes[end - 2]) < 0 && bytes[end - 1] != ' ');
+    return true;
   }
 
   /** Returns {@code text}, which has single spaces and none at its ends, in PostgreSQL's syntax. */
@@ -77,6 +83,11 @@ final class DateNormalizer {
       value = WEEKDAY.matcher(value).replaceFirst("");
       value = YEAR_AFTER_TIME.matcher(value).replaceFirst("$1 $3 $2");
       value = PREFIXED_OFFSET.matcher(value).replaceFirst(" $1");
+      Matcher offset = NAMED_OFFSET.matcher(value);
+      if (offset.find() && AmbiguousZones.hasAmbiguousSign(offset.group(1))) {
+        throw createDateError(
+            "the sign of " + offset.group(1) + " is ambiguous; write the offset without a name");
+      }
     }
     value = COMPACT_TIMESTAMP.matcher(value).replaceFirst("$1 $2:$3:$4");
     for (Pattern pattern : UNAMBIGUOUS_DATES) {

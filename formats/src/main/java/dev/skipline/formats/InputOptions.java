@@ -106,15 +106,7 @@ public record InputOptions(
 
   private static ValueOptions removeValueOptions(
       Map<String, String> options, String timeZone, @Nullable String nullText) {
-    String zoneId;
-    try {
-      zoneId = TimeZones.parseLoadOption(timeZone).getId();
-    } catch (SqlException _) {
-      throw createValueError(
-          "timezone",
-          timeZone,
-          "a time zone such as Europe/Dublin, or an offset east of Greenwich such as +03:00 (the sign of UTC+3 is ambiguous)");
-    }
+    String zoneId = parseZoneId(timeZone);
     String decimalSeparator = removeText(options, "decimal_separator", "");
     if (!decimalSeparator.matches("[.,]?")) {
       throw createValueError("decimal_separator", decimalSeparator, "\".\" or \",\"");
@@ -127,6 +119,19 @@ public record InputOptions(
         removeUnit(options, "epoch_unit"),
         removeUnit(options, "duration_unit"),
         nullText);
+  }
+
+  private static String parseZoneId(String timeZone) {
+    String expected =
+        "a time zone such as Europe/Dublin, or an offset east of Greenwich such as +03:00 (IST, CST and the signs of UTC+3 and 03:00 are ambiguous)";
+    try {
+      if (!AmbiguousZones.isAmbiguousOption(timeZone)) {
+        return TimeZones.parseLoadOption(timeZone).getId();
+      }
+    } catch (SqlException _) {
+      // An unknown zone gets the same error as an ambiguous one.
+    }
+    throw createValueError("timezone", timeZone, expected);
   }
 
   private static ValueOptions.@Nullable Unit removeUnit(Map<String, String> options, String name) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Ascii;
 import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
 
 /**
  * A character encoding as PostgreSQL defines it: the nearest charset of the JDK, in whose output
@@ -64,12 +65,18 @@ public record TextEncoding(Charset charset, String decodedCharacters, String rep
       case "euctw" -> "x-EUC-TW";
       case "uhc" -> "x-windows-949";
       case "gbk", "win936" -> "x-mswin-936";
-      case "big5", "win950" -> "x-Big5-Solaris";
+      case "big5", "win950" -> Big5Decoder.CHARSET_NAME;
       default ->
           key.matches("(?:win|iso8859|latin)\\d+")
               ? key.replace("win", "windows-").replace("iso8859", "ISO-8859-")
               : name;
     };
+  }
+
+  CharsetDecoder createDecoder() {
+    return charset.name().equals(Big5Decoder.CHARSET_NAME)
+        ? new Big5Decoder(charset)
+        : charset.newDecoder();
   }
 
   /** Applies the replacements to {@code characters[0..count)}. */

@@ -22,7 +22,7 @@ final class TranscodingStream extends InputStream {
 
   TranscodingStream(InputStream input, TextEncoding encoding) {
     this.encoding = encoding;
-    reader = new InputStreamReader(input, encoding.charset().newDecoder());
+    reader = new InputStreamReader(input, encoding.createDecoder());
   }
 
   @Override

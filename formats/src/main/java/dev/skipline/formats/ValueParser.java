@@ -16,7 +16,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,12 +31,14 @@ final class ValueParser {
   private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
   private static final Pattern EPOCH_NUMBER = Pattern.compile("[+-]?\\d{1,20}(?:\\.\\d{1,9})?");
 
-  /** A name of standard or daylight saving time, which several regions may share. */
+  /** The local time, its zone abbreviation, and the suffixes that may follow that. */
   private static final Pattern ABBREVIATION =
-      Pattern.compile("(?i)(.*\\d(?: ?[AP]M)?) ?([A-Z][SD]T)");
+      Pattern.compile(
+          "(?i)(.*\\d\\.?(?: ?(?:[AP]\\.?M\\.?|AD|BC))*),? ?(?!UTC|GMT)([A-Z]{3,5})((?: (?:[AP]M|AD|BC))*)");
 
-  /** India, Ireland and Israel share IST; China, Cuba and North America share CST. */
-  private static final Set<String> AMBIGUOUS_ABBREVIATIONS = Set.of("IST", "CST");
+  /** Matches yyyymmdd. */
+  static final Pattern COMPACT_DATE =
+      Pattern.compile("(?:19|20)\\d\\d(?:0[1-9]|1[0-2])(?:0[1-9]|[12]\\d|3[01])");
 
   private final DataType type;
   private final ValueOptions options;
@@ -127,6 +128,9 @@ final class ValueParser {
   private long parseDateTime(String value) {
     ValueOptions.Unit epochUnit = options.epochUnit();
     if (epochUnit != null && EPOCH_NUMBER.matcher(value).matches()) {
+      if (type.kind() == TypeKind.DATE && COMPACT_DATE.matcher(value).matches()) {
+        throw createAmbiguousEpochError();
+      }
       BigDecimal micros =
           new BigDecimal(value)
               .scaleByPowerOfTen(ValueOptions.Unit.US.getScale() - epochUnit.getScale())
@@ -137,19 +141,33 @@ final class ValueParser {
     }
     Matcher abbreviated = ABBREVIATION.matcher(value);
     if (type.kind() != TypeKind.DATE
-        && (value.endsWith("T") || value.endsWith("t"))
+        && !value.isEmpty()
+        && Character.isLetter(value.charAt(value.length() - 1))
         && abbreviated.matches()) {
-      byte[] local = normalizeDate(abbreviated.group(1));
+      byte[] local = normalizeDate(abbreviated.group(1) + abbreviated.group(3));
       OptionalLong instant =
           resolveAbbreviation(
               textFormat.parseWord(DataType.TIMESTAMP, local, 0, local.length),
               Ascii.toUpperCase(abbreviated.group(2)));
       if (instant.isPresent()) {
+        OptionalLong explicitInstant = parseExplicitInstant(local, 0, local.length);
+        if (explicitInstant.isPresent() && !explicitInstant.equals(instant)) {
+          throw SqlException.of(
+              SqlState.INVALID_DATETIME_FORMAT,
+              "the offset contradicts the meaning of %s in --time-zone",
+              abbreviated.group(2));
+        }
         return convertInstant(instant.getAsLong());
       }
     }
     byte[] text = normalizeDate(value);
     return parsePostgresSyntax(text, 0, text.length);
+  }
+
+  static SqlException createAmbiguousEpochError() {
+    return new SqlException(
+        SqlState.INVALID_DATETIME_FORMAT,
+        "the number may be a calendar date or a count in --epoch-unit; write dates as yyyy-mm-dd");
   }
 
   private byte[] normalizeDate(String value) {
@@ -165,25 +183,41 @@ final class ValueParser {
         return OptionalLong.of(localTime - zone.getOffset(instant));
       }
     }
-    if (!AMBIGUOUS_ABBREVIATIONS.contains(abbreviation)) {
-      return OptionalLong.empty();
+    if (AmbiguousZones.isAlwaysAmbiguous(abbreviation)) {
+      throw SqlException.of(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "the abbreviation %s is ambiguous; use --time-zone to name a zone that has it",
+          abbreviation);
     }
-    throw SqlException.of(
-        SqlState.INVALID_DATETIME_FORMAT,
-        "the abbreviation %s is ambiguous; use --time-zone to name a zone that has it",
-        abbreviation);
+    if (AmbiguousZones.hasLocalMeaning(abbreviation, zone, localTime)) {
+      throw SqlException.of(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "the abbreviation %s is ambiguous, since it has another meaning in --time-zone than in SQL; remove it for the former, or use --time-zone UTC for the latter",
+          abbreviation);
+    }
+    return OptionalLong.empty();
   }
 
   private long parsePostgresSyntax(byte[] bytes, int start, int end) {
     if (type.kind() != TypeKind.TIMESTAMP || isLocalIsoTimestamp(bytes, start, end)) {
       return textFormat.parseWord(type, bytes, start, end);
     }
-    // Only a value with a zone of its own is the same instant under two default zones.
+    if (zone.isUtc()) {
+      return TextFormat.UTC.parseWord(DataType.TIMESTAMPTZ, bytes, start, end);
+    }
+    OptionalLong instant = parseExplicitInstant(bytes, start, end);
+    return instant.isPresent()
+        ? convertInstant(instant.getAsLong())
+        : textFormat.parseWord(type, bytes, start, end);
+  }
+
+  /** Returns the instant of a value that has a zone of its own. */
+  private static OptionalLong parseExplicitInstant(byte[] bytes, int start, int end) {
+    // Only such a value is the same instant under two default zones.
     long value = TextFormat.UTC.parseWord(DataType.TIMESTAMPTZ, bytes, start, end);
-    return zone.isUtc()
-            || value != OTHER_ZONE_FORMAT.parseWord(DataType.TIMESTAMPTZ, bytes, start, end)
-        ? value
-        : convertInstant(value);
+    return value == OTHER_ZONE_FORMAT.parseWord(DataType.TIMESTAMPTZ, bytes, start, end)
+        ? OptionalLong.of(value)
+        : OptionalLong.empty();
   }
 
   private static boolean isLocalIsoTimestamp(byte[] bytes, int start, int end) {

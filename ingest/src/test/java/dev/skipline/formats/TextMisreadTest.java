@@ -54,6 +54,12 @@ class TextMisreadTest {
           t   ! detect=off    ! "\\\\."\\n\\\\.\\n                 ! [\\.]
           t   ! header=match  ! a\\n                               ! []
           t   ! escape=\\     ! "\\\\"\\r"\\nx\\n                  ! '["\r, x]'
+          it  ! detect=on partition_path=b=NULL null=NULL ! a\\n1\\n ! [1|null]
+          it  ! detect=on partition_path=b=NULL null=NA ! a\\n1\\n ! [1|NULL]
+          ii  ! detect=on partition_path=b=null ! a\\n1\\n         ! [1|null]
+          id  ! detect=on partition_path=b=20270108 epoch_unit=s ! a\\n1\\n ! [1|2027-01-08]
+          id  ! detect=on partition_path=b=1799366400 epoch_unit=s ! a\\n1\\n ! [1|2027-01-08]
+          if  ! detect=on partition_path=b=1.125 decimal_separator=, ! a\\n1\\n ! [1|1.125]
           if  ! detect=on     ! a;b\\n1;1,234E+05\\n               ! [1|123400]
           """)
   void loadsExactly(String types, String options, String input, String expected)
@@ -82,10 +88,89 @@ class TextMisreadTest {
           is  ! detect=on date_order=dmy ! a,b\\n1,05/03/2027 UTC  ! text follows the date
           s   ! timezone=UTC+3 ! 2027-01-05 12:00                  ! ambiguous
           s   ! timezone=gmt-03:00 ! 2027-01-05 12:00              ! ambiguous
+          it  ! detect=on partition_path=b=NULL ! a\\n1\\n         ! --null NULL
+          it  ! detect=on partition_path=b=null ! a\\n1\\n         ! --null null
+          is  ! detect=on partition_path=b=2027010809 epoch_unit=s ! a\\n1\\n ! may be a calendar date
+          sd  ! detect=on epoch_unit=s ! a,b\\n1799366400,20270108\\n ! may be a calendar date
           it  ! detect=on partition_path=b=K%F6ln ! a\\n1\\n       ! not valid UTF-8
           """)
   void refusesInputAndNamesCause(String types, String options, String input, String expected) {
     assertThatThrownBy(() -> decodeCsv(types, options, input)).hasMessageContaining(expected);
+  }
+
+  /** {@code expected} is the time in UTC, or a part of the error message. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      textBlock =
+          """
+          UTC              ! 3:00 p.m. GMT+2        ! 13:00:00+00
+          UTC              ! 15:00:00, UTC+02:00    ! 13:00:00+00
+          UTC              ! 03:00:00 GMT+2 PM      ! 13:00:00+00
+          UTC              ! 15:00:00 GMT+0200 (EET) ! 13:00:00+00
+          UTC              ! 15:00:00 Etc/GMT+2     ! 17:00:00+00
+          UTC              ! 3:00 PM-02:00          ! 17:00:00+00
+          UTC              ! 15:00:00 EST+5         ! 20:00:00+00
+          UTC              ! 15:00:00Z+00:00        ! 15:00:00+00
+          UTC              ! 15:00:00 CET+01:00     ! the sign of CET+01:00 is ambiguous
+          UTC              ! 15:00:00 EST-05        ! the sign of EST-05 is ambiguous
+          UTC              ! 15:00:00Z+02:00        ! the sign of Z+02:00 is ambiguous
+          UTC              ! 3:00 p.m. IST          ! IST is ambiguous
+          UTC              ! 03:00:00 IST PM        ! IST is ambiguous
+          UTC              ! 15:00:00 IST\\t        ! IST is ambiguous
+          Asia/Kolkata     ! 3:00 p.m. IST          ! 09:30:00+00
+          Asia/Kolkata     ! 03:00:00 IST PM        ! 09:30:00+00
+          Asia/Shanghai    ! 15:00:00, CST          ! 07:00:00+00
+          Asia/Shanghai    ! 15:00:00 +0800 CST     ! 07:00:00+00
+          America/Chicago  ! 15:00:00 +0800 CST     ! the offset contradicts
+          Asia/Jakarta     ! 15:00:00 WIB           ! 08:00:00+00
+          Asia/Riyadh      ! 15:00:00 AST           ! AST is ambiguous
+          Asia/Kuwait      ! 15:00:00 AST           ! AST is ambiguous
+          +03:00           ! 15:00:00 AST           ! AST is ambiguous
+          Asia/Dacca       ! 15:00:00 BST           ! BST is ambiguous
+          Asia/Yerevan     ! 15:00:00 AMT           ! AMT is ambiguous
+          Australia/Sydney ! 15:00:00 EST           ! EST is ambiguous
+          Asia/Manila      ! 15:00:00 PDT           ! PDT is ambiguous
+          America/Halifax  ! 15:00:00 AST           ! 19:00:00+00
+          Asia/Shanghai    ! 15:00:00 PST           ! 23:00:00+00
+          Europe/Berlin    ! 15:00:00 CEST          ! 13:00:00+00
+          UTC              ! 15:00:00 BST           ! 14:00:00+00
+          CET-1            ! 15:00:00               ! 14:00:00+00
+          Etc/GMT+2        ! 15:00:00               ! 17:00:00+00
+          IST              ! 15:00:00               ! COPY option timezone
+          05:30            ! 15:00:00               ! COPY option timezone
+          CET+1            ! 15:00:00               ! COPY option timezone
+          """)
+  void resolvesTimeZoneOrNamesAmbiguity(String zone, String time, String expected)
+      throws IOException {
+    String options = "detect=on timezone=" + zone;
+    String input = "a\n\"2027-01-08 " + time + "\"\n";
+    if (expected.endsWith("+00")) {
+      assertThat(decodeCsv("s", options, input)).containsExactly("2027-01-08 " + expected);
+    } else {
+      assertThatThrownBy(() -> decodeCsv("s", options, input)).hasMessageContaining(expected);
+    }
+  }
+
+  /** The expected text is that of iconv and Python. PostgreSQL has U+FFFD for the first five. */
+  @Test
+  void preservesDuplicateBig5Codes() throws IOException {
+    // The last two characters hold A2 CC across their boundary. The length in bytes is odd.
+    String hex = "a15aa1fea240a2cca2ce" + "61a1c4a2aca2ad" + "a4a2cca1";
+    assertThat(
+            decodeRows(
+                HexFormat.of().parseHex(hex.repeat(3000)),
+                createColumns(DataType.TEXT),
+                "encoding=BIG5"))
+        .containsExactly("╴／＼十卅a＿╱╲丐怴".repeat(3000));
+    for (String invalidHex : List.of("61a2", "a20a", "ff61")) {
+      assertThatThrownBy(() ->
+              decodeRows(
+                  HexFormat.of().parseHex(invalidHex),
+                  createColumns(DataType.TEXT),
+                  "encoding=BIG5"))
+          .hasMessageContaining("encoding");
+    }
   }
 
   /** The expected texts are PostgreSQL's. */
