@@ -85,7 +85,7 @@ public record CatalogRelation(
     TableSchema definition = getTableSchema();
     List<String> options = new ArrayList<>();
     if (definition.timeColumnId() != null) {
-      options.add("time_column=" + definition.getColumn(definition.timeColumnId()).name());
+      options.add("time_column=" + listQuotedNames(List.of(definition.timeColumnId())).getFirst());
     }
     if (!definition.clusterColumnIds().isEmpty()) {
       options.add("cluster_by=" + String.join(",", listQuotedNames(definition.clusterColumnIds())));

@@ -49,7 +49,8 @@ final class CatalogTypes {
               PostgresType.toDataType(type.getOid())
                   .toString()
                   .replaceFirst(" ", modifier < 0 ? " " : "(" + modifier + ") ");
-          case BPCHAR, NAME, OID -> getTypeName(type);
+          case BPCHAR -> parameters < 0 ? getTypeName(type) : "character(" + parameters + ")";
+          case NAME, OID -> getTypeName(type);
           default -> PostgresType.toDataType(type.getOid()).toString();
         };
     return type.getOid() == oid ? name : name + "[]";

@@ -113,8 +113,8 @@ public final class InformationSchemaTables {
         table.name(),
         column.name(),
         index + 1,
-        isArray ? "ARRAY" : CatalogTypes.formatType(oid, -1),
-        oid == PostgresType.VARCHAR.getOid() && type.precision() > 0 ? type.precision() : null,
+        isArray ? "ARRAY" : type.hasBlankPadding() ? "character" : CatalogTypes.formatType(oid, -1),
+        type.kind() == TypeKind.TEXT && type.precision() > 0 ? type.precision() : null,
         precision,
         type.kind().isInteger()
                 || type.kind() == TypeKind.DECIMAL

@@ -58,6 +58,35 @@ class DriverTest {
         .contains("time_column=at", "CREATE MATERIALIZED VIEW");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "restored_codes | (code char(4)) | code,character,4",
+        "restored_days | (\"Start Day\" date) WITH (time_column = '\"Start Day\"') | Start Day,date"
+      })
+  void restoresDumpOfTable(String table, String definition, String expectedColumn)
+      throws Exception {
+    TestCluster cluster = SharedCluster.getCluster();
+    cluster.executeSql("CREATE TABLE " + table + definition);
+    String dump =
+        CommandResult.run(
+                "pg_dump", "--schema-only", "--no-owner", "--table=" + table, cluster.getUrl())
+            .assertSuccess();
+    cluster.executeSql("DROP TABLE " + table);
+
+    CommandResult.run(new ProcessBuilder("psql", "-v", "ON_ERROR_STOP=1", cluster.getUrl()), dump)
+        .assertSuccess();
+
+    assertThat(
+            cluster.queryRows(
+                "SELECT concat_ws(',', column_name, data_type, character_maximum_length)"
+                    + " FROM information_schema.columns WHERE table_name = '"
+                    + table
+                    + "'"))
+        .containsExactly(expectedColumn);
+  }
+
   /** pg_dump writes a random key into each dump. */
   private static String removeRestrictKeys(String dump) {
     return dump.replaceAll("(?m)^\\\\(un)?restrict .*", "");
