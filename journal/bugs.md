@@ -47,7 +47,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | W14 | fixed, except after RESET | CommandInputTest.ignoresTimeZoneOfClientMachine, SessionStateTest, KnownIssueTest (expected failure) | both pass | a reported parameter |
 | W15 | fixed | TextMisreadTest | three pass | uneven trailing separators refused; 1 wire member |
 | W16 | fixed | TextMisreadTest, ParquetDamageTest.refusesDateOutOfRange | five pass |  |
-| W17 | fixed, except five BIG5 codes (not attempted) | TextMisreadTest.resolvesEncodingAsPostgresDoes, KnownIssueTest (expected failure) | both pass | `UTC+3` refused |
+| W17 | fixed; five BIG5 codes keep their characters, where PostgreSQL stores U+FFFD | TextMisreadTest.resolvesEncodingAsPostgresDoes, .preservesDuplicateBig5Codes (seen failing) | both pass | `UTC+3` refused |
 | W18 | fixed | RestoreHistoryTest.refusesBackupOfAnotherCluster, .backupWithoutNodesNeedsTheMarkers (both seen failing) | original 2, adapted passes | a catalog that never had a storage node needs --accept-data-loss |
 | W19 | fixed | SessionTest.volatileOutputRunsOnlyForRowsWithinLimit, SessionStateTest | pass | a filter with a side effect runs row by row |
 | W20 FORCE_NULL | fixed | SqlCommandTest.appliesColumnListOptionsOnlyToNamedColumns | its line is ok; the script exits 1 on three HTTP lines |  |
@@ -151,7 +151,14 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N93 | two equal keys are refused; an equal output not attempted | SubqueryGroupKeyTest (one expected failure) | not rerun | some grouping sets are refused |
 | N94 | fixed | SessionStateTest | not rerun | none |
 | N95 | fixed by reading | StageRecoveryTest | none | recovery can start 10 s later |
-| N96 | mitigated; cause of the failed login unknown | LoadCommandTest | none | a second round of logins |
+| N96 | fixed | ConnectionUrlTest (seen failing) | none | up to 10 s per unreachable host |
+| N120, N124 | fixed | LoadRetryTest (seen failing), LoadIdTest | none | a new load under a failed load's ID must reset its replacement |
+| N158 | fixed | MarkerServiceTest (seen failing) | none | a node with a hung disk stops up to 10 s later |
+| N159 | fixed | UntrackedFileTest (seen failing) | none | none |
+| N160 | fixed | TextMisreadTest.resolvesTimeZoneOrNamesAmbiguity (seen failing) | none | ambiguous zones are refused |
+| N161 | fixed | TextMisreadTest (seen failing) | none | a text partition `NULL` needs `--null` |
+| N162 | fixed | LoadCommandTest.refusesFilesOfTableWithLog, .refusesUncommittedJobOutput (seen failing) | none | a list of a lake table's files needs `--current-files` |
+| N260 | fixed | DriverTest.restoresDumpOfTable (seen failing) | not rerun | none |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
 | Lead: grace_period = 0.4 | not attempted | | | |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |
