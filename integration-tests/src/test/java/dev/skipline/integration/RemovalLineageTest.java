@@ -178,6 +178,26 @@ class RemovalLineageTest {
     assertThat(listIncompleteLoads("stray")).isEmpty();
   }
 
+  @Test
+  void expiredStrayRowsOfAnotherLoadDoNotMakeLoadIncomplete() throws Exception {
+    cluster.executeSql("CREATE TABLE shared_stray (day date) WITH (time_column = 'day')");
+    String recentRows = (formatDay(0) + "\n").repeat(200);
+    commitLoad("shared_stray", "a", "", recentRows + formatDay(100));
+    commitLoad("shared_stray", "b", "", recentRows + formatDay(900));
+    cluster.waitUntilResult(
+        "SELECT count(*) FROM system.parts WHERE table_name = 'shared_stray' AND day IS NULL", "1");
+    cluster.executeSql("ALTER TABLE shared_stray SET (retention_days = 30)");
+    cluster.waitUntilResult("SELECT count(*) FROM shared_stray", "400");
+    cluster.executeSql("ALTER TABLE shared_stray SET (retention_days = 396)");
+    assertThat(listIncompleteLoads("shared_stray")).containsExactly("a");
+
+    cluster.executeSql("ALTER TABLE shared_stray SET (retention_days = 1000)");
+    assertThat(listIncompleteLoads("shared_stray")).containsExactlyInAnyOrder("a", "b");
+    restoreRemoval("shared_stray", "true");
+    assertThat(cluster.queryRows("SELECT count(*) FROM shared_stray")).containsExactly("402");
+    assertThat(listIncompleteLoads("shared_stray")).isEmpty();
+  }
+
   private static List<String> listIncompleteLoads(String table) throws Exception {
     return cluster.queryRows(
         "SELECT load_id FROM system.loads WHERE table_name = '" + table + "' AND incomplete");

@@ -2,6 +2,7 @@ package dev.skipline.ingest.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -34,6 +36,9 @@ import java.util.function.UnaryOperator;
  * than the retention. Rows without a time never do.
  */
 public final class Retention {
+  /** Bounds the copies that one stray day needs; see {@link #separateLoads}. */
+  private static final int MAX_SEPARATED_LOAD_COUNT = 32;
+
   private final CatalogClient catalog;
   private final RpcClient client;
   private final QueryContext context;
@@ -119,19 +124,27 @@ public final class Retention {
     }
     PlacementInput.checkAcceptsFiles(state);
     try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {
+      Set<Long> changedLoads = Part.collectLoadNumbers(dividedParts);
       List<Part> addedParts =
-          copyRows(
-              job, state, dividedParts, part -> part.withTimes(day, firstKeptTime, part.maxTime()));
-      int expiredDay = Part.computeStrayDay(job.getWriteId());
-      List<Part> retainedParts =
           copyRows(
               job,
               state,
               dividedParts,
-              part -> part.withTimes(expiredDay, part.minTime(), firstKeptTime - 1));
+              changedLoads,
+              part -> part.withTimes(day, firstKeptTime, part.maxTime()));
+      int expiredDay = Part.computeStrayDay(job.getWriteId());
+      Function<Set<Long>, List<Part>> copyExpiredRows =
+          loadNumbers ->
+              copyRows(
+                  job,
+                  state,
+                  dividedParts,
+                  loadNumbers,
+                  part -> part.withTimes(expiredDay, part.minTime(), firstKeptTime - 1));
+      List<Part> retainedParts =
+          separateLoads(copyExpiredRows.apply(changedLoads), copyExpiredRows);
       remainingParts.removeAll(dividedParts);
       remainingParts.addAll(addedParts);
-      Set<Long> changedLoads = Part.collectLoadNumbers(dividedParts);
       RewritePlan plan = new RewritePlan();
       plan.removeParts(dividedParts);
       plan.deriveProjections(
@@ -149,13 +162,35 @@ public final class Retention {
     }
   }
 
-  /** Returns new base parts with the rows of {@code parts} that {@code restrictTimes} leaves. */
+  /**
+   * Returns the rows of {@code parts} in a part per load, unless there are too many loads. The
+   * catalog takes the last expired day of a load from the part that holds it.
+   */
+  private static List<Part> separateLoads(
+      List<Part> parts, Function<Set<Long>, List<Part>> copyLoads) {
+    Set<Long> loadNumbers = Part.collectLoadNumbers(parts);
+    return loadNumbers.size() <= 1 || loadNumbers.size() > MAX_SEPARATED_LOAD_COUNT
+        ? parts
+        : loadNumbers.stream().flatMap(load -> copyLoads.apply(Set.of(load)).stream()).toList();
+  }
+
+  /**
+   * Returns new base parts with the rows of {@code selectedLoads} in {@code parts} that {@code
+   * restrictTimes} leaves.
+   */
   private List<Part> copyRows(
-      WriteJob job, CatalogState state, List<Part> parts, UnaryOperator<Part> restrictTimes) {
+      WriteJob job,
+      CatalogState state,
+      List<Part> parts,
+      Set<Long> selectedLoads,
+      UnaryOperator<Part> restrictTimes) {
     List<Part> sources =
         parts.stream().map(restrictTimes).filter(part -> part.minTime() <= part.maxTime()).toList();
     RewritePlan plan = new RewritePlan();
-    plan.derivePart(Projection.BASE_ID, sources, Part.collectLoadNumbers(sources));
+    plan.derivePart(
+        Projection.BASE_ID,
+        sources,
+        Sets.intersection(Part.collectLoadNumbers(sources), selectedLoads));
     List<Part> copies = new ArrayList<>();
     for (Part copy : plan.buildParts(job, state, context)) {
       Set<Long> loadNumbers = PartFiles.findLoads(client, state, copy, copy.loadNumbers());
