@@ -16,3 +16,6 @@ Without the fix, only the case was seen to fail. It passes now.
 **Remaining.** Parquet has no footer checksum. Damage that leaves a consistent footer, such as another unit in a type
 that is stored only once, is not detected. Of all single-bit flips in 56 files from pyarrow, two bits remain: each
 turns the annotations of an unsigned column into unknown fields, so that it reads as signed.
+
+**Expected failure** for the open part: `KnownIssueTest.damagedParquetFileWithoutChecksumsLoadsNoWrongValue` flips a bit
+of a value in a page without a checksum. The result is a valid file of another value.

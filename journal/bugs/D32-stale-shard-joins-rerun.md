@@ -28,4 +28,20 @@ index starts over 25 s after the others while a proxy keeps the dead connection 
 has no message that a client answers during COMMIT, so the server receives the same bytes as from a live shard, which
 must commit. Requiring `AWAIT_SHARDS` was rejected, since it breaks every released client of `SHARD`.
 
+**Why no fix exists.** Take two histories of a load with two shards, in which connection A sends
+`COPY … (SHARD '1/2')` and `COMMIT`, and connection B sends `COPY … (SHARD '0/2')` and `COMMIT` t seconds later.
+
+1. Both belong to one run. The release f259730 promises a commit for every t up to 30 minutes.
+2. A's client dies after its `COMMIT` while a proxy keeps the connection open, and B belongs to a rerun that divides the
+   rows differently. The load must not commit with A's rows.
+
+Until the server decides, it receives the same bytes at the same times in both: a plain shard carries no ID of its run,
+shards may hold equal rows, and a live client sends nothing while it awaits the reply to `COMMIT`. So any rule commits
+in both or in neither. Waiting for the rerun's own shard 1 only moves the limit, since that may start 30 minutes later or
+never. The client has to send more, which is what `AWAIT_SHARDS` does. Without a proxy, the keepalive does separate the
+histories, but closing the 2 s window that way would add 25 s to every such load.
+
+**Failed attempt.** Refusing shards that start over 20 s apart rejects history 1. It broke the workloads of
+`PartialPartitionTest` and `FaultInjectionTest`, and still accepted a stale shard whose `COMMIT` was delayed.
+
 **Expected failure** for the open part: `KnownIssueTest.shardOfSilentCopyClientDoesNotJoinTheRerun`.

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Base64;
 import java.util.HexFormat;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -116,6 +117,44 @@ class KnownIssueTest {
     cluster.copyCsv("gains", "0.5\n1.5\n".repeat(25_000));
     String countProjections = listProjections("SELECT gain, count(*) FROM gains GROUP BY 1");
     assertThat(listProjections("SELECT sum(gain) FROM gains")).isEqualTo(countProjections);
+  }
+
+  @Test
+  @ExpectedFailure("D18")
+  void killedProducerCommitsNoRows() throws Exception {
+    cluster.executeSql("CREATE TABLE piped (n int)");
+    ProcessBuilder pipeline =
+        new ProcessBuilder("bash", "-c", "(echo 1; kill -KILL $BASHPID; echo 2) | \"$@\"", "bash");
+    pipeline
+        .command()
+        .addAll(
+            CommandResult.buildSkiplineCommand(
+                    "sql", "--url", cluster.getUrl(), "-c", "COPY piped FROM STDIN")
+                .command());
+    CommandResult result = CommandResult.run(pipeline, "");
+    assertThat(cluster.queryRows("TABLE piped")).as("rows after %s", result).isEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("D30")
+  void damagedParquetFileWithoutChecksumsLoadsNoWrongValue(@TempDir Path directory)
+      throws Exception {
+    cluster.executeSql("CREATE TABLE damaged (n int)");
+    // From pyarrow: one row with n = 1000, whose plain encoding starts at offset 23.
+    byte[] bytes =
+        Base64.getMimeDecoder()
+            .decode(
+                """
+                UEFSMRUAFQgVCCwVAhUAFQYVBhwAAADoAwAAFQQZLDUAGAZzY2hlbWEVAgAVAiUAGAFuABYCGRwZ
+                HCYAHBUCGSUGABkYAW4VABYCFi4WLiYISRwVABUAFQIAAAAWLhYCJggWLgAoIHBhcnF1ZXQtY3Bw
+                LWFycm93IHZlcnNpb24gMjUuMC4wGRwcAAAAcgAAAFBBUjE=
+                """);
+    bytes[23] ^= 1;
+    Path file = Files.write(directory.resolve("damaged.parquet"), bytes);
+    CommandResult result =
+        CommandResult.runSkipline(
+            "load", "--url", cluster.getUrl(), "--table", "damaged", file.toString());
+    assertThat(cluster.queryRows("TABLE damaged")).as("rows after %s", result).isSubsetOf("1000");
   }
 
   private static void copyBytes(Connection connection, String sql, byte[] input) throws Exception {
