@@ -301,6 +301,7 @@ final class DefinitionExecutor {
     long millis = SettingValues.parseMillis(value);
     // A bare number would count milliseconds, so a forgotten unit would lose data.
     if (millis < 0
+        || (millis == 0 && CharMatcher.inRange('1', '9').matchesAnyOf(value))
         || millis > MAX_GRACE_PERIOD.toMillis()
         || (millis > 0 && CharMatcher.inRange('a', 'z').matchesNoneOf(value))) {
       throw SqlException.of(

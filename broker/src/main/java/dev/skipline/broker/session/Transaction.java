@@ -95,8 +95,15 @@ final class Transaction {
     return status;
   }
 
+  /** Returns the settings in effect, with the isolation level at which statements read. */
   Settings getSettings() {
-    return settings.effective;
+    String level =
+        snapshot != null || isRepeatableRead()
+            ? SettingValues.REPEATABLE_READ
+            : Setting.TRANSACTION_ISOLATION.defaultValue;
+    return settings.effective.getValue(Setting.TRANSACTION_ISOLATION).equals(level)
+        ? settings.effective
+        : settings.effective.withValue(Setting.TRANSACTION_ISOLATION, level);
   }
 
   /** Returns the value of {@code now()}. */
@@ -121,7 +128,8 @@ final class Transaction {
 
   private boolean isRepeatableRead() {
     return (status != TransactionStatus.IDLE || !hasImplicitChange)
-        && getSettings()
+        && settings
+            .effective
             .getValue(Setting.TRANSACTION_ISOLATION)
             .equals(SettingValues.REPEATABLE_READ);
   }
@@ -232,7 +240,7 @@ final class Transaction {
       // A later change of the default applies to the next transaction.
       setValue(
           Setting.TRANSACTION_ISOLATION,
-          getSettings().getValue(Setting.TRANSACTION_ISOLATION),
+          settings.effective.getValue(Setting.TRANSACTION_ISOLATION),
           true);
     }
     startTime = getStartTime();

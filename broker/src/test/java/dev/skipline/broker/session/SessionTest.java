@@ -108,6 +108,29 @@ class SessionTest extends SessionFixture {
   }
 
   @Test
+  void showsRepeatableReadWhileImplicitTransactionHoldsSnapshot() {
+    for (String change :
+        List.of(
+            "SET default_transaction_isolation = 'read committed'",
+            "RESET ALL",
+            "BEGIN; RESET default_transaction_isolation")) {
+      runSql("SET default_transaction_isolation = 'repeatable read'");
+      assertThat(runSql("TABLE towers; " + change + "; SHOW transaction_isolation"))
+          .as(change)
+          .containsExactly("repeatable read");
+      assertThat(runSql("COMMIT; SHOW transaction_isolation")).containsExactly("read committed");
+    }
+  }
+
+  @Test
+  void refusesGracePeriodThatRoundsToZero() {
+    for (String value : List.of("0.4", "'0.4'", "'0.0004s'")) {
+      assertFails(
+          "ALTER SYSTEM SET skipline.grace_period = " + value, SqlState.INVALID_PARAMETER_VALUE);
+    }
+  }
+
+  @Test
   void refusesLoadInReadOnlyTransaction() {
     assertFails("BEGIN READ ONLY; COPY towers FROM STDIN", SqlState.READ_ONLY_SQL_TRANSACTION);
   }
