@@ -14,4 +14,6 @@ Without the fix, only the cases were seen to fail. They pass now.
 
 **Cost.** Scripts that relied on the machine's zone must set one.
 
-**Expected failure** for the open part, that `RESET TimeZone` gives UTC: `KnownIssueTest.sqlCommandResetsToDefaultTimeZoneOfUser`.
+**RESET.** It still gave UTC, because it restores the startup parameter. If the session's zone is not UTC, `sql` now logs in
+a second time with that zone as the parameter, which needs no change on brokers. `CommandInputTest.resetsToTimeZoneOfUserOrUrl`
+replaces the expected failure, and was seen to fail without this.

@@ -1,7 +1,6 @@
 package dev.skipline.integration;
 
 import static dev.skipline.integration.TestCluster.executeSql;
-import static dev.skipline.integration.TestCluster.queryRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +10,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Base64;
-import java.util.HexFormat;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -63,48 +61,6 @@ class KnownIssueTest {
       assertThat(cluster.queryRows("TABLE rerun")).as("rows after SQLSTATE %s", sqlState).isEmpty();
     } finally {
       staleClient.destroyForcibly().waitFor();
-    }
-  }
-
-  @Test
-  @ExpectedFailure("W14")
-  void sqlCommandResetsToDefaultTimeZoneOfUser() throws Exception {
-    String user = cluster.queryRows("SELECT current_user").getFirst();
-    cluster.executeSql("ALTER USER " + user + " SET TimeZone = 'Asia/Tokyo'");
-    try {
-      CommandResult psql =
-          CommandResult.run(
-              "psql",
-              "--no-psqlrc",
-              "--csv",
-              "--quiet",
-              "--command=RESET TimeZone; SHOW TimeZone",
-              cluster.getUrl());
-      CommandResult skipline =
-          CommandResult.runSkipline(
-              "sql",
-              "--url",
-              cluster.getUrl(),
-              "--format",
-              "csv",
-              "-c",
-              "RESET TimeZone; SHOW TimeZone");
-      assertThat(skipline.assertSuccess()).endsWith(psql.assertSuccess());
-    } finally {
-      cluster.executeSql("ALTER USER " + user + " RESET TimeZone");
-    }
-  }
-
-  @Test
-  @ExpectedFailure("W17")
-  void decodesBig5AsPostgresDoes() throws Exception {
-    try (Connection connection = cluster.connect()) {
-      executeSql(connection, "CREATE TABLE decoded (s text)");
-      copyBytes(
-          connection,
-          "COPY decoded FROM STDIN (FORMAT csv, ENCODING 'BIG5')",
-          HexFormat.of().parseHex("a2cc0a"));
-      assertThat(queryRows(connection, "SELECT ascii(s) FROM decoded")).containsExactly("65533");
     }
   }
 

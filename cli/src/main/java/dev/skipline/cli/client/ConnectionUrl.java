@@ -93,9 +93,35 @@ public final class ConnectionUrl {
    * Connects with additional pgjdbc {@code properties}, in the URL's time zone or else the user's.
    */
   public Connection connect(Properties properties) throws SQLException {
-    // pgjdbc always sends the JVM's default zone, as a parameter that overrides the URL's options.
-    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
-    Connection connection = openConnection(properties);
+    return connectInZone(properties, "UTC");
+  }
+
+  /**
+   * Like {@link #connect(Properties)}, but RESET returns to the same zone. That takes a second
+   * login unless the zone is UTC. No other thread may connect meanwhile.
+   */
+  Connection connectWithResetZone(Properties properties) throws SQLException {
+    Connection connection = connect(properties);
+    String zone = connection.unwrap(PGConnection.class).getParameterStatus("TimeZone");
+    if (zone == null || zone.equals("UTC")) {
+      return connection;
+    }
+    connection.close();
+    // pgjdbc inverts the sign that follows an upper-case GMT.
+    return connectInZone(properties, zone.replaceFirst("^GMT", "gmt"));
+  }
+
+  private Connection connectInZone(Properties properties, String startupZone) throws SQLException {
+    // pgjdbc always sends the ID of the JVM's default zone, which overrides the URL's options.
+    TimeZone defaultZone = TimeZone.getTimeZone(ZoneOffset.UTC);
+    defaultZone.setID(startupZone);
+    TimeZone.setDefault(defaultZone);
+    Connection connection;
+    try {
+      connection = openConnection(properties);
+    } finally {
+      TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
+    }
     try (Statement statement = connection.createStatement()) {
       String userZone =
           connection.unwrap(PGConnection.class).getParameterStatus("skipline.user_time_zone");

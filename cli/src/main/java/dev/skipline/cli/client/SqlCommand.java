@@ -92,7 +92,7 @@ public final class SqlCommand implements Callable<Integer> {
     }
     Properties properties = new Properties();
     properties.setProperty("binaryTransfer", "false");
-    try (Connection opened = connectionOptions.getUrl().connect(properties)) {
+    try (Connection opened = connectionOptions.getUrl().connectWithResetZone(properties)) {
       BaseConnection connection = opened.unwrap(BaseConnection.class);
       if (scripts.isEmpty()) {
         Console console = System.console();

@@ -188,6 +188,21 @@ class CommandInputTest {
   }
 
   @Test
+  void resetsToTimeZoneOfUserOrUrl() throws Exception {
+    cluster.executeSql("CREATE USER tokyo PASSWORD 'tokyo-password'");
+    cluster.executeSql("ALTER USER tokyo SET TimeZone = 'Asia/Tokyo'");
+    String script =
+        """
+        url=postgresql://tokyo:tokyo-password@${SKIPLINE_URL#*@}
+        for query in '' '?options=-c%20TimeZone%3DGMT%2B3'; do
+          skipline sql --url "$url$query" --format csv \\
+            -c "SET TimeZone = 'Europe/Dublin'; RESET TimeZone; SHOW TimeZone" | tail -n 1
+        done
+        """;
+    assertThat(runScript(script).assertSuccess()).isEqualTo("Asia/Tokyo\nGMT+3\n");
+  }
+
+  @Test
   void quotesEndOfDataMarkerInCsv() throws Exception {
     assertThat(runScript("skipline sql --format csv -c \"SELECT '\\.' AS a\"").assertSuccess())
         .isEqualTo("a\n\"\\.\"\n");
