@@ -18,6 +18,8 @@ values of a plain COPY are unchanged.
 **Rejected.** A table of offsets would refuse `PST` in `Asia/Shanghai`, which has Manila's offset. The JDK's zone names lack the
 local meanings too.
 
+**Unchanged.** A `time` or `date` column ignores the offset of a text value, as in PostgreSQL.
+
 **Test.** `TextMisreadTest.resolvesTimeZoneOrNamesAmbiguity`, seen to fail without the fix.
 
 **Cost.** Values with a zone name other than `Z`, `UTC` or `GMT` take the slower, normalizing path. Not measured.

@@ -36,16 +36,20 @@ final class ParquetValueDecoder {
 
   private long[] dictionary = {};
   private byte[] validity = {};
-  private boolean isPlainText = true;
+  private boolean isPlainText;
 
   ParquetValueDecoder(ParquetField field, VectorBuffer buffer) {
     this.field = field;
     this.buffer = buffer;
+    isPlainText = !field.column().type().hasBlankPadding();
     int precision = field.column().type().precision();
     maxTextLength = precision > 0 ? precision : InputBlockReader.MAX_RECORD_BYTES;
   }
 
-  /** Returns whether all byte values so far are ASCII without NUL and within the length limit. */
+  /**
+   * Returns whether all byte values so far are ASCII without NUL, within the length limit, and of a
+   * type without padding to trim.
+   */
   boolean isPlainText() {
     return isPlainText;
   }

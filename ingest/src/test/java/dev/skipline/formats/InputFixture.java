@@ -125,7 +125,8 @@ public final class InputFixture implements SplitSink {
   }
 
   /**
-   * Reads {@code column}, and asserts that its coded form, if there is one, has the same values.
+   * Reads {@code column}, and asserts that its coded form, if there is one, has the same values,
+   * and that char(n) values are stored without padding.
    */
   public static Vector readBothForms(ColumnSource source, Column column, VectorBuffer buffer) {
     CodedColumn codes = source.readCodes(column, buffer);
@@ -134,6 +135,10 @@ public final class InputFixture implements SplitSink {
     Vector vector = source.readColumn(column, buffer);
     if (decoded != null) {
       assertThat(decoded).as(column.name()).isEqualTo(listValues(vector));
+    }
+    if (column.type().hasBlankPadding()) {
+      assertThat(listValues(vector))
+          .noneMatch(value -> value instanceof String text && text.endsWith(" "));
     }
     return vector;
   }

@@ -142,6 +142,20 @@ class ParquetInputTest {
         .containsExactly("7.00|7|2027-01-08|1.26|3|2026-07-01 12:00:00+00|null");
   }
 
+  /**
+   * The output is padded either way; {@link InputFixture#readBothForms} checks the stored values.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void storesCharValuesWithoutPadding(int rowCount) throws Exception {
+    byte[] file =
+        writeParquet("SELECT 'ab  ' AS a FROM range(" + rowCount + ")", "COMPRESSION snappy");
+    assertThat(decodeRows(file, createColumns(DataType.ofChar(4)), "format=parquet"))
+        .map(String::stripTrailing)
+        .hasSize(rowCount)
+        .containsOnly("ab");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
