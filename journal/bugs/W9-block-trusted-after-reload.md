@@ -17,3 +17,9 @@
 **Test.** `SegmentCorruptionTest.changeUnderTheMappingIsNeverReturned`. Only the two case scripts were seen to fail without the fix; both now pass.
 
 **Cost.** A CRC32C of every block that a query reads, and up to 512 KiB of heap per reading thread. In `ScanBenchmark`, two alternating runs each on a busy machine, a range count went from 0.26 and 0.27 to 0.45 ns per row, and a grouped sum from 1.6 and 2.1 to 2.2 and 2.3.
+
+**The scrubber without direct I/O** read the page cache, which hid damage on the disk. `posix_fadvise` alone does not evict
+mapped pages, so `ChecksummedFile.evictFile` first drops the page table entries of every open mapping. ext4 with `data=journal` accepts
+`O_DIRECT` and still reads the cache, so the scrubber also asks `statx`. `MediumDamageTest.findsDamageUnderMappedPagesWithoutDirectIo`
+failed without the fix. On such file systems, every pass now reads each file from the disk, and queries may wait for its pages
+(not measured). A cache below the page cache, another process's mapping, or an ignored `O_DIRECT` that `statx` does not report can still hide damage.

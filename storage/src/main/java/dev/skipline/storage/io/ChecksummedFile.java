@@ -1,5 +1,7 @@
 package dev.skipline.storage.io;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.primitives.Ints;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -17,6 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
@@ -62,6 +65,9 @@ public final class ChecksummedFile implements AutoCloseable {
   private static final ThreadLocal<BlockReader> READERS = ThreadLocal.withInitial(BlockReader::new);
 
   private static final AtomicLong INSTANCE_COUNT = new AtomicLong();
+
+  /** Guarded by itself. */
+  private static final SetMultimap<Path, ChecksummedFile> OPEN_FILES = HashMultimap.create();
 
   private final long instanceNumber = INSTANCE_COUNT.incrementAndGet();
   private final Path path;
@@ -122,6 +128,21 @@ public final class ChecksummedFile implements AutoCloseable {
     }
     loadedBlocks = new long[Math.ceilDiv(blockCount, Long.SIZE)];
     readableBlocks = new long[loadedBlocks.length];
+    synchronized (OPEN_FILES) {
+      OPEN_FILES.put(path, this);
+    }
+  }
+
+  /** Removes any file from the page cache, including the pages that instances have mapped. */
+  public static void evictFile(Path path) {
+    List<ChecksummedFile> files;
+    synchronized (OPEN_FILES) {
+      files = List.copyOf(OPEN_FILES.get(path));
+    }
+    for (ChecksummedFile file : files) {
+      file.evictBlocks(0, (int) Math.ceilDiv(file.getByteCount(), BLOCK_BYTES));
+    }
+    PageCache.evictRange(path, 0, 0);
   }
 
   static boolean isTrailerIntact(ByteBuffer trailer) {
@@ -318,6 +339,9 @@ public final class ChecksummedFile implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    synchronized (OPEN_FILES) {
+      OPEN_FILES.remove(path, this);
+    }
     if (arena.scope().isAlive()) {
       arena.close();
     }

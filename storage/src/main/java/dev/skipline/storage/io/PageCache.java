@@ -12,6 +12,7 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Queries and fills the page cache behind a file mapping. The JDK's wrappers of these calls do not
@@ -27,6 +28,10 @@ public final class PageCache {
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
   private static final int O_RDONLY_CLOEXEC = 0x80000;
+  private static final int AT_FDCWD = -100;
+  private static final int STATX_DIOALIGN = 0x2000;
+  private static final int STATX_BYTES = 256;
+  private static final int STX_DIO_OFFSET_ALIGN_OFFSET = 0x9c;
 
   /** Linux shortens a request to the device's read-ahead or request size, at least this much. */
   private static final int MIN_REQUEST_BYTES = 128 << 10;
@@ -41,6 +46,10 @@ public final class PageCache {
       linkFunction("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle SYNC_FILE_RANGE =
       linkFunction("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final @Nullable MethodHandle STATX =
+      Linker.nativeLinker().defaultLookup().find("statx").isPresent()
+          ? linkFunction("statx", JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT, ADDRESS)
+          : null;
   private static final int PAGE_BYTES = getPageBytes();
   private static final ThreadLocal<MemorySegment> PAGE_FLAGS =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(Long.SIZE));
@@ -96,6 +105,25 @@ public final class PageCache {
    */
   public static void evictRange(Path path, long offset, long length) {
     var _ = callOnRange(FADVISE, path, offset, length, POSIX_FADV_DONTNEED);
+  }
+
+  /**
+   * Returns whether the kernel reports that a file has no direct I/O. It may accept O_DIRECT for
+   * such a file, and read the page cache. Linux before 6.1 reports nothing.
+   */
+  public static boolean isDirectIoUnsupported(Path path) {
+    if (STATX == null) {
+      return false;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment name = arena.allocateFrom(path.toString());
+      MemorySegment result = arena.allocate(STATX_BYTES, Long.BYTES);
+      return (int) STATX.invokeExact(AT_FDCWD, name, 0, STATX_DIOALIGN, result) == 0
+          && (result.get(JAVA_INT, 0) & STATX_DIOALIGN) != 0
+          && result.get(JAVA_INT, STX_DIO_OFFSET_ALIGN_OFFSET) == 0;
+    } catch (Throwable failure) {
+      throw translateFailure(failure);
+    }
   }
 
   /**

@@ -2,7 +2,9 @@ package dev.skipline.worker.store;
 
 import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.storage.disk.DiskAccount;
+import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.io.Fingerprints;
+import dev.skipline.storage.io.PageCache;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -41,8 +43,8 @@ final class FileVerifier {
   }
 
   /**
-   * Like {@link #isIntact}, but reads in the turns of {@code account} and, if the file system has
-   * direct I/O, around the page cache, which may hold an intact copy of a damaged block.
+   * Like {@link #isIntact}, but reads in the turns of {@code account} and not from the page cache,
+   * which may hold an intact copy of a damaged block.
    */
   static boolean isIntactOnDisk(
       Path path, LocalFile file, IntConsumer throttle, DiskAccount account) throws IOException {
@@ -87,17 +89,24 @@ final class FileVerifier {
   /** Falls back to buffered reads only in a directory where direct I/O has never worked. */
   private static FileChannel openUncached(Path path) throws IOException {
     Path directory = path.resolveSibling("");
-    if (!DIRECT_IO_DIRECTORIES.contains(directory)) {
-      try (FileChannel channel = FileChannel.open(path, DIRECT_IO);
-          Arena arena = Arena.ofConfined()) {
-        // A read past the end tests the alignment, and cannot fail for a damaged block.
-        channel.read(allocateAlignedBuffer(arena), (channel.size() + READ_BYTES) & -READ_BYTES);
-        DIRECT_IO_DIRECTORIES.add(directory);
-      } catch (IOException | UnsupportedOperationException _) {
-        return FileChannel.open(path);
-      }
+    if (DIRECT_IO_DIRECTORIES.contains(directory) || supportsDirectIo(path)) {
+      DIRECT_IO_DIRECTORIES.add(directory);
+      return FileChannel.open(path, DIRECT_IO);
     }
-    return FileChannel.open(path, DIRECT_IO);
+    ChecksummedFile.evictFile(path);
+    return FileChannel.open(path);
+  }
+
+  private static boolean supportsDirectIo(Path path) {
+    try (FileChannel channel = FileChannel.open(path, DIRECT_IO);
+        Arena arena = Arena.ofConfined()) {
+      // A read past the end tests the alignment, and cannot fail for a damaged block.
+      channel.read(allocateAlignedBuffer(arena), (channel.size() + READ_BYTES) & -READ_BYTES);
+      // The kernel reports nothing about a file that was just deleted.
+      return !PageCache.isDirectIoUnsupported(path) && Files.exists(path);
+    } catch (IOException | UnsupportedOperationException _) {
+      return false;
+    }
   }
 
   /** With a heap buffer, JDK 25 leaks its temporary native buffer on every direct read. */

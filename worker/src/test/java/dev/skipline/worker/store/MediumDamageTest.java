@@ -6,14 +6,19 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.google.common.primitives.Bytes;
 import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.storage.disk.DiskScheduler;
+import dev.skipline.storage.io.ChecksummedFile;
+import dev.skipline.storage.io.Corruption;
 import dev.skipline.storage.part.FileId;
 import java.io.RandomAccessFile;
 import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class MediumDamageTest {
   private static final FileId ID = new FileId(1, 1);
+  private static final int BLOCK_BYTES = 4096;
 
   @TempDir Path directory;
 
@@ -65,6 +71,47 @@ class MediumDamageTest {
     } finally {
       assertThat(runShell("umount --lazy data")).isTrue();
     }
+  }
+
+  /** With data=journal, ext4 has no direct I/O. Recent kernels still accept O_DIRECT. */
+  @Test
+  void findsDamageUnderMappedPagesWithoutDirectIo() throws Exception {
+    byte[] content = createChecksummedBlock();
+    LocalFile file = LocalFile.of(ID, content);
+    Files.write(
+        Files.createDirectories(directory.resolve("data/files")).resolve(file.getFileName()),
+        content);
+    assumeTrue(
+        runShell(
+            "truncate -s 32M image && mkfs.ext4 -q -d data image && mount -o loop,data=journal image data"),
+        "cannot mount a loop device");
+    try (RandomAccessFile image = new RandomAccessFile(directory.resolve("image").toFile(), "rw")) {
+      FileStore store = new FileStore(directory.resolve("data"));
+      try (ChecksummedFile mapped = new ChecksummedFile(store.getPath(file))) {
+        byte[] prefix = mapped.readBytes(0, 64);
+        assertThat(verifyFile(store)).isTrue();
+        assertThat(mapped.readBytes(0, BLOCK_BYTES)).isEqualTo(Arrays.copyOf(content, BLOCK_BYTES));
+
+        int offset = Bytes.indexOf(Files.readAllBytes(directory.resolve("image")), prefix);
+        image.seek(offset);
+        image.write(content[0] ^ 1);
+        // Allows several passes, since the kernel does not evict a page that it is using.
+        assertThat(IntStream.range(0, 100).allMatch(_ -> verifyFile(store))).isFalse();
+        assertThat(store.listDamagedFiles()).containsExactly(ID);
+      }
+    } finally {
+      assertThat(runShell("umount --lazy data")).isTrue();
+    }
+  }
+
+  /** Returns a {@link ChecksummedFile} with one block of random content. */
+  private static byte[] createChecksummedBlock() {
+    byte[] bytes = new byte[BLOCK_BYTES + 4 * Integer.BYTES];
+    new SplittableRandom(1).nextBytes(bytes);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).position(BLOCK_BYTES);
+    buffer.putInt(Corruption.computeChecksum(bytes, 0, BLOCK_BYTES)).putInt(BLOCK_BYTES).putInt(0);
+    buffer.putInt(Corruption.computeChecksum(bytes, BLOCK_BYTES + Integer.BYTES, Long.BYTES));
+    return bytes;
   }
 
   @Test
