@@ -76,6 +76,20 @@ class DriveTest {
   }
 
   @Test
+  void recreatesMarkerDirectoryOnCopyOfItsVolume() throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 1)) {
+      Path directory = cluster.getDataDirectory("storage-1");
+      Path original = Files.move(directory, directory.resolveSibling("original"));
+      Files.move(original.resolve("markers"), directory.resolveSibling("original-markers"));
+      Path copy = Files.createDirectory(directory.resolveSibling("copy"));
+      Files.createDirectory(copy.resolve("files"));
+      Files.copy(original.resolve("identity.properties"), copy.resolve("identity.properties"));
+      Files.move(copy, directory);
+      waitUntil("markers is recreated", () -> Files.isDirectory(directory.resolve("markers")));
+    }
+  }
+
+  @Test
   void readOnlyNodeIsEmptiedWhileTheClusterServes() throws Exception {
     try (TestCluster cluster = TestCluster.start(4, 1)) {
       StorageFaults faults = new StorageFaults(cluster);

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class DiskMarkerDirectory implements MarkerDirectory {
   private final @Nullable Object dataDirectoryKey;
   private final Path directory;
   private final Path reserve;
+  private volatile BooleanSupplier hasOwnIdentity = () -> false;
 
   DiskMarkerDirectory(Path dataDirectory) throws IOException {
     directory = dataDirectory.resolve("markers");
@@ -40,6 +42,10 @@ final class DiskMarkerDirectory implements MarkerDirectory {
         deleteFile(name);
       }
     }
+  }
+
+  void setIdentityCheck(BooleanSupplier check) {
+    hasOwnIdentity = check;
   }
 
   /** Recreates the reserve once the disk has room for it. */
@@ -65,7 +71,8 @@ final class DiskMarkerDirectory implements MarkerDirectory {
   }
 
   private boolean isVolumePresent() throws IOException {
-    return Objects.equals(dataDirectoryKey, readFileKey(dataDirectory))
+    return (Objects.equals(dataDirectoryKey, readFileKey(dataDirectory))
+            || hasOwnIdentity.getAsBoolean())
         && Files.isDirectory(dataDirectory.resolve("files"));
   }
 

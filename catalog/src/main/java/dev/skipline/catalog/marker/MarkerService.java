@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +79,11 @@ public final class MarkerService implements AutoCloseable {
     server.allowAnyIncarnation(MarkerProtocol.READ);
     server.setIncarnationSource(this::getIncarnationId);
     rpc.setIncarnationSource(this::getIncarnationId);
+  }
+
+  /** A replaced data directory counts as the node's volume if {@code check} returns true. */
+  public void setIdentityCheck(BooleanSupplier check) {
+    directory.setIdentityCheck(check);
   }
 
   /** Call it once the RPC server listens. */

@@ -73,6 +73,7 @@ final class NodeRegistrar {
             catalog,
             stored == null ? null : stored.clusterId(),
             stored == null ? null : stored.nodeId());
+    markers.setIdentityCheck(this::hasOwnIdentity);
     if (identity == null && !store.listFiles().isEmpty()) {
       NodeIdentity.checkPending(config.dataDirectory());
     }
@@ -95,6 +96,16 @@ final class NodeRegistrar {
     if (expected != null && !expected.equals(NodeIdentity.readFrom(config.dataDirectory()))) {
       throw new IOException(
           "it lacks this node's identity; mount the node's volume, or restart the node on an empty one");
+    }
+  }
+
+  /** Returns whether the data directory holds the identity of this registered node. */
+  private boolean hasOwnIdentity() {
+    try {
+      checkVolume();
+      return identity != null;
+    } catch (IOException _) {
+      return false;
     }
   }
 
