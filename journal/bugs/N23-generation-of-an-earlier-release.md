@@ -16,3 +16,8 @@ repeat. Its files are safe.
 The tester's script passes.
 
 **Cost.** After a forced restore, the IDs of files, tables and removals start 5 × 10¹¹ higher.
+
+**Attempt for the remainder.** Starting load versions in the upper half of a generation, like IDs, ended the repetition in the simulation.
+It was undone: the released docs promise a multiple of 10¹², and three tests of that failed. Skipping a generation whenever the first nodes
+have no markers was not tried, since the version after an ordinary first restore would then depend on their start order.
+`RestoreHistoryTest.skipsLoadVersionsOfGenerationWithoutIncarnationOrMarkers` is the expected failure.

@@ -13,3 +13,7 @@ not run without the fix. The tester's script passes.
 
 **Cost.** One ping per storage node and second. If such a broker cannot reach the better member, leadership alternates until a link
 returns: a tester saw four resignations in 54 s, while all 18 loads committed. The fix stays, since no load committed without it.
+
+**Attempt to end the alternation.** Counting a broker for a follower only if it calls that follower or answers its ping made
+`countsABrokerThatNoMemberCanCall` fail, which is the stall of all loads: a broker that reaches the leader need not call a follower.
+A fix needs brokers to report which members they reach. `ConnectivityMonitorTest.twoMembersDoNotPreferEachOther` is the expected failure.

@@ -14,3 +14,5 @@ reserve; `markersOfSuccessfulChangesFitInTheReserve` shows the file count. Earli
 catalog. Merging batches on the storage node was considered and not built, since it would re-encode another release's entries.
 
 **Cost.** A background rewrite no longer waits a few seconds for enough writable nodes, but fails and is retried.
+
+A larger reserve would only raise the count, and was not tried.

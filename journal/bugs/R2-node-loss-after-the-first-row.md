@@ -29,3 +29,6 @@ now also leaves no node for a replica.
 
 Such a result takes three times its size of the storage nodes' spill quotas, and its first row waits for the copies. That was not
 measured. If the nodes lack the space too, it is streamed from one copy as before, and a loss can fail it with `58000`.
+
+`failsIfReturnedRowsCannotBeComputedAgainIdentically` marks that as an expected failure, and still checks the error. No further fix was tried:
+without space for a copy, what remains is identical recomputation, or refusing queries that succeed when no node fails.

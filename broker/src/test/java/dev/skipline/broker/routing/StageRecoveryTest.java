@@ -3,6 +3,8 @@ package dev.skipline.broker.routing;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -494,6 +496,7 @@ class StageRecoveryTest {
     }
   }
 
+  /** An expected failure: the inner assertion states the correct behavior. */
   @Test
   void failsIfReturnedRowsCannotBeComputedAgainIdentically() throws IOException {
     try (Run run = new Run(directory)) {
@@ -505,7 +508,10 @@ class StageRecoveryTest {
             .forEach(nodeId -> run.cluster.router.findNode(nodeId).setDown(true));
         assertThat(cursor.readBatch()).isNotNull();
         loseWindowOutputs(run);
-        assertThatThrownBy(() -> readAll(cursor))
+        Throwable readFailure = catchThrowable(() -> readAll(cursor));
+        assertThrows(
+            AssertionError.class, () -> assertThat(readFailure).isNull(), "R2 no longer fails");
+        assertThat(readFailure)
             .isInstanceOfSatisfying(
                 SqlException.class,
                 failure -> assertThat(failure.getState()).isEqualTo(SqlState.CLUSTER_UNAVAILABLE));

@@ -1,6 +1,7 @@
 package dev.skipline.catalog.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.skipline.catalog.CatalogProtocol;
 import dev.skipline.catalog.CatalogProtocol.AddressList;
@@ -47,6 +48,42 @@ class ConnectivityMonitorTest {
     brokerServer.close();
     assertThat(findsBetterMember(_ -> 0, reached, MISSED)).isTrue();
     assertThat(findsBetterMember(_ -> 0, MISSED)).as("equal reach").isFalse();
+  }
+
+  /** An expected failure: the inner assertion states the correct behavior. */
+  @Test
+  void twoMembersDoNotPreferEachOther() {
+    // The broker calls only the first member, and one storage node reaches only the second.
+    brokerServer.close();
+    boolean firstResigns = findsBetterMember(_ -> 0, reached, MISSED);
+    boolean secondResigns = prefersMemberThatTheBrokerCalls();
+    assertThrows(
+        AssertionError.class,
+        () -> assertThat(firstResigns && secondResigns).isFalse(),
+        "N70 no longer fails");
+  }
+
+  private boolean prefersMemberThatTheBrokerCalls() {
+    try (RpcServer follower = new RpcServer(SECRET);
+        RpcServer secondStorageServer = new RpcServer(SECRET);
+        RpcClient rpc = new RpcClient(SECRET)) {
+      var brokerContact = new NodeContact(broker, true, "", 0);
+      follower.registerBlocking(
+          CatalogProtocol.LIST_CONTACTS, _ -> new ContactList(List.of(brokerContact)));
+      follower.registerBlocking(CatalogProtocol.PING_NODES, _ -> new AddressList(List.of(reached)));
+      var followers = List.of(new NodeAddress("127.0.0.1", follower.listen("127.0.0.1", 0)));
+      var secondNode = new NodeAddress("127.0.0.1", secondStorageServer.listen("127.0.0.1", 0));
+      NodeContacts contacts = new NodeContacts();
+      ConnectivityMonitor monitor = new ConnectivityMonitor(rpc, contacts);
+      for (int checkIndex = 0; checkIndex < 50; checkIndex++) {
+        contacts.recordStorageNode(reached);
+        contacts.recordStorageNode(secondNode);
+        if (monitor.findBetterMember(followers) != null) {
+          return true;
+        }
+      }
+      return false;
+    }
   }
 
   @Test

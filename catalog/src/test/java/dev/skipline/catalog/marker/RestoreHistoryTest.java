@@ -3,6 +3,7 @@ package dev.skipline.catalog.marker;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.skipline.catalog.CatalogProtocol.RestoreRequest;
 import dev.skipline.catalog.TestCatalog;
@@ -137,6 +138,25 @@ class RestoreHistoryTest {
     if (hasMarkers) {
       assertThat(state.loadVersion()).isEqualTo(2 * GENERATION_SIZE);
     }
+  }
+
+  /** An expected failure: the inner assertion states the correct behavior. */
+  @Test
+  void skipsLoadVersionsOfGenerationWithoutIncarnationOrMarkers() {
+    CatalogState earlier = getServedState().beginNewGeneration();
+    getLeader().replaceState(CatalogSnapshot.of(earlier));
+    assertThat(createTable("lost")).isTrue();
+    nodes.forEach(RestoreHistoryTest::deleteMarkers);
+
+    loseCatalog(List.of());
+    restoreCatalog(backup, true);
+    startNodes(nodes);
+    assertThat(createTable("second")).isTrue();
+    long loadVersion = getServedState().loadVersion();
+    assertThrows(
+        AssertionError.class,
+        () -> assertThat(loadVersion).isGreaterThan(GENERATION_SIZE),
+        "N23 no longer fails");
   }
 
   @Test
