@@ -14,3 +14,5 @@ those of only one load. Both were listed.
 
 **Remaining.** If stray rows of over 32 loads expire at once, they still share a part, since each copy reads the whole
 source part. Such a load can be listed without need. Resending it changes no result.
+
+**Expected failure** for the open part: `RemovalLineageTest.expiredStrayRowsOfManyLoadsMakeOnlyTheirOwnLoadIncomplete`.

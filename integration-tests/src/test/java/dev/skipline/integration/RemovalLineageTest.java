@@ -198,6 +198,20 @@ class RemovalLineageTest {
     assertThat(listIncompleteLoads("shared_stray")).isEmpty();
   }
 
+  @Test
+  @ExpectedFailure("N212")
+  void expiredStrayRowsOfManyLoadsMakeOnlyTheirOwnLoadIncomplete() throws Exception {
+    cluster.executeSql("CREATE TABLE many_strays (day date) WITH (time_column = 'day')");
+    String recentRows = (formatDay(0) + "\n").repeat(200);
+    for (int index = 0; index < 33; index++) {
+      commitLoad("many_strays", "load" + index, "", recentRows + formatDay(index == 0 ? 100 : 900));
+    }
+    cluster.executeSql("ALTER TABLE many_strays SET (retention_days = 30)");
+    cluster.waitUntilResult("SELECT count(*) FROM many_strays", "6600");
+    cluster.executeSql("ALTER TABLE many_strays SET (retention_days = 396)");
+    assertThat(listIncompleteLoads("many_strays")).containsExactly("load0");
+  }
+
   private static List<String> listIncompleteLoads(String table) throws Exception {
     return cluster.queryRows(
         "SELECT load_id FROM system.loads WHERE table_name = '" + table + "' AND incomplete");
