@@ -7,7 +7,6 @@ import static dev.skipline.core.type.TypeKind.TIMESTAMPTZ;
 import static dev.skipline.core.type.TypeKind.UNKNOWN;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.CharMatcher;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Call;
@@ -20,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** Types the operators and conditionals that accept operands of many types. */
 final class OperatorBinder {
@@ -156,14 +154,7 @@ final class OperatorBinder {
   Expression createNullIf(List<Expression> arguments) {
     Expression value = arguments.getFirst();
     DataType declaredType = value.type();
-    if (declaredType.isVarcharBesideChar(arguments.getLast().type())) {
-      // Its trailing spaces count in the result, but not in the comparison.
-      return createCase(
-          List.of(createComparison("=", arguments), new Constant(null, declaredType), value));
-    }
-    List<Expression> operands =
-        coerceComparisonOperands(
-            "=", List.of(value, trimVarchar(arguments.getLast(), declaredType)));
+    List<Expression> operands = coerceComparisonOperands("=", arguments);
     boolean isDateTime = declaredType.kind().isDateTime();
     if (isDateTime
         && declaredType.kind() != TIMESTAMPTZ
@@ -190,19 +181,8 @@ final class OperatorBinder {
   Expression createComparison(String name, List<Expression> arguments) {
     return foldCall(
         name,
-        coerceComparisonOperands(
-            name.equals("is_distinct") ? "=" : name,
-            List.of(
-                trimVarchar(arguments.get(0), arguments.get(1).type()),
-                trimVarchar(arguments.get(1), arguments.get(0).type()))),
+        coerceComparisonOperands(name.equals("is_distinct") ? "=" : name, arguments),
         DataType.BOOLEAN);
-  }
-
-  /** Drops the trailing spaces of a VARCHAR that is compared with a CHAR(n). */
-  private static Expression trimVarchar(Expression operand, DataType otherType) {
-    return operand.type().isVarcharBesideChar(otherType)
-        ? foldCall("rtrim", List.of(operand, new Constant(" ", DataType.TEXT)), DataType.TEXT)
-        : operand;
   }
 
   /** Both {@code arguments} are numeric or untyped. */
@@ -240,8 +220,7 @@ final class OperatorBinder {
     List<Expression> items = arguments.subList(1, arguments.size());
     List<Expression> group = new ArrayList<>(List.of(value));
     items.stream().filter(Constant.class::isInstance).forEach(group::add);
-    group = new ArrayList<>(casts.resolveOperands(group));
-    group.replaceAll(item -> trimVarchar(item, value.type()));
+    group = casts.resolveOperands(group);
     DataType type = group.size() > 2 ? DataType.UNKNOWN : null;
     for (int i = 0; i < group.size() && type != null; i++) {
       type = TypeRules.findCommonType(type, group.get(i).type());
@@ -280,15 +259,7 @@ final class OperatorBinder {
     if (type == null) {
       throw TypeRules.createUndefinedError("=", List.of(value, new Constant(null, elementType)));
     }
-    if (array instanceof Constant(List<?> elements, _)
-        && (elementType.isVarcharBesideChar(value.type())
-            || (untypedArray.type().kind() == UNKNOWN && value.type().hasBlankPadding()))) {
-      List<@Nullable Object> trimmed = new ArrayList<>(elements);
-      trimmed.replaceAll(element ->
-          element instanceof String text ? CharMatcher.is(' ').trimTrailingFrom(text) : element);
-      array = new Constant(trimmed, array.type());
-    }
-    value = casts.coerceOperand(trimVarchar(value, elementType), type);
+    value = casts.coerceOperand(value, type);
     if (name.equals("any") && array instanceof Constant(List<?> elements, _)) {
       if (elements.size() > JoinPolicy.MAX_LISTED_KEYS
           && KeySet.supportsType(type)

@@ -25,6 +25,9 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   /** Text that clients see as varchar. Only its scale distinguishes it. */
   public static final DataType UNLIMITED_VARCHAR = new DataType(TypeKind.TEXT, 0, 1, null);
 
+  /** PostgreSQL's bpchar. A cast to it drops trailing spaces. It must not be a result type. */
+  public static final DataType UNLIMITED_CHAR = ofChar(Integer.MAX_VALUE);
+
   /** A bigint whose arrays clients see as oid[], which asyncpg needs to read the catalog. */
   public static final DataType OID = new DataType(TypeKind.BIGINT, -1, 0, null);
 
@@ -71,12 +74,6 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   /** Whether this is CHAR(n), whose values are padded to its length on output. */
   public boolean hasBlankPadding() {
     return kind == TypeKind.TEXT && precision > 0 && scale == 1;
-  }
-
-  /** Whether comparing this with {@code other} ignores the trailing spaces that this can hold. */
-  public boolean isVarcharBesideChar(DataType other) {
-    return other.hasBlankPadding()
-        && (equals(UNLIMITED_VARCHAR) || (kind == TypeKind.TEXT && precision > 0 && scale == 0));
   }
 
   public static DataType ofArray(DataType elementType) {

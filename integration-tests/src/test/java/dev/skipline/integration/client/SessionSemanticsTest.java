@@ -58,6 +58,47 @@ class SessionSemanticsTest {
     }
   }
 
+  /** The results are for a parameter that is untyped, text, varchar and bpchar. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          c = $1 | tftt
+          c IN ($1) | tftt
+          c IN ($1, 'b') | tttt
+          c IN (SELECT $1) | fftt
+          $1 IN (SELECT c) | tftt
+          coalesce(c, 'x') = $1 | tftt
+          c = coalesce($1, c) | tftt
+          c = least($1, 'b') | fftt
+          c = CASE WHEN t > '' THEN $1 END | fftt
+          nullif(c, $1) IS NULL | tftt
+          array_position(ARRAY[c], $1) = 1 | tttt
+          t = $1 | ffft
+          t = coalesce($1, t) | ffft
+          c = $1 AND t = $1 | tfft
+          concat(coalesce($1, 'b'), '.') = 'a .' | tttt
+          """)
+  void parameterTypeDecidesWhetherTrailingSpacesCount(String condition, String results)
+      throws Exception {
+    String sql = "SELECT " + condition + " FROM (VALUES ('a'::char(4), 'a'::text)) v(c, t)";
+    List<Integer> oids = List.of(0, 25, 1043, 1042);
+    try (WireClient client = WireClient.logIn(cluster)) {
+      for (int index = 0; index < oids.size(); index++) {
+        client.sendMessage('P', "", sql, (short) 1, oids.get(index));
+        sendValues(client, "a ");
+        client.sendMessage('D', "S");
+        sendValues(client, "a ");
+        assertThat(client.synchronize())
+            .as("OID %d", oids.get(index))
+            .isEqualTo(
+                "1 2 D:%1$s C:SELECT 1 t T 2 D:%1$s C:SELECT 1 Z:I"
+                    .formatted(results.charAt(index)));
+      }
+    }
+  }
+
   @Test
   @ExpectedFailure("W20")
   void repeatedParameterHasOneTypeIfInferenceFails() throws Exception {
@@ -135,6 +176,10 @@ class SessionSemanticsTest {
   private static void sendStatement(WireClient client, String sql, String... values)
       throws IOException {
     client.sendParse("", sql);
+    sendValues(client, values);
+  }
+
+  private static void sendValues(WireClient client, String... values) throws IOException {
     List<Object> fields = new ArrayList<>(List.of("", "", (short) 0, (short) values.length));
     for (String value : values) {
       byte[] bytes = value.getBytes(UTF_8);

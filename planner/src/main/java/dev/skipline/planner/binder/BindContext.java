@@ -16,7 +16,6 @@ import dev.skipline.planner.plan.PlanContext;
 import dev.skipline.sql.Query;
 import dev.skipline.sql.SqlLimits;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The state of one binding pass, which produces one plan.
@@ -33,6 +32,7 @@ public final class BindContext {
   final ExpressionFactory factory;
   final PlanContext plans;
   final boolean executing;
+  final StringOperands strings = new StringOperands(this);
 
   private final Counters counters;
   private final SubqueryResults subqueryResults;
@@ -94,7 +94,7 @@ public final class BindContext {
         PlanExpressions.mapExpressions(bound.plan().outputs(), factory::padBlanks);
     return values.equals(bound.plan().outputs())
         ? bound
-        : new BoundQuery(plans.createProject(bound.plan(), values), bound.names(), Map.of());
+        : bound.withPlan(plans.createProject(bound.plan(), values));
   }
 
   public PlanContext getPlanContext() {

@@ -13,8 +13,17 @@ import java.util.Map;
  *
  * @param untypedValues by output index, the literals and parameters that became text for lack of
  *     context; a set operation may still give them another type
+ * @param stringTypes the string type of each output
  */
-public record BoundQuery(Plan plan, List<String> names, Map<Integer, Expression> untypedValues) {
+public record BoundQuery(
+    Plan plan,
+    List<String> names,
+    Map<Integer, Expression> untypedValues,
+    List<StringType> stringTypes) {
+  BoundQuery withPlan(Plan newPlan) {
+    return new BoundQuery(newPlan, names, untypedValues, stringTypes);
+  }
+
   /** Returns the result columns, with IDs from 1. */
   public List<Column> listColumns() {
     List<Column> columns = new ArrayList<>(names.size());

@@ -31,6 +31,7 @@ final class CommonTableBinding {
     context.addCommonTable();
     BindContext checkingPass = context.startCheckingPass();
     checked = bindDefinition(checkingPass);
+    context.strings.resolveUntypedOutputs(checked);
     hasSmallResult =
         context.executing
             && definition.sharing() == Query.Sharing.IF_NEEDED
@@ -72,7 +73,7 @@ final class CommonTableBinding {
                         .getSubqueryResults()
                         .computeResult(definition, () -> computeRows(context)),
                 context.plans.allocateColumns(checked.plan().outputs()));
-    return Relation.of(plan, null, checked.names())
+    return Relation.of(checked.withPlan(plan), null)
         .withAlias(definition.name(), definition.columnNames());
   }
 

@@ -1,17 +1,23 @@
 package dev.skipline.planner.binder;
 
 import dev.skipline.core.expression.Expression;
+import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.sql.Node;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a query can refer to outside its own FROM clause.
  *
+ * @param outerRelations the relations whose columns {@code outerColumns} resolves, innermost first
  * @param commonTables the innermost visible CTE, which links to the others
  */
-record EnclosingScope(ColumnResolver outerColumns, @Nullable VisibleTable commonTables) {
-  static final EnclosingScope NONE = new EnclosingScope(_ -> null, null);
+record EnclosingScope(
+    ColumnResolver outerColumns,
+    List<Relation> outerRelations,
+    @Nullable VisibleTable commonTables) {
+  static final EnclosingScope NONE = new EnclosingScope(_ -> null, List.of(), null);
 
   /** Resolves a column of an outer query to a constant or a placeholder. */
   interface ColumnResolver {
@@ -29,12 +35,15 @@ record EnclosingScope(ColumnResolver outerColumns, @Nullable VisibleTable common
   record VisibleTable(
       String name, Function<BindContext, Relation> binder, @Nullable VisibleTable next) {}
 
-  EnclosingScope withOuterColumns(ColumnResolver resolver) {
-    return new EnclosingScope(resolver, commonTables);
+  /** {@code resolver} resolves the columns of {@code relation}, and then those of this scope. */
+  EnclosingScope withOuterColumns(Relation relation, ColumnResolver resolver) {
+    return new EnclosingScope(
+        resolver, PlanExpressions.concatenate(List.of(relation), outerRelations), commonTables);
   }
 
   EnclosingScope addCommonTable(String name, Function<BindContext, Relation> binder) {
-    return new EnclosingScope(outerColumns, new VisibleTable(name, binder, commonTables));
+    return new EnclosingScope(
+        outerColumns, outerRelations, new VisibleTable(name, binder, commonTables));
   }
 
   @Nullable VisibleTable findCommonTable(String name) {

@@ -19,13 +19,14 @@ import dev.skipline.sql.SqlLimits;
 import dev.skipline.sql.TypeName;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,16 +41,9 @@ final class ExpressionBinder {
     PROJECTION
   }
 
-  private static final Set<String> COMPARISON_OPERATORS =
-      Set.of("=", "<>", "!=", "<", "<=", ">", ">=", "in", "is_distinct");
-
-  /** These see the trailing spaces of a CHAR(n). */
-  private static final Set<String> PATTERN_OPERATORS =
-      Set.of("like", "ilike", "~", "~*", "!~", "!~*");
-
   final BindContext context;
-  final EnclosingScope enclosing;
 
+  private final EnclosingScope enclosing;
   private final Relation input;
   private final String clause;
   private final Stage stage;
@@ -61,7 +55,7 @@ final class ExpressionBinder {
   private @Nullable SubqueryJoins joins;
   private @Nullable Map<Node, Expression> sharedSubqueries;
   private int variableCount;
-  private boolean readsInputColumn;
+  private int inputReferenceCount;
   private boolean readsOuterColumn;
 
   /** {@code clause} names the position in error messages. */
@@ -107,6 +101,11 @@ final class ExpressionBinder {
     return this;
   }
 
+  /** Returns the scope of a subquery, whose outer columns {@code resolver} resolves. */
+  EnclosingScope createSubqueryScope(EnclosingScope.ColumnResolver resolver) {
+    return enclosing.withOuterColumns(input, resolver);
+  }
+
   /** Returns null if a subquery at this position cannot become a join. */
   @Nullable SubqueryJoins findSubqueryJoins() {
     return context.executing && joins != null && joins.acceptsJoin(stage) ? joins : null;
@@ -127,12 +126,13 @@ final class ExpressionBinder {
           case Node.Literal(Constant value) -> value;
           case Node.NumberLiteral(String text) -> context.factory.createNumericLiteral(text);
           case Node.Operation(String name, List<Node> operands) ->
-              bindOperation(name, bindOperands(name, operands));
+              name.equals("in")
+                  ? bindInList(operands)
+                  : bindOperation(name, bindArguments(name, operands));
           case Node.FunctionCall call -> bindFunction(call);
-          case Node.Cast cast -> bindCast(bindExpression(cast.operand()), cast.target());
+          case Node.Cast cast -> bindCast(bindCastOperand(cast), cast.target());
           case Node.Placeholder(int number) -> context.parameters.bindParameter(number);
-          case Node.Shorthand(List<Node> operands, Node expansion) ->
-              bindSharing(operands, () -> bindExpression(expansion));
+          case Node.Shorthand shorthand -> bindShorthand(shorthand);
           case Node.Quantified(
                   String operator,
                   boolean all,
@@ -144,8 +144,16 @@ final class ExpressionBinder {
                 new SubqueryBinder(this, subquery).bindRowMembership(row.fields());
             yield all ? context.createCall("not", List.of(membership)) : membership;
           }
-          case Node.Quantified quantified ->
-              bindSharing(List.of(quantified.left()), () -> bindQuantified(quantified));
+          case Node.Quantified quantified -> {
+            // As in PostgreSQL, a subquery decides a parameter's type before the left operand does.
+            Expression subquery =
+                quantified.array() instanceof Node.Subquery set
+                        && set.kind() == Node.SubqueryKind.SET
+                    ? bindExpression(set)
+                    : null;
+            yield bindSharing(
+                List.of(quantified.left()), () -> bindQuantified(quantified, subquery));
+          }
           case Node.Subquery subquery -> new SubqueryBinder(this, subquery).bindSubquery();
           case Node.FieldAccess access ->
               SetFunctions.bindField(bindExpression(access.operand()), access.field(), context);
@@ -153,6 +161,9 @@ final class ExpressionBinder {
               throw SqlErrors.createUnsupportedError("a row value in this position");
         };
     context.exitNode();
+    if (StringType.of(expression.type()) != StringType.NONE) {
+      context.strings.setType(node, findStringType(node, expression.type()));
+    }
     if (sharedSubqueries != null
         && (node instanceof Node.Subquery || node instanceof Node.Quantified)
         && variableCount == 0
@@ -160,6 +171,16 @@ final class ExpressionBinder {
       return sharedSubqueries.computeIfAbsent(node, _ -> expression);
     }
     return expression;
+  }
+
+  private Expression bindShorthand(Node.Shorthand shorthand) {
+    if (shorthand.expansion() instanceof Node.Operation(String name, _)
+        && name.equals("case")
+        && !shorthand.operands().getFirst().equals(Node.NULL)) {
+      // An untyped subject of CASE compares as text. Binding replaces the type of any other.
+      context.strings.setType(shorthand.operands().getFirst(), StringType.TEXT);
+    }
+    return bindSharing(shorthand.operands(), () -> bindExpression(shorthand.expansion()));
   }
 
   /** Runs {@code binder} so that all its uses of one of {@code operands} have the same value. */
@@ -197,32 +218,116 @@ final class ExpressionBinder {
     return expressions;
   }
 
-  private List<Expression> bindOperands(String operator, List<Node> nodes) {
-    List<Expression> operands = bindAll(nodes);
-    if (COMPARISON_OPERATORS.contains(operator)
-        && operands.stream().anyMatch(operand -> operand.type().hasBlankPadding())) {
-      for (int index = 0; index < nodes.size(); index++) {
-        operands.set(index, restoreVarchar(nodes.get(index), operands.get(index)));
-      }
+  private StringType findStringType(Node node, DataType type) {
+    StringOperands strings = context.strings;
+    return switch (node) {
+      case Node.ColumnName name -> resolveColumn(name).stringType();
+      case Node.Placeholder(int number) -> StringType.of(context.parameters.getType(number));
+      case Node.Cast cast when cast.target().name().equals("varchar") -> StringType.VARCHAR;
+      case Node.Operation(String name, List<Node> operands) ->
+          strings.findResultType(name, operands, type);
+      case Node.FunctionCall call when call.withinGroup() ->
+          strings.findCommonType(List.of(call.order().getFirst().expression()));
+      case Node.FunctionCall call -> strings.findResultType(call.name(), call.arguments(), type);
+      case Node.Shorthand shorthand -> strings.getType(shorthand.expansion());
+      case Node.Subquery _ -> strings.getType(node);
+      default -> StringType.of(type);
+    };
+  }
+
+  /** {@code name} must have been bound. */
+  private Relation.NamedColumn resolveColumn(Node.ColumnName name) {
+    Relation.NamedColumn column = input.findNamedColumn(name);
+    for (int depth = 0; column == null; depth++) {
+      column = enclosing.outerRelations().get(depth).findNamedColumn(name);
     }
-    return operands;
+    return column;
+  }
+
+  private List<Expression> bindArguments(String name, List<Node> nodes) {
+    return context.strings.convertArguments(name, nodes, bindAll(nodes));
+  }
+
+  private Expression bindCastOperand(Node.Cast cast) {
+    Expression operand = bindExpression(cast.operand());
+    StringType target = findStringType(cast, cast.target().type());
+    return target == StringType.NONE
+        ? operand
+        : context.strings.convertValue(operand, context.strings.getType(cast.operand()), target);
   }
 
   /**
-   * String parameters and casts to VARCHAR are bound as TEXT. Beside a CHAR(n) they need the type
-   * VARCHAR, so that their trailing spaces are ignored.
+   * As in PostgreSQL, several items that read no column are converted to one string type along with
+   * the tested value, which is the first of {@code nodes}. Other items are compared one by one.
    */
-  Expression restoreVarchar(Node node, Expression value) {
-    if (node instanceof Node.Placeholder
-        || (node instanceof Node.Cast cast && cast.target().name().equals("varchar"))) {
-      if (value.type().equals(DataType.TEXT)) {
-        return context.createCast(value, DataType.UNLIMITED_VARCHAR);
+  private Expression bindInList(List<Node> nodes) {
+    StringOperands strings = context.strings;
+    List<Expression> operands = bindAll(nodes.subList(0, 1));
+    List<Node> unifiedNodes = new ArrayList<>(List.of(nodes.getFirst()));
+    BitSet unifiedIndexes = new BitSet();
+    for (Node node : nodes.subList(1, nodes.size())) {
+      int referenceCount = inputReferenceCount;
+      Expression item = bindExpression(node);
+      if (referenceCount == inputReferenceCount && Expressions.collectColumns(item).isEmpty()) {
+        unifiedNodes.add(node);
+        unifiedIndexes.set(operands.size());
       }
-      if (DataType.TEXT.equals(value.type().elementType())) {
-        return context.createCast(value, DataType.ofArray(DataType.UNLIMITED_VARCHAR));
-      }
+      operands.add(item);
     }
-    return value;
+    if (nodes.stream().allMatch(node -> strings.getType(node) == StringType.NONE)) {
+      return context.createCall("in", operands);
+    }
+    StringType unifiedType = strings.findCommonType(unifiedNodes);
+    // An untyped parameter keeps the type of its comparison with the unified items.
+    boolean infersType =
+        unifiedNodes.size() > 2
+            && nodes.getFirst() instanceof Node.Placeholder
+            && operands.getFirst().type().equals(DataType.UNKNOWN);
+    StringType valueType =
+        infersType
+            ? StringType.NONE.findComparisonType(unifiedType)
+            : strings.getType(nodes.getFirst());
+    Expression value =
+        infersType
+            ? strings.convertComparand(operands.getFirst(), StringType.NONE, unifiedType)
+            : operands.getFirst();
+    Map<StringType, List<Expression>> listsByType = new EnumMap<>(StringType.class);
+    Map<Expression, List<Expression>> listsByValue = new LinkedHashMap<>();
+    for (int index = 1; index < nodes.size(); index++) {
+      Expression item = operands.get(index);
+      StringType itemType = strings.getType(nodes.get(index));
+      if (unifiedNodes.size() > 2 && unifiedIndexes.get(index)) {
+        item = strings.convertValue(item, itemType, unifiedType);
+        itemType = unifiedType;
+      }
+      listsByType
+          .computeIfAbsent(
+              itemType,
+              type ->
+                  listsByValue.computeIfAbsent(
+                      strings.convertComparand(value, valueType, type),
+                      converted -> new ArrayList<>(List.of(converted))))
+          .add(strings.convertComparand(item, itemType, valueType));
+    }
+    return context.createCall(
+        "or", listsByValue.values().stream().map(list -> context.createCall("in", list)).toList());
+  }
+
+  /** The result keeps trailing spaces that the comparison ignores. */
+  private Expression bindNullIf(List<Node> nodes) {
+    StringOperands strings = context.strings;
+    List<Expression> values = bindAll(nodes);
+    List<Expression> operands = strings.convertArguments("=", nodes, values);
+    StringType type = strings.getType(nodes.getFirst());
+    StringType resultType = type.findComparisonType(strings.getType(nodes.getLast()));
+    Expression value = values.getFirst();
+    if (resultType != StringType.BPCHAR || value.equals(operands.getFirst())) {
+      return context.createCall("nullif", operands);
+    }
+    DataType nullType =
+        value.type().equals(DataType.UNKNOWN) ? operands.getFirst().type() : value.type();
+    return context.createCall(
+        "case", List.of(context.createCall("=", operands), new Constant(null, nullType), value));
   }
 
   /** Binds {@code node} where no context decides its type. */
@@ -247,14 +352,14 @@ final class ExpressionBinder {
 
   @Nullable Expression findColumn(Node.ColumnName name) {
     Expression column = input.findColumn(name);
-    readsInputColumn |= column != null;
+    inputReferenceCount += column != null ? 1 : 0;
     readsOuterColumn |= column == null;
     return column != null ? column : enclosing.outerColumns().findColumn(name);
   }
 
   /** Whether the expressions bound so far read columns, all of which belong to outer queries. */
   boolean readsOnlyOuterColumns() {
-    return readsOuterColumn && !readsInputColumn;
+    return readsOuterColumn && inputReferenceCount == 0;
   }
 
   private Expression bindColumn(Node.ColumnName name) {
@@ -268,9 +373,6 @@ final class ExpressionBinder {
   }
 
   private Expression bindOperation(String name, List<Expression> operands) {
-    if (PATTERN_OPERATORS.contains(name)) {
-      operands.set(0, context.factory.padBlanks(operands.getFirst()));
-    }
     if (name.equals("||")
         && operands.stream().allMatch(operand -> operand.type().kind() == TypeKind.ARRAY)) {
       DataType type = context.factory.findCommonType(Vectors.getTypes(operands));
@@ -336,7 +438,10 @@ final class ExpressionBinder {
       return target.groupings.computeIfAbsent(
           keys, _ -> context.plans.allocateColumn(DataType.INTEGER));
     }
-    List<Expression> arguments = bindAll(call.arguments());
+    if (call.name().equals("nullif") && call.arguments().size() == 2) {
+      return bindSharing(call.arguments().subList(0, 1), () -> bindNullIf(call.arguments()));
+    }
+    List<Expression> arguments = bindArguments(call.name(), call.arguments());
     if (SetFunctions.isSetFunction(call)) {
       DeferredCalls target =
           requireStage(Stage.PROJECTION, SqlState.FEATURE_NOT_SUPPORTED, "set-returning");
@@ -394,42 +499,23 @@ final class ExpressionBinder {
     return context.createCast(operand, type);
   }
 
-  private Expression bindQuantified(Node.Quantified node) {
+  private Expression bindQuantified(Node.Quantified node, @Nullable Expression subquery) {
     Expression left = bindExpression(node.left());
-    Expression array = bindExpression(node.array());
-    DataType boundElement = array.type().elementType();
-    if (left.type().hasBlankPadding()) {
-      array = restoreVarchar(node.array(), array);
-    } else if (boundElement != null
-        && boundElement.hasBlankPadding()
-        && !PATTERN_OPERATORS.contains(node.operator())) {
-      left =
-          left.type().equals(DataType.UNKNOWN)
-              ? context.createCast(left, DataType.UNLIMITED_VARCHAR)
-              : restoreVarchar(node.left(), left);
-    }
-    if (PATTERN_OPERATORS.contains(node.operator())) {
-      left = context.factory.padBlanks(left);
-    }
-    DataType declaredElement = array.type().elementType();
-    // The kernel of "any" cannot trim the elements of an array that varies by row.
-    boolean needsTrimming =
-        !(array instanceof Constant)
-            && declaredElement != null
-            && declaredElement.isVarcharBesideChar(left.type());
-    if (node.operator().equals(node.all() ? "<>" : "=") && !needsTrimming) {
+    Expression array = subquery != null ? subquery : bindExpression(node.array());
+    StringOperands strings = context.strings;
+    StringType leftType = strings.getType(node.left());
+    StringType rightType = strings.getType(node.array());
+    left = strings.convertLeftOperand(node.operator(), left, leftType, rightType);
+    array =
+        strings.convertArrayComparand(
+            array, rightType, StringOperands.getLeftType(node.operator(), leftType));
+    if (node.operator().equals(node.all() ? "<>" : "=")) {
       Expression membership = context.createCall("any", List.of(left, array));
       return node.all() ? context.createCall("not", List.of(membership)) : membership;
     }
     if (array.type().equals(DataType.UNKNOWN)) {
       left = context.resolveUnknownType(left);
-      array =
-          context.createCast(
-              array,
-              DataType.ofArray(
-                  left.type().hasBlankPadding()
-                      ? DataType.UNLIMITED_VARCHAR
-                      : Parameters.removeModifiers(left.type())));
+      array = context.createCast(array, DataType.ofArray(Parameters.removeModifiers(left.type())));
     }
     DataType elementType = array.type().elementType();
     if (elementType == null) {
@@ -444,10 +530,9 @@ final class ExpressionBinder {
     if (array instanceof Constant constant && constant.value() instanceof List<?> elements) {
       for (Object element : elements) {
         // Binding the operand anew counts each copy against the statement's size limit.
-        Expression operand = bindExpression(node.left());
-        if (elementType.hasBlankPadding()) {
-          operand = restoreVarchar(node.left(), operand);
-        }
+        Expression operand =
+            strings.convertLeftOperand(
+                node.operator(), bindExpression(node.left()), leftType, rightType);
         comparisons.add(
             bindOperation(
                 node.operator(), Arrays.asList(operand, new Constant(element, elementType))));

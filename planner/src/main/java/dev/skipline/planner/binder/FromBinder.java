@@ -68,7 +68,8 @@ final class FromBinder {
 
   private Relation bindDerived(Query query, EnclosingScope scope) {
     BoundQuery bound = new QueryBinder(context).bindQuery(query, scope);
-    return Relation.of(bound.plan(), null, bound.names());
+    context.strings.resolveUntypedOutputs(bound);
+    return Relation.of(bound, null);
   }
 
   private Relation bindName(RelationName name) {
@@ -97,7 +98,8 @@ final class FromBinder {
       return Relation.of(
           context.plans.createProject(Plan.Values.SINGLE_ROW, List.of(binder.bindValue(call))),
           relation,
-          List.of(name));
+          List.of(name),
+          List.of(context.strings.getType(call)));
     }
     Expression array =
         SetFunctions.bindArray(call.name(), binder.bindAll(call.arguments()), context);
@@ -115,7 +117,11 @@ final class FromBinder {
     return Relation.of(
         Plan.Project.selectColumns(new Plan.Unnest(input, arrays, elements), elements),
         relation,
-        List.of(name, "ordinality"));
+        List.of(name, "ordinality"),
+        List.of(
+            context.strings.findResultType(
+                call.name(), call.arguments(), elements.getFirst().type()),
+            StringType.NONE));
   }
 
   /** Splits each element of {@code options} at its first equals sign. */
@@ -147,8 +153,8 @@ final class FromBinder {
                       new FromBinder(
                               pass,
                               enclosing,
-                              enclosing.withOuterColumns(
-                                  leftColumns.orElse(lateralScope.outerColumns())))
+                              lateralScope.withOuterColumns(
+                                  left, leftColumns.orElse(lateralScope.outerColumns())))
                           .bindItem(join.right()))
               .bindJoin();
       if (lateral != null) {
@@ -166,9 +172,20 @@ final class FromBinder {
         PlanExpressions.concatenate(left.columns(), right.columns());
     List<Expression> conditions = new ArrayList<>();
     for (String name : join.usingColumns().reversed()) {
+      Relation.NamedColumn first = getUsingColumn(left, name, "left");
+      Relation.NamedColumn second = getUsingColumn(right, name, "right");
+      StringOperands strings = context.strings;
+      conditions.add(
+          context.createCall(
+              "=",
+              List.of(
+                  strings.convertComparand(first.value(), first.stringType(), second.stringType()),
+                  strings.convertComparand(
+                      second.value(), second.stringType(), first.stringType()))));
       List<Expression> values =
-          List.of(getUsingColumn(left, name, "left"), getUsingColumn(right, name, "right"));
-      conditions.add(context.createCall("=", values));
+          List.of(
+              first.value(),
+              strings.convertValue(second.value(), second.stringType(), first.stringType()));
       Expression merged = context.createCall("coalesce", values);
       if (join.kind() != JoinKind.FULL) {
         // As in PostgreSQL, an inner join prefers the side that needs no conversion.
@@ -182,9 +199,10 @@ final class FromBinder {
       }
       columns.replaceAll(column ->
           column.name().equals(name)
-              ? new Relation.NamedColumn(column.relation(), name, column.value(), true)
+              ? new Relation.NamedColumn(
+                  column.relation(), name, column.value(), column.stringType(), true)
               : column);
-      columns.addFirst(new Relation.NamedColumn(null, name, merged, false));
+      columns.addFirst(new Relation.NamedColumn(null, name, merged, first.stringType(), false));
     }
     Relation joined =
         new Relation(new Plan.Join(join.kind(), left.plan(), right.plan(), conditions), columns);
@@ -203,8 +221,8 @@ final class FromBinder {
         : 1;
   }
 
-  private static Expression getUsingColumn(Relation relation, String name, String side) {
-    Expression column = relation.findColumn(new Node.ColumnName(null, name));
+  private static Relation.NamedColumn getUsingColumn(Relation relation, String name, String side) {
+    Relation.NamedColumn column = relation.findNamedColumn(new Node.ColumnName(null, name));
     if (column == null) {
       throw SqlException.of(
           SqlState.UNDEFINED_COLUMN,

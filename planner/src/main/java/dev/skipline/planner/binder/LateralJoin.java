@@ -109,7 +109,11 @@ final class LateralJoin {
     for (Relation.NamedColumn column : checked.columns()) {
       columns.add(
           new Relation.NamedColumn(
-              column.relation(), column.name(), values.next(), column.qualifiedOnly()));
+              column.relation(),
+              column.name(),
+              values.next(),
+              column.stringType(),
+              column.qualifiedOnly()));
     }
     List<ColumnReference> leftOutputs = left.plan().outputs();
     Relation joined =
@@ -135,7 +139,7 @@ final class LateralJoin {
     Plan plan = right.plan();
     if (join.condition() != null) {
       EnclosingScope scope =
-          enclosing.withOuterColumns(leftColumns.orElse(enclosing.outerColumns()));
+          enclosing.withOuterColumns(left, leftColumns.orElse(enclosing.outerColumns()));
       plan =
           new Plan.Selection(
               plan,

@@ -11,13 +11,18 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.PlanExpressions;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A statement's parameters: their values when it runs, or their types when it is described. */
 public final class Parameters {
   private final @Nullable List<Constant> values;
   private final List<DataType> types;
+
+  /** By number, the type that an untyped parameter gets if coercion makes it a string. */
+  private final Map<Integer, StringType> stringTypes = new HashMap<>();
 
   private Parameters(@Nullable List<Constant> values, List<DataType> types) {
     this.values = values;
@@ -54,9 +59,24 @@ public final class Parameters {
     if (number > (values == null ? types : values).size()) {
       throw SqlException.of(SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", number);
     }
-    return values == null
-        ? new Parameter(number, types.get(number - 1))
-        : Expressions.chargeReference(values.get(number - 1));
+    DataType type = StringType.TEXT.applyTo(getType(number));
+    if (values == null) {
+      return new Parameter(number, type);
+    }
+    Constant value = values.get(number - 1);
+    return Expressions.chargeReference(
+        type.equals(value.type()) ? value : new Constant(value.value(), type));
+  }
+
+  DataType getType(int number) {
+    return values == null ? types.get(number - 1) : values.get(number - 1).type();
+  }
+
+  /** Notes that {@code value} is about to be coerced in a context of {@code type}. */
+  void inferStringType(Expression value, StringType type) {
+    if (value instanceof Parameter parameter && value.type().equals(DataType.UNKNOWN)) {
+      stringTypes.putIfAbsent(parameter.number(), type);
+    }
   }
 
   /** Records the types that coercion gave to parameters in {@code expression}, and returns it. */
@@ -69,7 +89,9 @@ public final class Parameters {
     } else if (expression instanceof Parameter(int number, DataType type)
         && number > 0
         && types.get(number - 1).equals(DataType.UNKNOWN)) {
-      types.set(number - 1, removeModifiers(type));
+      types.set(
+          number - 1,
+          stringTypes.getOrDefault(number, StringType.TEXT).applyTo(removeModifiers(type)));
     }
     return expression;
   }

@@ -1,6 +1,7 @@
 package dev.skipline.planner.binder;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
@@ -65,11 +66,7 @@ final class QueryBinder {
       context.markUnrepeatable();
       long offset = bindRowCount(query.offset(), "OFFSET", 0, enclosing);
       long count = bindRowCount(query.limit(), "LIMIT", ScanOutput.NO_LIMIT, enclosing);
-      bound =
-          new BoundQuery(
-              VolatileOutputs.addLimit(bound.plan(), offset, count),
-              bound.names(),
-              bound.untypedValues());
+      bound = bound.withPlan(VolatileOutputs.addLimit(bound.plan(), offset, count));
     }
     context.exitNode();
     return bound;
@@ -105,7 +102,7 @@ final class QueryBinder {
         : new SelectBinder(
                 context,
                 QueryBody.Select.ofColumns(null, List.of()),
-                Relation.of(query.plan(), null, query.names()),
+                Relation.of(query, null),
                 enclosing,
                 false)
             .bindSelect(order);
@@ -116,13 +113,22 @@ final class QueryBinder {
         new ExpressionBinder(context, Relation.SINGLE_ROW, enclosing, "VALUES");
     List<List<Expression>> rows = values.rows().stream().map(binder::bindAll).toList();
     List<DataType> types = findColumnTypes(rows, "VALUES lists must all be the same length");
-    List<List<Expression>> typedRows = rows.stream().map(row -> castAll(row, types)).toList();
+    List<List<StringType>> sourceTypes =
+        Lists.transform(values.rows(), row -> Lists.transform(row, context.strings::getType));
+    List<StringType> stringTypes = findStringTypes(sourceTypes, types);
+    List<List<Expression>> typedRows =
+        IntStream.range(0, rows.size())
+            .mapToObj(index ->
+                castAll(
+                    convertStrings(rows.get(index), sourceTypes.get(index), stringTypes), types))
+            .toList();
     List<String> names =
         IntStream.rangeClosed(1, types.size()).mapToObj(number -> "column" + number).toList();
     return new BoundQuery(
         new Plan.Values(typedRows, context.plans.allocateColumns(typedRows.getFirst())),
         names,
-        Map.of());
+        Map.of(),
+        stringTypes);
   }
 
   private BoundQuery bindSetOperation(QueryBody.SetOperation operation, EnclosingScope enclosing) {
@@ -171,9 +177,16 @@ final class QueryBinder {
     }
     boolean comparesOperands =
         operator != QueryBody.SetOperator.UNION && operator != QueryBody.SetOperator.UNION_ALL;
+    // Operands are combined in pairs, and two untyped ones give text.
+    List<StringType> stringTypes =
+        findStringTypes(
+            operands.stream().limit(2).map(QueryBinder::listStringTypes).toList(), types);
     List<Plan> branches = new ArrayList<>();
     for (BoundQuery operand : operands) {
-      List<Expression> values = castAll(listOutputValues(operand), types);
+      List<Expression> values =
+          castAll(
+              convertStrings(listOutputValues(operand), listStringTypes(operand), stringTypes),
+              types);
       if (comparesOperands) {
         values.add(new Constant((long) branches.size(), DataType.BIGINT));
       }
@@ -190,7 +203,7 @@ final class QueryBinder {
     } else if (operator == QueryBody.SetOperator.UNION) {
       plan = Plan.Aggregate.removeDuplicates(plan);
     }
-    return new BoundQuery(plan, operands.getFirst().names(), Map.of());
+    return new BoundQuery(plan, operands.getFirst().names(), Map.of(), stringTypes);
   }
 
   /**
@@ -254,6 +267,31 @@ final class QueryBinder {
         .mapToObj(column ->
             context.factory.findCommonType(
                 rows.stream().map(row -> row.get(column).type()).toList()))
+        .toList();
+  }
+
+  /** Returns the string types of {@link #listOutputValues}. */
+  private static List<StringType> listStringTypes(BoundQuery query) {
+    List<StringType> types = new ArrayList<>(query.stringTypes());
+    query.untypedValues().keySet().forEach(index -> types.set(index, StringType.NONE));
+    return types;
+  }
+
+  private static List<StringType> findStringTypes(
+      List<List<StringType>> rows, List<DataType> columnTypes) {
+    return IntStream.range(0, columnTypes.size())
+        .mapToObj(column ->
+            StringType.of(columnTypes.get(column)) == StringType.NONE
+                ? StringType.NONE
+                : StringType.findCommonType(Lists.transform(rows, row -> row.get(column))))
+        .toList();
+  }
+
+  private List<Expression> convertStrings(
+      List<Expression> values, List<StringType> sources, List<StringType> targets) {
+    return IntStream.range(0, values.size())
+        .mapToObj(index ->
+            context.strings.convertValue(values.get(index), sources.get(index), targets.get(index)))
         .toList();
   }
 

@@ -34,6 +34,7 @@ final class RecursiveQuery {
   private final Query recursiveTerm;
   private final List<String> names;
   private final List<DataType> types;
+  private final List<StringType> stringTypes;
   private boolean readsWorkingTable;
 
   RecursiveQuery(BindContext context, Query.CommonTable definition, EnclosingScope enclosing) {
@@ -53,6 +54,7 @@ final class RecursiveQuery {
     recursiveTerm = combineOperands(query, SetOperator.UNION_ALL, List.of(operands.getLast()));
     BoundQuery first = bindFirstTerm(context.startCheckingPass());
     names = first.names();
+    stringTypes = first.stringTypes();
     types =
         first.plan().outputs().stream()
             .map(column -> Parameters.removeModifiers(column.type()))
@@ -73,7 +75,7 @@ final class RecursiveQuery {
 
   BoundQuery bindQuery() {
     context.markUnrepeatable();
-    return new BoundQuery(createSource(context, this::computeRows), names, Map.of());
+    return new BoundQuery(createSource(context, this::computeRows), names, Map.of(), stringTypes);
   }
 
   private void checkRecursiveTerm() {
@@ -147,7 +149,8 @@ final class RecursiveQuery {
         recursiveTerm,
         referencePass -> {
           readsWorkingTable = true;
-          return Relation.of(createSource(referencePass, () -> workingTable), null, names)
+          return Relation.of(
+                  createSource(referencePass, () -> workingTable), null, names, stringTypes)
               .withAlias(definition.name(), definition.columnNames());
         });
   }

@@ -1,5 +1,6 @@
 package dev.skipline.planner.binder;
 
+import com.google.common.collect.Lists;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
@@ -24,7 +25,11 @@ record Relation(Plan plan, List<NamedColumn> columns) {
    * @param qualifiedOnly whether USING merged it into another column, which owns the plain name
    */
   record NamedColumn(
-      @Nullable RelationName relation, String name, Expression value, boolean qualifiedOnly) {
+      @Nullable RelationName relation,
+      String name,
+      Expression value,
+      StringType stringType,
+      boolean qualifiedOnly) {
 
     boolean matchesQualifier(@Nullable String qualifier) {
       if (qualifier == null) {
@@ -35,10 +40,28 @@ record Relation(Plan plan, List<NamedColumn> columns) {
     }
   }
 
+  static Relation of(BoundQuery query, @Nullable RelationName name) {
+    return of(query.plan(), name, query.names(), query.stringTypes());
+  }
+
   static Relation of(Plan plan, @Nullable RelationName name, List<String> columnNames) {
+    return of(
+        plan,
+        name,
+        columnNames,
+        Lists.transform(plan.outputs(), output -> StringType.of(output.type())));
+  }
+
+  static Relation of(
+      Plan plan,
+      @Nullable RelationName name,
+      List<String> columnNames,
+      List<StringType> stringTypes) {
     List<NamedColumn> columns = new ArrayList<>(columnNames.size());
     for (ColumnReference output : plan.outputs()) {
-      columns.add(new NamedColumn(name, columnNames.get(columns.size()), output, false));
+      int index = columns.size();
+      columns.add(
+          new NamedColumn(name, columnNames.get(index), output, stringTypes.get(index), false));
     }
     return new Relation(plan, columns);
   }
@@ -59,7 +82,7 @@ record Relation(Plan plan, List<NamedColumn> columns) {
     for (NamedColumn column : visible) {
       String name =
           renamed.size() < columnNames.size() ? columnNames.get(renamed.size()) : column.name;
-      renamed.add(new NamedColumn(relation, name, column.value, false));
+      renamed.add(new NamedColumn(relation, name, column.value, column.stringType, false));
     }
     return new Relation(plan, renamed);
   }
@@ -77,14 +100,19 @@ record Relation(Plan plan, List<NamedColumn> columns) {
 
   /** Returns null if {@code name} may belong to an outer query. */
   @Nullable Expression findColumn(Node.ColumnName name) {
-    Expression match = null;
+    NamedColumn column = findNamedColumn(name);
+    return column == null ? null : column.value();
+  }
+
+  @Nullable NamedColumn findNamedColumn(Node.ColumnName name) {
+    NamedColumn match = null;
     for (NamedColumn column : columns) {
       if (column.name.equals(name.name()) && column.matchesQualifier(name.qualifier())) {
         if (match != null) {
           throw SqlException.of(
               SqlState.AMBIGUOUS_COLUMN, "column reference \"%s\" is ambiguous", name.name());
         }
-        match = column.value();
+        match = column;
       }
     }
     if (match == null && name.qualifier() != null && !expandStar(name.qualifier()).isEmpty()) {

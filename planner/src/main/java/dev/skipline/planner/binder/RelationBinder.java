@@ -41,7 +41,7 @@ final class RelationBinder {
               Lists.transform(stored.table().schema().columns(), Column::name));
       case NamedRelation.MaterializedView view -> {
         BoundQuery bound = RollupBinder.bindView(view.table(), view.rollup(), context);
-        yield Relation.of(bound.plan(), qualifier, bound.names());
+        yield Relation.of(bound, qualifier);
       }
     };
   }

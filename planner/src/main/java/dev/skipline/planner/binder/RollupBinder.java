@@ -40,7 +40,6 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -209,7 +208,7 @@ public final class RollupBinder {
                 aggregate.outputs()),
             project.expressions(),
             project.outputs());
-    return new BoundQuery(plan, query.names(), Map.of());
+    return query.withPlan(plan);
   }
 
   private static BoundQuery bindText(Table table, Projection.Rollup rollup, BindContext context) {

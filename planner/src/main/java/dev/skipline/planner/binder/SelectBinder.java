@@ -58,6 +58,7 @@ final class SelectBinder {
   private final List<Expression> targets = new ArrayList<>();
 
   private final List<String> names = new ArrayList<>();
+  private final List<StringType> stringTypes = new ArrayList<>();
 
   /**
    * The index of each output that calls a volatile function, possibly in an aggregate or subquery.
@@ -136,7 +137,10 @@ final class SelectBinder {
       plan = new Plan.DistinctOn(plan, distinctTargets.stream().map(outputs::get).toList());
     }
     return new BoundQuery(
-        postponed.projectOutputs(plan, outputs, names.size(), context.plans), names, untypedValues);
+        postponed.projectOutputs(plan, outputs, names.size(), context.plans),
+        names,
+        untypedValues,
+        stringTypes);
   }
 
   private void bindItem(QueryBody.SelectItem item) {
@@ -145,6 +149,7 @@ final class SelectBinder {
       nodesByOutput.put(names.size(), item.expression());
       addOutput(
           targetBinder.bindExpression(item.expression()),
+          context.strings.getType(item.expression()),
           item.alias() != null ? item.alias() : OutputNames.deriveName(item.expression()));
       if (context.getVolatileCount() > volatileCount) {
         volatileOutputs.putIfAbsent(item.expression(), names.size() - 1);
@@ -159,16 +164,17 @@ final class SelectBinder {
               SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
     }
     context.countNodes(columns.size());
-    columns.forEach(column -> addOutput(column.value(), column.name()));
+    columns.forEach(column -> addOutput(column.value(), column.stringType(), column.name()));
   }
 
-  private void addOutput(Expression value, String name) {
+  private void addOutput(Expression value, StringType stringType, String name) {
     SqlLimits.checkCount(names.size() + 1L, SqlLimits.MAX_COLUMNS, "result columns");
     if (value.type().equals(DataType.UNKNOWN)) {
       untypedValues.put(names.size(), value);
     }
     targets.add(context.resolveUnknownType(value));
     names.add(name);
+    stringTypes.add(value.type().equals(DataType.UNKNOWN) ? StringType.TEXT : stringType);
   }
 
   /** Returns the index of the target that {@code node} denotes, adding one if there is none. */

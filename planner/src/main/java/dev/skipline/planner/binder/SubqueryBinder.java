@@ -26,6 +26,7 @@ final class SubqueryBinder {
   private final Node.Subquery subquery;
   private final Correlation correlation;
   private final List<DataType> types;
+  private final List<StringType> stringTypes;
   private final boolean definesCommonTables;
 
   /** Checks {@code subquery} without running it. */
@@ -35,9 +36,11 @@ final class SubqueryBinder {
     context = outer.context;
     correlation = new Correlation(context, outer::findColumn);
     int commonTableCount = context.getCommonTableCount();
-    Plan plan = correlation.checkQuery(this::bindQuery).plan();
+    BoundQuery checked = correlation.checkQuery(this::bindQuery);
     definesCommonTables = context.getCommonTableCount() > commonTableCount;
-    types = Vectors.getTypes(plan.outputs());
+    types = Vectors.getTypes(checked.plan().outputs());
+    stringTypes = checked.stringTypes();
+    context.strings.resolveUntypedOutputs(checked);
   }
 
   boolean isCorrelated() {
@@ -53,6 +56,9 @@ final class SubqueryBinder {
     if (subquery.kind() != Node.SubqueryKind.EXISTS && types.size() != 1) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
     }
+    context.strings.setType(
+        subquery,
+        subquery.kind() == Node.SubqueryKind.EXISTS ? StringType.NONE : stringTypes.getFirst());
     SubqueryJoins joins = outer.findSubqueryJoins();
     if (joins != null
         && isCorrelated()
@@ -89,25 +95,29 @@ final class SubqueryBinder {
           fields.size());
     }
     List<Expression> operands = new ArrayList<>();
-    for (Expression field : outer.bindAll(fields)) {
+    List<DataType> columnTypes = new ArrayList<>();
+    for (Expression value : outer.bindAll(fields)) {
       DataType type = types.get(operands.size());
-      if (type.hasBlankPadding()) {
-        field =
-            field.type().equals(DataType.UNKNOWN)
-                ? context.createCast(field, DataType.UNLIMITED_VARCHAR)
-                : outer.restoreVarchar(fields.get(operands.size()), field);
-      }
-      operands.add(
-          context.createCast(
-              field,
-              field.type().equals(DataType.UNKNOWN)
-                  ? Parameters.removeModifiers(type)
-                  : findComparisonType(field.type(), type)));
+      StringType leftType = context.strings.getType(fields.get(operands.size()));
+      StringType rightType = stringTypes.get(operands.size());
+      Expression field =
+          type.elementType() == null
+              ? context.strings.convertComparand(value, leftType, rightType)
+              : context.strings.convertArrayComparand(value, leftType, rightType);
+      DataType comparisonType =
+          field.type().equals(DataType.UNKNOWN)
+              ? Parameters.removeModifiers(type)
+              : findComparisonType(field.type(), type);
+      operands.add(context.createCast(field, comparisonType));
+      boolean trimsColumn =
+          rightType == StringType.BPCHAR
+              || rightType.findComparisonType(leftType) == StringType.BPCHAR;
+      columnTypes.add(trimsColumn ? StringType.BPCHAR.applyTo(comparisonType) : comparisonType);
     }
     Function<List<@Nullable Object>, RowSet> results =
         correlation.defineResults(
             subquery,
-            (pass, resolver) -> bindPlan(pass, resolver, Vectors.getTypes(operands)),
+            (pass, resolver) -> bindPlan(pass, resolver, columnTypes),
             rows -> new RowSet(rows, context.environment.getMemory()));
     int outerCount = correlation.getOuterColumns().size();
     List<Expression> conjuncts = new ArrayList<>();
@@ -143,10 +153,6 @@ final class SubqueryBinder {
     var _ =
         context.createCall(
             "=", List.of(context.createPlaceholder(left), context.createPlaceholder(right)));
-    if (left.isVarcharBesideChar(right) || right.isVarcharBesideChar(left)) {
-      // The cast drops trailing spaces and truncates nothing.
-      return DataType.ofChar(Integer.MAX_VALUE);
-    }
     DataType type = context.factory.findCommonType(List.of(left, right));
     return type.equals(DataType.REAL) && !left.equals(right) ? DataType.DOUBLE : type;
   }
@@ -182,7 +188,6 @@ final class SubqueryBinder {
   }
 
   private BoundQuery bindQuery(BindContext pass, EnclosingScope.ColumnResolver resolver) {
-    return new QueryBinder(pass)
-        .bindQuery(subquery.query(), outer.enclosing.withOuterColumns(resolver));
+    return new QueryBinder(pass).bindQuery(subquery.query(), outer.createSubqueryScope(resolver));
   }
 }

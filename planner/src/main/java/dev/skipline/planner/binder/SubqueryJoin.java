@@ -51,7 +51,7 @@ final class SubqueryJoin {
   private final Decorrelation decorrelation;
 
   /** The subquery below its select list, and that list. */
-  private record Body(Plan rows, List<Expression> values) {}
+  private record Body(Plan rows, List<Expression> values, List<StringType> stringTypes) {}
 
   SubqueryJoin(ExpressionBinder outer, Node.Subquery subquery, SubqueryJoins joins) {
     this.outer = outer;
@@ -64,15 +64,15 @@ final class SubqueryJoin {
   private @Nullable Body bindBody() {
     int volatileCount = context.getVolatileCount();
     int commonTableCount = context.getCommonTableCount();
-    Plan plan =
+    BoundQuery bound =
         new QueryBinder(context)
             .bindQuery(
                 subquery.query(),
-                outer.enclosing.withOuterColumns(name -> {
+                outer.createSubqueryScope(name -> {
                   Expression column = outer.findColumn(name);
                   return column == null ? null : hideOuterValue(column);
-                }))
-            .plan();
+                }));
+    Plan plan = bound.plan();
     // Only an executing pass sees into the CTEs that it inlines.
     if (context.getVolatileCount() > volatileCount
         || (context.getCommonTableCount() > commonTableCount && !valuesByPlaceholder.isEmpty())) {
@@ -85,8 +85,8 @@ final class SubqueryJoin {
       plan = input;
     }
     return plan instanceof Plan.Project project
-        ? new Body(project.input(), project.expressions())
-        : new Body(plan, List.copyOf(plan.outputs()));
+        ? new Body(project.input(), project.expressions(), bound.stringTypes())
+        : new Body(plan, List.copyOf(plan.outputs()), bound.stringTypes());
   }
 
   private Expression hideOuterValue(Expression value) {
@@ -172,15 +172,17 @@ final class SubqueryJoin {
     boolean isCorrelated = !valuesByPlaceholder.isEmpty();
     List<Expression> tests = new ArrayList<>();
     for (int index = 0; index < operands.size(); index++) {
-      if (body.values.get(index).type().hasBlankPadding()) {
-        operands.set(index, outer.restoreVarchar(fields.get(index), operands.get(index)));
-      }
-    }
-    for (Expression operand : operands) {
+      StringType leftType = context.strings.getType(fields.get(index));
+      StringType rightType = body.stringTypes.get(index);
+      operands.set(
+          index,
+          context.strings.convertLeftOperand(operator, operands.get(index), leftType, rightType));
+      Expression right =
+          context.strings.convertComparand(
+              body.values.get(index), rightType, StringOperands.getLeftType(operator, leftType));
       tests.add(
           context.factory.coerceToBoolean(
-              context.createCall(
-                  operator, List.of(hideOuterValue(operand), body.values.get(tests.size())))));
+              context.createCall(operator, List.of(hideOuterValue(operands.get(index)), right))));
     }
     Expression test = Expressions.combineConjuncts(tests);
     if (keepsMatches && !all) {

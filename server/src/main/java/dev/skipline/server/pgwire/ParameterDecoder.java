@@ -51,7 +51,17 @@ final class ParameterDecoder {
         : null;
   }
 
-  static Object decodeText(DataType type, byte[] bytes, TextFormat textFormat) {
+  /** A bpchar parameter keeps its trailing spaces, which the parser of a CHAR(n) would drop. */
+  private static DataType getParsedType(DataType type) {
+    DataType elementType = type.elementType();
+    if (elementType != null) {
+      return DataType.ofArray(getParsedType(elementType));
+    }
+    return type.hasBlankPadding() ? DataType.TEXT : type;
+  }
+
+  static Object decodeText(DataType declaredType, byte[] bytes, TextFormat textFormat) {
+    DataType type = getParsedType(declaredType);
     VectorBuilder builder = new VectorBuilder(type, 1);
     textFormat.parseInto(type, bytes, 0, bytes.length, builder);
     return requireNonNull(builder.build().getValue(0));
@@ -69,7 +79,8 @@ final class ParameterDecoder {
     return requireNonNull(ExpressionEvaluator.evaluateConstant(factory.createCast(literal, type)));
   }
 
-  static Object decodeBinary(DataType type, byte[] bytes) {
+  static Object decodeBinary(DataType declaredType, byte[] bytes) {
+    DataType type = getParsedType(declaredType);
     if (type.kind() != TypeKind.INTERVAL && type.kind() != TypeKind.ARRAY) {
       VectorBuilder builder = new VectorBuilder(type, 1);
       BinaryFormat.parseInto(type, bytes, 0, bytes.length, builder);
