@@ -13,8 +13,8 @@ Only the case script was seen to fail before the fix. There is no measurable cos
 
 `SELECT (SELECT x + 1) … GROUP BY (SELECT x + 1)` was refused with 42803, because each occurrence of a subquery bound to a
 function of its own. In a `SELECT` with `GROUP BY` or `DISTINCT`, subqueries with equal syntax now bind to one expression, in every
-clause. A volatile one is shared only between a whole output and an equal key. Two spellings of one subquery, such as `x` and `v.x`, are
-still different keys. The tests are in `SubqueryGroupKeyTest`, and the case script passes.
+clause. A volatile one is shared only between a whole output and an equal key. Two spellings of one subquery, such as `x` and `v.x`, match
+since the fix of [N93](N93-equal-grouping-keys-merge.md). The tests are in `SubqueryGroupKeyTest`, and the case script passes.
 
 A model, as a tester, then found that an unmatched subquery gave a wrong answer in `ROLLUP` if its columns were keys too: it was not NULL in
 subtotals. Equal subqueries with a `WITH` did not match, because the parser counts references over the whole statement; they do now.

@@ -67,31 +67,91 @@ class SubqueryGroupKeyTest extends SqlTestBase {
     }
     assertThat(queryRows(template.formatted("(SELECT x + 10)", "(SELECT x > 0)")))
         .containsExactly("1|11", "1|11");
-    assertFails(admin, "0A000", template.formatted("(SELECT v.x + 10)", "(SELECT x + 10)"));
+    assertThat(queryRows(template.formatted("(SELECT v.x + 10)", "(SELECT x + 10)")))
+        .containsExactly("1|0", "1|11");
+    assertFails(admin, "0A000", template.formatted("(SELECT x + '10')", "(SELECT x + 10)"));
   }
 
   @Test
-  @ExpectedFailure("W20")
   void qualifiedColumnMatchesInGroupKey() {
     String sql = "SELECT (SELECT v.x + 1) FROM (VALUES (1)) v(x) GROUP BY (SELECT x + 1)";
     assertThat(assertDoesNotThrow(() -> queryRows(sql))).containsExactly("2");
   }
 
   @Test
-  void refusesDifferentKeysWithEqualValues() throws SQLException {
+  void separatesDifferentKeysWithEqualValues() throws SQLException {
     String template =
         "SELECT x + (SELECT 1), x + (SELECT 3 - %d) FROM (VALUES (1)) v(x) GROUP BY ROLLUP (1, 2)";
     assertThat(queryRows(template.formatted(1))).hasSize(3).doesNotHaveDuplicates();
-    assertFails(admin, "0A000", template.formatted(2));
+    assertThat(queryRows(template.formatted(2))).hasSize(3).doesNotHaveDuplicates();
   }
 
   @Test
-  @ExpectedFailure("N93")
   void outputWithValueOfKeyIsNotNullInSubtotals() throws SQLException {
     assertThat(
             queryRows(
                 "SELECT x + (SELECT 1) IS NULL, x + (SELECT 3 - 2) FROM (VALUES (1)) v(x) GROUP BY x, ROLLUP (x + (SELECT 1))"))
         .containsExactlyInAnyOrder("f|2", "t|2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "x + (SELECT 1); x + 1; 2",
+        "x + 1; x + (SELECT 1); 2",
+        "x + a; x + b; 2",
+        "x + a; x + o.a; 1",
+        "x IN (SELECT 1); x IN (SELECT 3 - 2); 2",
+        "x + (SELECT g FROM abs(1) g); x + (SELECT g.g AS g FROM abs('1'::int) g); 1",
+        "(SELECT x FROM abs(2) g(x)) + (SELECT x); (SELECT v.x FROM abs(2) g(x)) + (SELECT x); 2",
+        "CASE WHEN true THEN x END; x; 2",
+        "x + 1; CASE WHEN true THEN x + 1 END; 1",
+        "t::varchar; t; 2",
+        "t::varchar; v.t::varchar; 1"
+      })
+  void outputIsNullInSubtotalOnlyIfWrittenAsKey(String key, String output, int valueCount)
+      throws SQLException {
+    String sql =
+        """
+        SELECT count(k), count(value) FROM (VALUES (1, 1)) o(a, b), LATERAL (
+          SELECT %s, %s FROM (VALUES (1, 'a')) v(x, t) GROUP BY x, t, ROLLUP (1)) q(k, value)
+        """;
+    assertThat(queryRows(sql.formatted(key, output))).containsExactly("1|" + valueCount);
+  }
+
+  @Test
+  void varcharCastAndItsOperandAreDifferentKeys() throws SQLException {
+    assertThat(
+            queryRows(
+                "SELECT t::varchar IS NULL, t IS NULL, grouping(t::varchar, t) FROM (VALUES ('a')) v(t) GROUP BY ROLLUP (t::varchar, t)"))
+        .containsExactlyInAnyOrder("f|f|0", "f|t|1", "t|t|3");
+  }
+
+  @Test
+  void sortKeyWithQualifiedColumnIsNullInSubtotals() throws SQLException {
+    assertSortsSubtotalsLast("(SELECT v.x + 1)");
+  }
+
+  @Test
+  @ExpectedFailure("N230")
+  void sortKeyWithQuotedLiteralIsNullInSubtotals() throws SQLException {
+    assertSortsSubtotalsLast("(SELECT x + '1')");
+  }
+
+  @Test
+  @ExpectedFailure("N231")
+  void foldedKeyIsNullInsideExpression() throws SQLException {
+    String sql = "SELECT %1$s, %1$s IS NULL FROM (VALUES (1), (1)) v(x) GROUP BY x, ROLLUP (%1$s)";
+    assertThat(queryRows(sql.formatted("CASE WHEN true THEN x END")))
+        .anyMatch(row -> row.endsWith("|t"));
+  }
+
+  private void assertSortsSubtotalsLast(String sortKey) throws SQLException {
+    String sql =
+        "SELECT x, grouping((SELECT x + 1)) FROM (VALUES (1), (2)) v(x) GROUP BY x, ROLLUP ((SELECT x + 1)) ORDER BY %s, x";
+    assertThat(queryRows(sql.formatted(sortKey))).containsExactly("1|0", "2|0", "1|1", "2|1");
   }
 
   @Test

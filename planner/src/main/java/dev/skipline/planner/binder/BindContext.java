@@ -32,6 +32,7 @@ public final class BindContext {
   final ExpressionFactory factory;
   final PlanContext plans;
   final boolean executing;
+  final CanonicalSyntax syntax;
   final StringOperands strings = new StringOperands(this);
 
   private final Counters counters;
@@ -49,7 +50,13 @@ public final class BindContext {
 
   /** Starts an executing pass if {@code parameters} has values, and otherwise a checking pass. */
   public BindContext(BindingEnvironment environment, Parameters parameters) {
-    this(environment, parameters, parameters.hasValues(), new Counters(), new SubqueryResults());
+    this(
+        environment,
+        parameters,
+        parameters.hasValues(),
+        new Counters(),
+        new SubqueryResults(),
+        new CanonicalSyntax());
   }
 
   private BindContext(
@@ -57,7 +64,9 @@ public final class BindContext {
       Parameters parameters,
       boolean executing,
       Counters counters,
-      SubqueryResults subqueryResults) {
+      SubqueryResults subqueryResults,
+      CanonicalSyntax syntax) {
+    this.syntax = syntax;
     this.subqueryResults = subqueryResults;
     this.environment = environment;
     this.parameters = parameters;
@@ -72,6 +81,7 @@ public final class BindContext {
     parameters = source.parameters;
     this.factory = factory;
     plans = source.plans;
+    syntax = source.syntax;
     executing = source.executing;
     counters = source.counters;
     subqueryResults = source.subqueryResults;
@@ -107,7 +117,8 @@ public final class BindContext {
 
   /** Returns a pass that binds the same query again, with the subquery results known by then. */
   public BindContext restartPass() {
-    return new BindContext(environment, parameters, true, new Counters(), subqueryResults);
+    return new BindContext(
+        environment, parameters, true, new Counters(), subqueryResults, new CanonicalSyntax());
   }
 
   /**
@@ -121,7 +132,8 @@ public final class BindContext {
         parameters,
         true,
         sharesLimits ? counters : new Counters(),
-        new SubqueryResults());
+        new SubqueryResults(),
+        new CanonicalSyntax());
   }
 
   /** Whether {@code failure} may be that of a clause that accepts only a constant. */
@@ -131,7 +143,7 @@ public final class BindContext {
   }
 
   BindContext startCheckingPass() {
-    return new BindContext(environment, parameters, false, counters, subqueryResults);
+    return new BindContext(environment, parameters, false, counters, subqueryResults, syntax);
   }
 
   /** Charges {@code rows} until the statement ends. */

@@ -1,5 +1,6 @@
 package dev.skipline.planner.binder;
 
+import com.google.common.collect.Iterables;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
@@ -53,7 +54,8 @@ final class ExpressionBinder {
   private final IdentityHashMap<Node, Expression> sharedOperands = new IdentityHashMap<>();
 
   private @Nullable SubqueryJoins joins;
-  private @Nullable Map<Node, Expression> sharedSubqueries;
+  private @Nullable Map<Integer, Expression> sharedSubqueries;
+  private @Nullable GroupKeyTags tags;
   private int variableCount;
   private int inputReferenceCount;
   private boolean readsOuterColumn;
@@ -86,12 +88,21 @@ final class ExpressionBinder {
     return new ExpressionBinder(context, input, enclosing, newClause, newStage, target)
         .allowJoins(joins)
         // A subquery in an aggregate's argument may become a join, whose column the groups lack.
-        .shareSubqueries(newStage == Stage.INPUT ? null : sharedSubqueries);
+        .shareSubqueries(newStage == Stage.INPUT ? null : sharedSubqueries)
+        .useTags(newStage == Stage.INPUT ? null : tags);
   }
 
-  /** Binds equal subqueries that are not volatile to one expression, which {@code values} holds. */
-  ExpressionBinder shareSubqueries(@Nullable Map<Node, Expression> values) {
+  /**
+   * Binds equal subqueries that are not volatile to one expression, which {@code values} holds by
+   * syntax ID.
+   */
+  ExpressionBinder shareSubqueries(@Nullable Map<Integer, Expression> values) {
     sharedSubqueries = values;
+    return this;
+  }
+
+  ExpressionBinder useTags(@Nullable GroupKeyTags newTags) {
+    tags = newTags;
     return this;
   }
 
@@ -168,9 +179,10 @@ final class ExpressionBinder {
         && (node instanceof Node.Subquery || node instanceof Node.Quantified)
         && variableCount == 0
         && context.getVolatileCount() == volatileCount) {
-      return sharedSubqueries.computeIfAbsent(node, _ -> expression);
+      expression =
+          sharedSubqueries.merge(context.syntax.getId(node), expression, (first, _) -> first);
     }
-    return expression;
+    return tags == null ? expression : tags.addTag(node, expression);
   }
 
   private Expression bindShorthand(Node.Shorthand shorthand) {
@@ -221,7 +233,6 @@ final class ExpressionBinder {
   private StringType findStringType(Node node, DataType type) {
     StringOperands strings = context.strings;
     return switch (node) {
-      case Node.ColumnName name -> resolveColumn(name).stringType();
       case Node.Placeholder(int number) -> StringType.of(context.parameters.getType(number));
       case Node.Cast cast when cast.target().name().equals("varchar") -> StringType.VARCHAR;
       case Node.Operation(String name, List<Node> operands) ->
@@ -230,18 +241,23 @@ final class ExpressionBinder {
           strings.findCommonType(List.of(call.order().getFirst().expression()));
       case Node.FunctionCall call -> strings.findResultType(call.name(), call.arguments(), type);
       case Node.Shorthand shorthand -> strings.getType(shorthand.expansion());
-      case Node.Subquery _ -> strings.getType(node);
+      case Node.ColumnName _, Node.Subquery _ -> strings.getType(node);
       default -> StringType.of(type);
     };
   }
 
-  /** {@code name} must have been bound. */
+  /** Returns the column of the bound {@code name}, and records it as the meaning of the name. */
   private Relation.NamedColumn resolveColumn(Node.ColumnName name) {
-    Relation.NamedColumn column = input.findNamedColumn(name);
-    for (int depth = 0; column == null; depth++) {
-      column = enclosing.outerRelations().get(depth).findNamedColumn(name);
+    for (int depth = 0; ; depth++) {
+      Relation relation = depth == 0 ? input : enclosing.outerRelations().get(depth - 1);
+      Relation.NamedColumn column = relation.findNamedColumn(name);
+      if (column != null) {
+        int index =
+            Iterables.indexOf(relation.columns(), each -> each.value().equals(column.value()));
+        context.syntax.addResolution(name, List.of(depth, index));
+        return column;
+      }
     }
-    return column;
   }
 
   private List<Expression> bindArguments(String name, List<Node> nodes) {
@@ -251,6 +267,12 @@ final class ExpressionBinder {
   private Expression bindCastOperand(Node.Cast cast) {
     Expression operand = bindExpression(cast.operand());
     StringType target = findStringType(cast, cast.target().type());
+    if (cast.target().fractionDigits() == TypeName.ALL_FRACTION_DIGITS
+        && !cast.target().name().startsWith("reg")
+        && target == context.strings.getType(cast.operand())
+        && operand.type().equals(cast.target().type())) {
+      context.syntax.addResolution(cast, cast.operand());
+    }
     return target == StringType.NONE
         ? operand
         : context.strings.convertValue(operand, context.strings.getType(cast.operand()), target);
@@ -332,7 +354,13 @@ final class ExpressionBinder {
 
   /** Binds {@code node} where no context decides its type. */
   Expression bindValue(Node node) {
-    return context.resolveUnknownType(bindExpression(node));
+    return context.resolveUnknownType(bindOutput(node));
+  }
+
+  /** As {@link #bindExpression}, for a {@code node} that is not part of a larger expression. */
+  Expression bindOutput(Node node) {
+    Expression value = bindExpression(node);
+    return tags == null ? value : tags.tagFoldedValue(node, value);
   }
 
   Expression bindPredicate(Node node) {
@@ -365,6 +393,7 @@ final class ExpressionBinder {
   private Expression bindColumn(Node.ColumnName name) {
     Expression column = findColumn(name);
     if (column != null) {
+      context.strings.setType(name, resolveColumn(name).stringType());
       return column;
     }
     throw name.qualifier() != null
@@ -429,7 +458,8 @@ final class ExpressionBinder {
       ExpressionBinder binder =
           allowCalls(target, Stage.INPUT, "the arguments of grouping")
               .allowJoins(null)
-              .shareSubqueries(sharedSubqueries);
+              .shareSubqueries(sharedSubqueries)
+              .useTags(tags);
       List<Expression> keys = call.arguments().stream().map(binder::bindValue).toList();
       if (binder.readsOnlyOuterColumns()) {
         throw SqlErrors.createUnsupportedError(

@@ -19,6 +19,7 @@ final class RelationBinder {
     if (context.checksPrivileges() && !(relation instanceof NamedRelation.Computed)) {
       context.environment.checkReadPrivilege();
     }
+    context.syntax.addResolution(name, relation.name().toString());
     return bindRelation(relation, context);
   }
 

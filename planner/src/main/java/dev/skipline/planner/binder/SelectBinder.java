@@ -52,7 +52,10 @@ final class SelectBinder {
   private final ExpressionBinder targetBinder;
 
   /** Null unless the expressions of different clauses must match. */
-  private final @Nullable Map<Node, Expression> sharedSubqueries;
+  private final @Nullable Map<Integer, Expression> sharedSubqueries;
+
+  /** Null unless there are several grouping sets. */
+  private final @Nullable GroupKeyTags tags;
 
   /** The select list, then the further expressions that ORDER BY and DISTINCT ON need. */
   private final List<Expression> targets = new ArrayList<>();
@@ -68,6 +71,7 @@ final class SelectBinder {
   private final Map<Integer, Node> nodesByOutput = new HashMap<>();
   private final Map<Integer, Expression> untypedValues = new HashMap<>();
   private final Map<Expression, ColumnReference> groupKeys = new LinkedHashMap<>();
+  private final Map<Expression, ColumnReference> untaggedKeys = new LinkedHashMap<>();
 
   /** Columns with smaller IDs come from FROM. */
   private final int firstComputedId;
@@ -92,8 +96,13 @@ final class SelectBinder {
         select.groupBy() != null || select.distinct() || !select.distinctOn().isEmpty()
             ? new HashMap<>()
             : null;
+    tags =
+        select.groupBy() != null && select.groupBy().sets().size() > 1
+            ? new GroupKeyTags(context)
+            : null;
     targetBinder =
         createBinder("the select list")
+            .useTags(tags)
             .shareSubqueries(sharedSubqueries)
             .allowJoins(outputJoins)
             .allowCalls(calls, ExpressionBinder.Stage.PROJECTION, "the select list");
@@ -148,7 +157,7 @@ final class SelectBinder {
       int volatileCount = context.getVolatileCount();
       nodesByOutput.put(names.size(), item.expression());
       addOutput(
-          targetBinder.bindExpression(item.expression()),
+          targetBinder.bindOutput(item.expression()),
           context.strings.getType(item.expression()),
           item.alias() != null ? item.alias() : OutputNames.deriveName(item.expression()));
       if (context.getVolatileCount() > volatileCount) {
@@ -181,6 +190,7 @@ final class SelectBinder {
   private int resolveTarget(Node node, String clause) {
     int index = findOutput(node, clause);
     if (index >= 0) {
+      recordOutputReference(node, index);
       return index;
     }
     // Binding comes first, because it bounds the size of the node that is hashed.
@@ -189,10 +199,35 @@ final class SelectBinder {
     if (volatileIndex != null) {
       return volatileIndex;
     }
-    if (!targets.contains(value)) {
-      targets.add(value);
+    index = select.distinct() ? findMatch(value, targets) : targets.indexOf(value);
+    if (index >= 0) {
+      return index;
     }
-    return targets.indexOf(value);
+    targets.add(value);
+    return targets.size() - 1;
+  }
+
+  private void recordOutputReference(Node reference, int outputIndex) {
+    Node output = nodesByOutput.get(outputIndex);
+    if (output != null) {
+      context.syntax.addResolution(reference, output);
+    }
+  }
+
+  /**
+   * Returns the index of {@code value}, or else of a candidate that differs only in tags, or -1.
+   */
+  private int findMatch(Expression value, List<Expression> candidates) {
+    int index = candidates.indexOf(context.plans.findEquivalent(value, candidates));
+    if (index >= 0 || tags == null) {
+      return index;
+    }
+    List<Expression> untagged = PlanExpressions.mapExpressions(candidates, this::removeTags);
+    return untagged.indexOf(context.plans.findEquivalent(removeTags(value), untagged));
+  }
+
+  private Expression removeTags(Expression expression) {
+    return tags == null ? expression : GroupKeyTags.removeTags(expression);
   }
 
   /** Returns the index of the output that {@code node} denotes by position or name, or -1. */
@@ -218,7 +253,7 @@ final class SelectBinder {
     int first = names.indexOf(column.name());
     for (int index = first + 1; index < names.size(); index++) {
       if (names.get(index).equals(column.name())
-          && !targets.get(index).equals(targets.get(first))) {
+          && !removeTags(targets.get(index)).equals(removeTags(targets.get(first)))) {
         throw SqlException.of(
             SqlState.AMBIGUOUS_COLUMN, "%s \"%s\" is ambiguous", clause, column.name());
       }
@@ -264,9 +299,7 @@ final class SelectBinder {
     Plan joined = outputJoins.joinInput(filtered);
     Plan plan = grouped ? addAggregate(joined) : joined;
     UnaryOperator<Expression> groupAdapter =
-        grouped
-            ? expression -> Expressions.rewrite(expression, this::findGroupKey)
-            : UnaryOperator.identity();
+        grouped ? this::replaceGroupKeys : UnaryOperator.identity();
     if (having != null) {
       List<Expression> conjuncts = Expressions.splitConjuncts(groupAdapter.apply(having));
       boolean hasGuardedKey =
@@ -306,14 +339,13 @@ final class SelectBinder {
         select.groupBy() == null ? List.of(new BitSet()) : bindGroupingSets(select.groupBy());
     if (sets.size() > 1) {
       checkSubqueryKeys(targetSubqueries);
+      groupKeys.forEach((key, column) -> untaggedKeys.putIfAbsent(removeTags(key), column));
     }
     List<Expression> keys = List.copyOf(groupKeys.keySet());
     Map<ColumnReference, List<Integer>> groupings = new LinkedHashMap<>();
     calls.groupings.forEach((arguments, result) -> {
       List<Integer> keyIndexes =
-          arguments.stream()
-              .map(argument -> keys.indexOf(context.plans.findEquivalent(argument, keys)))
-              .toList();
+          arguments.stream().map(argument -> findMatch(argument, keys)).toList();
       if (keyIndexes.contains(-1)) {
         throw new SqlException(
             SqlState.GROUPING_ERROR,
@@ -324,7 +356,9 @@ final class SelectBinder {
     var aggregate =
         new Plan.Aggregate(
             calls.sortAggregateInput(filtered, context.plans),
-            new ScanOutput.Groups(keys, List.copyOf(calls.aggregates.keySet())),
+            new ScanOutput.Groups(
+                PlanExpressions.mapExpressions(keys, this::removeTags),
+                List.copyOf(calls.aggregates.keySet())),
             PlanExpressions.concatenate(
                 List.copyOf(groupKeys.values()), List.copyOf(calls.aggregates.values())));
     return new GroupingSets(context, sets).planAggregate(aggregate, groupings);
@@ -395,22 +429,20 @@ final class SelectBinder {
   }
 
   /**
-   * Refuses differently written keys that became one, as equal parameters or subquery results make
+   * Refuses differently written keys that became one, as equal parameters or folded constants make
    * them, if a set has only one of them. The other would have to be NULL there.
    */
   private void checkMergedKeys(
       QueryBody.GroupBy groupBy, IdentityHashMap<Node, Integer> indexesByNode, List<BitSet> sets) {
     List<Expression> keys = List.copyOf(groupKeys.keySet());
     IdentityHashMap<Node, BitSet> setsByNode = new IdentityHashMap<>();
-    Map<Node, BitSet> setsBySyntax = new HashMap<>();
+    Map<Integer, BitSet> setsBySyntax = new HashMap<>();
     for (int setIndex = 0; setIndex < sets.size(); setIndex++) {
       for (Node node : groupBy.sets().get(setIndex)) {
         setsByNode
             .computeIfAbsent(
                 node,
-                _ ->
-                    setsBySyntax.computeIfAbsent(
-                        nodesByOutput.getOrDefault(findGroupOutput(node), node), _ -> new BitSet()))
+                _ -> setsBySyntax.computeIfAbsent(context.syntax.getId(node), _ -> new BitSet()))
             .set(setIndex);
       }
     }
@@ -435,9 +467,13 @@ final class SelectBinder {
 
   private Expression bindGroupKey(Node node) {
     int index = findGroupOutput(node);
+    recordOutputReference(node, index);
     Expression key =
         index < 0
-            ? createBinder("GROUP BY").shareSubqueries(sharedSubqueries).bindValue(node)
+            ? createBinder("GROUP BY")
+                .useTags(tags)
+                .shareSubqueries(sharedSubqueries)
+                .bindValue(node)
             : targets.get(index);
     Integer volatileIndex = volatileOutputs.isEmpty() ? null : volatileOutputs.get(node);
     if (volatileIndex != null) {
@@ -451,11 +487,28 @@ final class SelectBinder {
     return key;
   }
 
-  private @Nullable Expression findGroupKey(Expression node) {
+  private Expression replaceGroupKeys(Expression expression) {
+    if (tags == null) {
+      return Expressions.rewrite(expression, node -> findGroupKey(node, groupKeys));
+    }
+    try {
+      Expression key = findGroupKey(expression, groupKeys);
+      return key != null ? key : tags.mapOperands(expression, this::replaceGroupKeys);
+    } catch (SqlException failure) {
+      if (failure.getState() != SqlState.GROUPING_ERROR) {
+        throw failure;
+      }
+      // The expression reads an ungrouped column, so it can only mean a key of the same value.
+      return Expressions.rewrite(removeTags(expression), node -> findGroupKey(node, untaggedKeys));
+    }
+  }
+
+  private @Nullable Expression findGroupKey(
+      Expression node, Map<Expression, ColumnReference> keys) {
     Expression key =
         node instanceof Constant
             ? node
-            : groupKeys.get(context.plans.findEquivalent(node, groupKeys.keySet()));
+            : keys.get(context.plans.findEquivalent(node, keys.keySet()));
     if (key == null
         && node instanceof ColumnReference column
         && (column.column() < firstComputedId || outputJoins.producesColumn(column))) {
