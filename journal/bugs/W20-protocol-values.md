@@ -13,5 +13,7 @@ Inferring the types of all statements was rejected: it would refuse `SELECT date
 The cost is one more catalog read for such a prepared statement, and for SHOW over HTTP.
 
 **Regression.** Inferring the types refused statements that bind only with their values, such as SQLAlchemy's index reflection
-(`CatalogClientTest`). Those keep their values as literals, so a repeated parameter can still have two types there.
-The expected failure is `SessionSemanticsTest.repeatedParameterHasOneTypeIfInferenceFails`.
+(`CatalogClientTest`). Those kept their values as literals, so a repeated parameter could still have two types there.
+Such a statement is now bound with its values, and each value takes the type of its first coercion, at the cost of two more binding passes.
+The values stay literals only if the statement does not bind with those types.
+The test is `SessionSemanticsTest.repeatedParameterHasOneTypeIfInferenceFails`, which was an expected failure without the fix.

@@ -136,6 +136,15 @@ final class QueryProcessor implements BindingEnvironment, CatalogSession {
         getMemory());
   }
 
+  /** See {@link Session#resolveParameters}. */
+  List<Constant> resolveParameters(Query query, List<Constant> values) {
+    Parameters literals = Parameters.ofLiterals(values);
+    var _ = new BindContext(this, literals).bindQuery(query);
+    List<Constant> resolved = literals.convertLiterals(getFactory());
+    var _ = new BindContext(this, Parameters.ofLiterals(resolved)).bindQuery(query);
+    return resolved;
+  }
+
   BoundQuery describeQuery(Query query, Parameters parameters) {
 
     boolean infersTypes = parameters.hasUnknownTypes();

@@ -44,6 +44,13 @@ public interface Session extends AutoCloseable {
    */
   StatementDescription describeStatement(ParsedStatement statement, List<DataType> declaredTypes);
 
+  /**
+   * Gives each untyped value of {@code parameters} the type of its first use, for a statement that
+   * cannot be described without its values. Throws if it does not bind with those types.
+   */
+  List<Expression.Constant> resolveParameters(
+      ParsedStatement statement, List<Expression.Constant> parameters);
+
   /** Starts a statement. A parameter of type UNKNOWN holds text and acts as a string literal. */
   StatementResult executeStatement(ParsedStatement statement, List<Expression.Constant> parameters);
 

@@ -28,6 +28,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,21 @@ final class SqlSession implements Session {
   }
 
   @Override
+  public List<Constant> resolveParameters(ParsedStatement parsed, List<Constant> parameters) {
+    Query query =
+        switch (parsed.statement()) {
+          case Query plain -> plain;
+          case SqlStatement.DeclareCursor declare -> declare.query();
+          case SqlStatement.CopyTo copy -> copy.query();
+          case SqlStatement.Explain explain -> explain.query();
+          default -> null;
+        };
+    return query == null
+        ? parameters
+        : analyzeStatement(parsed, processor -> processor.resolveParameters(query, parameters));
+  }
+
+  @Override
   public @Nullable StatementDescription describeCursor(String name) {
     if (!cursors.hasCursor(name)) {
       return null;
@@ -125,10 +141,13 @@ final class SqlSession implements Session {
   }
 
   private BoundQuery describeQuery(ParsedStatement parsed, Query query, Parameters parameters) {
+    return analyzeStatement(parsed, processor -> processor.describeQuery(query, parameters));
+  }
 
+  private <T> T analyzeStatement(ParsedStatement parsed, Function<QueryProcessor, T> analyzer) {
     try (RunningStatement statement = startStatement(parsed.text(), List.of(), 0)) {
       statement.logOnlyFailure();
-      return statement.runStep(() -> createProcessor(statement).describeQuery(query, parameters));
+      return statement.runStep(() -> analyzer.apply(createProcessor(statement)));
     }
   }
 

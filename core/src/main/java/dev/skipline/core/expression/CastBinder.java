@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 
 /** Creates casts and resolves untyped literals, for one time zone and statement time. */
 final class CastBinder {
@@ -31,12 +32,26 @@ final class CastBinder {
   private final Constant now;
   private boolean hasReadCurrentTime;
   private final TextFormat format;
+  private final BiConsumer<Expression, DataType> literalListener;
 
   CastBinder(ZoneOffsets zone, ZoneOffsets literalZone, long nowMicros) {
+    this(zone, new TextFormat(literalZone), nowMicros, (_, _) -> {});
+  }
+
+  private CastBinder(
+      ZoneOffsets zone,
+      TextFormat format,
+      long nowMicros,
+      BiConsumer<Expression, DataType> literalListener) {
     this.zone = zone;
     zoneName = new Constant(zone.getCanonicalId(), DataType.TEXT);
     now = new Constant(nowMicros, DataType.TIMESTAMPTZ);
-    format = new TextFormat(literalZone);
+    this.format = format;
+    this.literalListener = literalListener;
+  }
+
+  CastBinder withLiteralListener(BiConsumer<Expression, DataType> listener) {
+    return new CastBinder(zone, format, (Long) Objects.requireNonNull(now.value()), listener);
   }
 
   CastBinder withLiteralZone(ZoneOffsets literalZone) {
@@ -84,6 +99,7 @@ final class CastBinder {
     }
     if (source.kind() == UNKNOWN && !(operand instanceof ColumnReference)) {
       DataType parsedType = target.kind() == TEXT ? DataType.TEXT : target;
+      literalListener.accept(operand, parsedType);
       return createCast(resolveUnknown(operand, parsedType), target);
     }
     if (!TypeRules.isCastable(source, target)) {

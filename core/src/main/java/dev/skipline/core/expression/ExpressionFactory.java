@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -79,6 +80,13 @@ public final class ExpressionFactory {
   /** Returns a factory that differs only in the zone of timestamp literals without an offset. */
   public ExpressionFactory withLiteralZone(ZoneOffsets literalZone) {
     return new ExpressionFactory(casts.withLiteralZone(literalZone));
+  }
+
+  /**
+   * Returns a factory that passes each untyped literal and its coerced type to {@code listener}.
+   */
+  public ExpressionFactory withLiteralListener(BiConsumer<Expression, DataType> listener) {
+    return new ExpressionFactory(casts.withLiteralListener(listener));
   }
 
   public ZoneOffsets getZone() {

@@ -100,7 +100,6 @@ class SessionSemanticsTest {
   }
 
   @Test
-  @ExpectedFailure("W20")
   void repeatedParameterHasOneTypeIfInferenceFails() throws Exception {
     try (WireClient client = WireClient.logIn(cluster)) {
       sendStatement(
@@ -112,7 +111,7 @@ class SessionSemanticsTest {
           "2027-01-05 18:00",
           "hour",
           "hour");
-      assertThat(client.synchronize()).doesNotContain("D:f");
+      assertThat(client.synchronize()).isEqualTo("1 2 D:t C:SELECT 1 Z:I");
     }
   }
 

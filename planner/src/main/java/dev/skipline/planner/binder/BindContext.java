@@ -70,7 +70,7 @@ public final class BindContext {
     this.subqueryResults = subqueryResults;
     this.environment = environment;
     this.parameters = parameters;
-    this.factory = environment.getFactory();
+    this.factory = parameters.observeLiterals(environment.getFactory());
     this.plans = new PlanContext(environment.getFactory(), environment.getStatistics());
     this.executing = executing;
     this.counters = counters;

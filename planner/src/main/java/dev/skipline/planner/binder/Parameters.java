@@ -1,17 +1,23 @@
 package dev.skipline.planner.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expression.Parameter;
+import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.PlanExpressions;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +29,9 @@ public final class Parameters {
 
   /** By number, the type that an untyped parameter gets if coercion makes it a string. */
   private final Map<Integer, StringType> stringTypes = new HashMap<>();
+
+  /** The number of each value whose type is being inferred. */
+  private final IdentityHashMap<Expression, Integer> numbersByLiteral = new IdentityHashMap<>(2);
 
   private Parameters(@Nullable List<Constant> values, List<DataType> types) {
     this.values = values;
@@ -40,6 +49,49 @@ public final class Parameters {
     return new Parameters(null, PlanExpressions.concatenate(declaredTypes, missing));
   }
 
+  /**
+   * As {@link #ofTypes}, for a statement that binds only with its {@code values}. An untyped value
+   * acts as a literal, and its first coercion decides its type.
+   */
+  public static Parameters ofLiterals(List<Constant> values) {
+    var parameters = new Parameters(values, new ArrayList<>());
+    for (Constant value : values) {
+      parameters.types.add(value.type());
+      parameters.numbersByLiteral.put(value, parameters.types.size());
+    }
+    return parameters;
+  }
+
+  /** Returns a {@code factory} that reports the coercions that inference needs. */
+  ExpressionFactory observeLiterals(ExpressionFactory factory) {
+    return numbersByLiteral.isEmpty()
+        ? factory
+        : factory.withLiteralListener((literal, type) -> inferType(findNumber(literal), type));
+  }
+
+  /** Returns the number of the parameter {@code value}, and at most 0 for any other expression. */
+  private int findNumber(Expression value) {
+    return value instanceof Parameter parameter
+        ? parameter.number()
+        : numbersByLiteral.getOrDefault(value, 0);
+  }
+
+  /** Returns the values of {@link #ofLiterals}, converted to the types that binding inferred. */
+  public List<Constant> convertLiterals(ExpressionFactory factory) {
+    List<Constant> converted = new ArrayList<>();
+    for (Constant value : requireNonNull(values)) {
+      DataType type = types.get(converted.size());
+      converted.add(
+          type.equals(value.type())
+              ? value
+              : new Constant(
+                  ExpressionEvaluator.evaluateConstant(
+                      factory.createCast(value, StringType.TEXT.applyTo(type))),
+                  type));
+    }
+    return converted;
+  }
+
   public boolean hasUnknownTypes() {
     return types.contains(DataType.UNKNOWN);
   }
@@ -52,7 +104,7 @@ public final class Parameters {
   }
 
   boolean hasValues() {
-    return values != null;
+    return values != null && numbersByLiteral.isEmpty();
   }
 
   Expression bindParameter(int number) {
@@ -74,8 +126,8 @@ public final class Parameters {
 
   /** Notes that {@code value} is about to be coerced in a context of {@code type}. */
   void inferStringType(Expression value, StringType type) {
-    if (value instanceof Parameter parameter && value.type().equals(DataType.UNKNOWN)) {
-      stringTypes.putIfAbsent(parameter.number(), type);
+    if (!types.isEmpty() && value.type().equals(DataType.UNKNOWN)) {
+      stringTypes.putIfAbsent(findNumber(value), type);
     }
   }
 
@@ -86,14 +138,18 @@ public final class Parameters {
     }
     if (expression instanceof Call call) {
       call.arguments().forEach(this::inferTypes);
-    } else if (expression instanceof Parameter(int number, DataType type)
-        && number > 0
-        && types.get(number - 1).equals(DataType.UNKNOWN)) {
+    } else if (expression instanceof Parameter(int number, DataType type)) {
+      inferType(number, type);
+    }
+    return expression;
+  }
+
+  private void inferType(int number, DataType type) {
+    if (number > 0 && types.get(number - 1).equals(DataType.UNKNOWN)) {
       types.set(
           number - 1,
           stringTypes.getOrDefault(number, StringType.TEXT).applyTo(removeModifiers(type)));
     }
-    return expression;
   }
 
   /** A value compared with a numeric(p,s) or varchar(n) column must not be rounded or refused. */

@@ -1,5 +1,7 @@
 package dev.skipline.server.pgwire;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skipline.broker.session.ParsedStatement;
 import dev.skipline.broker.session.Session;
 import dev.skipline.broker.session.StatementDescription;
@@ -107,18 +109,37 @@ final class PreparedStatement {
     return description;
   }
 
-  /** An untyped value acts as a literal, which would take another type in each of its uses. */
-  private void inferRepeatedTypes(Session session) {
-    if (!hasRepeatedParameter || !List.of(parameterTypes).contains(DataType.UNKNOWN)) {
-      return;
-    }
+  /**
+   * An untyped value acts as a literal, which would take another type in each of its uses. Returns
+   * false if the statement does not bind without its values.
+   */
+  private boolean inferRepeatedTypes(Session session) {
     try {
-      inferTypes(session);
-    } catch (SqlException failure) {
-      // Some statements bind only with their values. Execution reports any error that remains.
-      if (!BINDING_ERROR_CLASSES.contains(failure.getState().getCode().substring(0, 2))) {
-        throw failure;
+      if (hasRepeatedParameter && List.of(parameterTypes).contains(DataType.UNKNOWN)) {
+        inferTypes(session);
       }
+      return true;
+    } catch (SqlException failure) {
+      rethrowUnlessBindingError(failure);
+      return false;
+    }
+  }
+
+  /** Keeps the {@code literals} if one type for each does not fit all their uses. */
+  private List<Expression.Constant> resolveLiterals(
+      List<Expression.Constant> literals, Session session) {
+    try {
+      return session.resolveParameters(requireNonNull(loadParsed(session)), literals);
+    } catch (SqlException failure) {
+      // Execution reports any error that remains.
+      rethrowUnlessBindingError(failure);
+      return literals;
+    }
+  }
+
+  private static void rethrowUnlessBindingError(SqlException failure) {
+    if (!BINDING_ERROR_CLASSES.contains(failure.getState().getCode().substring(0, 2))) {
+      throw failure;
     }
   }
 
@@ -152,7 +173,7 @@ final class PreparedStatement {
           count,
           parameterTypes.length);
     }
-    inferRepeatedTypes(session);
+    boolean needsValues = !inferRepeatedTypes(session);
     boolean[] isBinary = formats.expand(count);
     TextFormat textFormat = new TextFormat(session.getTimeZone());
     List<Expression.Constant> parameters = new ArrayList<>(count);
@@ -180,6 +201,6 @@ final class PreparedStatement {
       TaskMemory.chargeBytes(ObjectVector.estimateValueBytes(value));
       parameters.add(new Expression.Constant(value, parameterTypes[index]));
     }
-    return parameters;
+    return needsValues ? resolveLiterals(parameters, session) : parameters;
   }
 }
