@@ -117,8 +117,9 @@ class SubqueryGroupKeyTest extends SqlTestBase {
         """
         SELECT count(k), count(value) FROM (VALUES (1, 1)) o(a, b), LATERAL (
           SELECT %s, %s FROM (VALUES (1, 'a')) v(x, t) GROUP BY x, t, ROLLUP (1)) q(k, value)
-        """;
-    assertThat(queryRows(sql.formatted(key, output))).containsExactly("1|" + valueCount);
+        """
+            .formatted(key, output);
+    assertThat(queryRows(sql)).containsExactly("1|" + valueCount);
   }
 
   @Test
@@ -143,15 +144,17 @@ class SubqueryGroupKeyTest extends SqlTestBase {
   @Test
   @ExpectedFailure("N231")
   void foldedKeyIsNullInsideExpression() throws SQLException {
-    String sql = "SELECT %1$s, %1$s IS NULL FROM (VALUES (1), (1)) v(x) GROUP BY x, ROLLUP (%1$s)";
-    assertThat(queryRows(sql.formatted("CASE WHEN true THEN x END")))
-        .anyMatch(row -> row.endsWith("|t"));
+    String sql =
+        "SELECT %1$s, %1$s IS NULL FROM (VALUES (1), (1)) v(x) GROUP BY x, ROLLUP (%1$s)"
+            .formatted("CASE WHEN true THEN x END");
+    assertThat(queryRows(sql)).anyMatch(row -> row.endsWith("|t"));
   }
 
   private void assertSortsSubtotalsLast(String sortKey) throws SQLException {
     String sql =
-        "SELECT x, grouping((SELECT x + 1)) FROM (VALUES (1), (2)) v(x) GROUP BY x, ROLLUP ((SELECT x + 1)) ORDER BY %s, x";
-    assertThat(queryRows(sql.formatted(sortKey))).containsExactly("1|0", "2|0", "1|1", "2|1");
+        "SELECT x, grouping((SELECT x + 1)) FROM (VALUES (1), (2)) v(x) GROUP BY x, ROLLUP ((SELECT x + 1)) ORDER BY %s, x"
+            .formatted(sortKey);
+    assertThat(queryRows(sql)).containsExactly("1|0", "2|0", "1|1", "2|1");
   }
 
   @Test
