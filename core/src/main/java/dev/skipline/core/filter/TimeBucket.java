@@ -6,6 +6,9 @@ import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TypeKind;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -91,8 +94,7 @@ public final class TimeBucket {
         && grid.source().equals(column)
         && coarse != null
         && coarse.isCoarseningOf(grid, minTime, maxTime)) {
-      Expression bucketStart =
-          new ExpressionFactory(grid.zone(), 0).createCast(storedKey, column.type());
+      Expression bucketStart = createBucketStart(storedKey, grid);
       return Expressions.rewrite(call, node -> node.equals(column) ? bucketStart : null);
     }
     List<Expression> arguments = new ArrayList<>();
@@ -104,5 +106,15 @@ public final class TimeBucket {
       arguments.add(rewritten);
     }
     return new Call(call.function(), arguments, call.type());
+  }
+
+  /** A TIMESTAMP column whose grid has another zone holds UTC times, while its key is local. */
+  private Expression createBucketStart(Expression storedKey, TimeGrid keyGrid) {
+    ExpressionFactory localFactory = new ExpressionFactory(keyGrid.zone(), 0);
+    if (column.type().kind() != TypeKind.TIMESTAMP || keyGrid.zone().isUtc()) {
+      return localFactory.createCast(storedKey, column.type());
+    }
+    return new ExpressionFactory(ZoneOffset.UTC, 0)
+        .createCast(localFactory.createCast(storedKey, DataType.TIMESTAMPTZ), column.type());
   }
 }

@@ -246,4 +246,35 @@ class RollupMatcherTest {
     }
     assertThat(matchCount).isBetween(TRIAL_COUNT / 3, TRIAL_COUNT * 4 / 5);
   }
+
+  @Test
+  void localDayKeyOfUtcTimestampPreservesLocalDays() {
+    ColumnReference column = new ColumnReference(7, DataType.TIMESTAMP);
+    List<@Nullable Object> values = Lists.newArrayList(null, FIRST_TIME);
+    random.longs(600, FIRST_TIME, FIRST_TIME + TIME_SPAN).forEach(values::add);
+    int rowCount = values.size();
+    Vector input = VectorBuilder.buildVector(column.type(), values);
+    Expression instant = factory.createCall("timezone", new Constant("UTC", DataType.TEXT), column);
+    for (String zone : List.of("America/New_York", "Asia/Kolkata", "+03:00", "-03:00", "UTC")) {
+      Expression time = factory.createCall("timezone", new Constant(zone, DataType.TEXT), instant);
+      List<Expression> expressions =
+          List.of(
+              factory.createCast(time, DataType.DATE),
+              factory.createCall("date_trunc", new Constant("day", DataType.TEXT), time),
+              factory.createCall("date_trunc", new Constant("month", DataType.TEXT), time),
+              factory.createCall("extract", new Constant("day", DataType.TEXT), time));
+      for (Expression key : expressions.subList(0, 2)) {
+        RollupMatcher matcher = new RollupMatcher(List.of(key), List.of(), createTable(column));
+        Vector keys = ExpressionEvaluator.evaluate(key, _ -> input, rowCount);
+        for (Expression expression : expressions) {
+          Expression rewritten = requireNonNull(matcher.rewriteExpression(expression));
+          Vector actual = ExpressionEvaluator.evaluate(rewritten, _ -> keys, rowCount);
+          Vector expected = ExpressionEvaluator.evaluate(expression, _ -> input, rowCount);
+          assertThat(Vectors.boxValues(actual))
+              .as("%s over %s", expression, key)
+              .isEqualTo(Vectors.boxValues(expected));
+        }
+      }
+    }
+  }
 }
