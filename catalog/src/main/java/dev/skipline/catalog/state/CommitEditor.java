@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +35,8 @@ import java.util.stream.Stream;
  */
 final class CommitEditor {
   private record ProjectionDay(int projectionId, int day) {}
+
+  private record CoveredLoad(int projectionId, int day, long loadNumber) {}
 
   private final StateEditor editor;
   private final Commit commit;
@@ -82,6 +85,9 @@ final class CommitEditor {
       restoredLoadsByDay.values().forEach(numbers -> numbers.retainAll(restoration.loadNumbers()));
     }
     checkAddedCoverage(removed, added);
+    if ((commit.retention() || commit.discardsLostRows()) && editor.entry.hasRulesVersion(2)) {
+      checkProjectionsReplaced(removed);
+    }
     Table changed = replaceParts(removed, added);
     List<LoadRecord> removedLoads = loads.resolveRemovedLoads();
     Set<Long> removedNumbers = Set.copyOf(listLoadNumbers(removedLoads));
@@ -154,6 +160,13 @@ final class CommitEditor {
             && Lists.transform(removal.listSuccessors(editor.previous), LoadRecord::loadId)
                 .equals(commit.removedLoadIds()),
         "the loads that replaced removal %d have changed",
+        removal.id());
+    // A load that was restored meanwhile revives retained parts that the commit derived again.
+    checkPrecondition(
+        !editor.entry.hasRulesVersion(2)
+            || Collections.disjoint(
+                collectCoverage(restoration.restoredParts()), collectCoverage(commit.addedParts())),
+        "the restorable parts of removal %d have changed",
         removal.id());
     if (removal.kind() == Removal.Kind.RETENTION) {
       checkPrecondition(
@@ -279,6 +292,35 @@ final class CommitEditor {
           "projection %d already covers a load of part %s",
           projectionId,
           part.getId());
+    }
+  }
+
+  private static Set<CoveredLoad> collectCoverage(List<Part> parts) {
+    return parts.stream()
+        .flatMap(part ->
+            part.loadNumbers().stream()
+                .map(load -> new CoveredLoad(part.projectionId(), part.day(), load)))
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Coverage by load does not show that a load lost only some rows of a day. Every projection part
+   * with that load must be replaced, including one that a backfill added after the commit's plan.
+   */
+  private void checkProjectionsReplaced(List<Part> removed) {
+    Set<CoveredLoad> removedCoverage = collectCoverage(removed);
+    for (Part base : PartSets.selectParts(removed, Projection.BASE_ID)) {
+      for (Projection projection : table.schema().projections()) {
+        checkPrecondition(
+            base.loadNumbers().stream()
+                .filter(collectLoadNumbers(table, projection.id(), base.day())::contains)
+                .allMatch(load ->
+                    removedCoverage.contains(new CoveredLoad(projection.id(), base.day(), load))),
+            "\"%s\" would keep rows that write %d removes from day %d",
+            projection.name(),
+            commit.writeId(),
+            base.day());
+      }
     }
   }
 

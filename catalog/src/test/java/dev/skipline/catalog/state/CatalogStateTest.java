@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogStateTest {
   private static final int DAY = TestCatalog.TODAY - 10;
@@ -24,6 +26,7 @@ class CatalogStateTest {
 
   private final TestCatalog catalog = new TestCatalog(5, 3);
   private int nextFileIndex;
+  private int partDay = DAY;
 
   @BeforeEach
   void createTable() {
@@ -245,6 +248,63 @@ class CatalogStateTest {
     assertThat(catalog.getState().loadVersion()).isEqualTo(before.loadVersion());
   }
 
+  @Test
+  void restoreFailsIfAnotherRestoreRevivedItsIndexRows() {
+    createIndex();
+    long first = commitLoad("a", BASE, INDEX);
+    long second = commitLoad("b", BASE, INDEX);
+    catalog.submitCommand(prepareRewrite(listParts(INDEX), INDEX, 20, first, second));
+    catalog.changeSchema(new SchemaChange.SetRetention(catalog.getTable().schema().id(), 5));
+    catalog.submitCommand(
+        prepareRemoval(PartSets.listParts(catalog.getTable().partsByProjection())).withRetention());
+    long expiryId = getRemovalId();
+    catalog.submitCommand(prepareRemoval(List.of()).withRemovedLoads(List.of("b")));
+    Commit stale = prepareRewrite(List.of(), INDEX, 10, first).withRestoredRemoval(expiryId);
+    catalog.submitCommand(prepareRemoval(List.of()).withRestoredRemoval(getRemovalId()));
+
+    assertReplaysUnderEarlierRules(stale);
+    assertRejected(stale, "have changed");
+    catalog.submitCommand(prepareRemoval(List.of()).withRestoredRemoval(expiryId));
+    assertThat(listParts(INDEX)).extracting(Part::rowCount).containsExactly(20L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void partialRemovalFailsIfBackfillIndexedItsRows(boolean isRetention) {
+    partDay = Part.STRAY_DAY;
+    long load = commitLoad("a", BASE);
+    catalog.changeSchema(new SchemaChange.SetRetention(catalog.getTable().schema().id(), 5));
+    createIndex();
+    Commit stale = preparePartialRemoval(isRetention, load, BASE);
+    catalog.submitCommand(prepareRewrite(List.of(), INDEX, 10, load).withReadyProjection(INDEX));
+
+    assertReplaysUnderEarlierRules(stale);
+    assertRejected(stale, "would keep rows");
+    catalog.submitCommand(preparePartialRemoval(isRetention, load, BASE, INDEX));
+    assertThat(listParts(INDEX)).extracting(Part::rowCount).containsExactly(6L);
+  }
+
+  /** Returns a commit that expires or discards four of the ten rows of {@code load}. */
+  private Commit preparePartialRemoval(boolean isRetention, long load, int... projectionIds) {
+    long writeId = catalog.beginWrite();
+    Commit commit =
+        Commit.of(
+            writeId,
+            catalog.getTable().schema(),
+            PartSets.listParts(catalog.getTable().partsByProjection()),
+            IntStream.of(projectionIds).mapToObj(id -> createPart(writeId, id, 6, load)).toList());
+    return isRetention
+        ? commit.withRetention().withRetainedParts(List.of(createPart(writeId, BASE, 4, load)))
+        : commit.withDiscardedRows();
+  }
+
+  private void assertReplaysUnderEarlierRules(Commit commit) {
+    CatalogState state = catalog.getState();
+    var entry = new CatalogEntry("old", Duration.ofDays(TestCatalog.TODAY).toMillis(), commit, 1);
+    assertThat(state.applyEntry(entry).findResult("old").getValueOrThrow())
+        .isEqualTo(state.loadVersion() + 1);
+  }
+
   private long getRemovalId() {
     return catalog.getState().retained().removals().lastKey();
   }
@@ -306,6 +366,6 @@ class CatalogStateTest {
     StoredFile manifest =
         new StoredFile(new FileId(writeId, nextFileIndex++), 100, 0, List.of(1, 2, 3));
     return TestCatalog.createPart(
-        projectionId, DAY, rowCount, List.of(loadNumbers), List.of(manifest));
+        projectionId, partDay, rowCount, List.of(loadNumbers), List.of(manifest));
   }
 }

@@ -184,7 +184,7 @@ public final class RewritePlan {
     RewritePlan plan = new RewritePlan();
     List<Part> remainingParts = new ArrayList<>();
     List<Part> salvagedParts = new ArrayList<>();
-    Set<Long> incompleteLoads = new HashSet<>();
+    Set<Long> rewrittenLoads = new HashSet<>();
     for (Part part : listParts(table, Projection.BASE_ID, day)) {
       if (!hasLostFile.test(part)) {
         remainingParts.add(part);
@@ -192,9 +192,7 @@ public final class RewritePlan {
       }
       plan.removeParts(List.of(part));
       List<StoredFile> segments = part.segments().stream().filter(isLost.negate()).toList();
-      if (segments.size() < part.segments().size()) {
-        incompleteLoads.addAll(part.loadNumbers());
-      }
+      rewrittenLoads.addAll(part.loadNumbers());
       salvagedParts.add(
           part.withSegments(
               segments,
@@ -208,7 +206,7 @@ public final class RewritePlan {
         table,
         day,
         remainingParts,
-        hasLostFile.or(part -> !Collections.disjoint(part.loadNumbers(), incompleteLoads)));
+        hasLostFile.or(part -> !Collections.disjoint(part.loadNumbers(), rewrittenLoads)));
     return plan;
   }
 
