@@ -51,7 +51,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | W18 | fixed | RestoreHistoryTest.refusesBackupOfAnotherCluster, .backupWithoutNodesNeedsTheMarkers (both seen failing) | original 2, adapted passes | a catalog that never had a storage node needs --accept-data-loss |
 | W19 | fixed | SessionTest.volatileOutputRunsOnlyForRowsWithinLimit, SessionStateTest | pass | a filter with a side effect runs row by row |
 | W20 FORCE_NULL | fixed | SqlCommandTest.appliesColumnListOptionsOnlyToNamedColumns | its line is ok; the script exits 1 on three HTTP lines |  |
-| W20 (protocol) | fixed, except where parameter inference fails (not attempted) | RequestOutcomeTest.repeatedParameterHasOneType, HttpApiTest, SessionSemanticsTest (expected failure) | pass | one more catalog read |
+| W20 (protocol) | fixed | RequestOutcomeTest.repeatedParameterHasOneType, HttpApiTest, SessionSemanticsTest | pass | one more catalog read; two more binding passes if inference fails |
 | W20 (queries) | fixed; two spellings of one subquery key are refused | RewriteDifferentialTest, SubqueryGroupKeyTest (one expected failure) | pass | some grouping sets are refused |
 | W21 | fixed earlier | RestoreHistoryTest.clientFollowsNeitherASiblingRestoreNorAnotherCluster | new_cluster passes; forced_restore: original 2, adapted passes | such a broker needs a restart |
 | W22 | fixed | ParquetDamageTest, TextMisreadTest.readsLeadingRowsThatExceedOneBlock | both pass | 1 wire member |
@@ -136,7 +136,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N40 | fixed | DistributedScanTest.readsWhicheverLostReplicaAnswersFirst | 3 of 7 rounds failed, then none | none |
 | N41 | fixed | BrokerMemoryTest.firstAndLastValueSpillALargePartition | none | none |
 | N42 | fixed | ScanOutcomeDifferentialTest | none | a hash entry per group and value |
-| N50, N51 | fixed; N50 with the sides exchanged not attempted | OperandTypeTest (one expected failure) | pass |  |
+| N50, N51 | fixed | OperandTypeTest (seen failing) | pass | a view whose comparison binds differently is not used until it is created again |
 | N52, N53 | not attempted | OperandTypeTest (expected failures) | defect |  |
 | N60 to N62 | fixed | RemovalLineageTest, ContentDigestsTest, LoadIdTest | pass |  |
 | N70 | fixed; leaders can alternate if a broker's port is closed | ConnectivityMonitorTest | pass | a ping per node and second |
@@ -148,9 +148,9 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N90 | fixed | BucketRoutingTest | none | one disk serves a cold lookup |
 | N91 | fixed | NodeHealthTest.failedStartLeavesNoReadyFileOfEarlierRun | none | none |
 | N92 | fixed | DriveTest.runningNodeRefusesVolumeWithoutItsIdentity | adapted (it restarts the node), pass | a new volume needs a restart |
-| N93 | two equal keys are refused; an equal output not attempted | SubqueryGroupKeyTest (one expected failure) | not rerun | some grouping sets are refused |
+| N93 | fixed; equal parameters match a key, as in PostgreSQL 15's custom plans | SubqueryGroupKeyTest (seen failing) | generated queries | some grouping sets are refused |
 | N94 | fixed | SessionStateTest | not rerun | none |
-| N95 | fixed by reading | StageRecoveryTest | none | recovery can start 10 s later |
+| N95 | fixed at the second attempt | TaskAdmissionTest (seen failing), StageRecoveryTest | none | a map entry per held result |
 | N96 | fixed | ConnectionUrlTest (seen failing) | none | up to 10 s per unreachable host |
 | N120, N124 | fixed | LoadRetryTest (seen failing), LoadIdTest | none | a new load under a failed load's ID must reset its replacement |
 | N158 | fixed | MarkerServiceTest (seen failing) | none | a node with a hung disk stops up to 10 s later |
@@ -159,8 +159,16 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N161 | fixed | TextMisreadTest (seen failing) | none | a text partition `NULL` needs `--null` |
 | N162 | fixed | LoadCommandTest.refusesFilesOfTableWithLog, .refusesUncommittedJobOutput (seen failing) | none | a list of a lake table's files needs `--current-files` |
 | N260 | fixed | DriverTest.restoresDumpOfTable (seen failing) | not rerun | none |
+| N150 | fixed | RollupMatcherTest.localDayKeyOfUtcTimestampPreservesLocalDays (seen failing) | none | none |
+| N151 | fixed | CatalogStateTest.partialRemovalFailsIfBackfillIndexedItsRows (seen failing) | none | `discard-lost` derives more parts |
+| N156 | fixed | CatalogStateTest.restoreFailsIfAnotherRestoreRevivedItsIndexRows (seen failing) | none | a retry |
+| N180 | fixed | SessionSemanticsTest.parameterTypeDecidesWhetherTrailingSpacesCount (seen failing) | generated queries | a padded `text` parameter no longer matches a `char(n)` |
+| N210, N211 | fixed | SessionTest (seen failing) | none | none |
+| N212 | fixed for up to 32 loads at once | RemovalLineageTest (seen failing; one expected failure) | none | a copy per load whose stray rows expire |
+| N220 | fixed for new loads | ParquetInputTest.storesCharValuesWithoutPadding (seen failing) | pass | a pass over `char(n)` values |
+| N230, N231 | not attempted | SubqueryGroupKeyTest (expected failures) | | |
+| N240 | fixed | DriveTest.recreatesMarkerDirectoryOnCopyOfItsVolume (seen failing) | none | none |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
-| Lead: grace_period = 0.4 | not attempted | | | |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |
 | Lead: hung read | fixed | DistributedScanTest.repeatsHungRequestOnAnotherReplica, .repeatsHungStageTaskOnAnotherNode | none | a very slow scan may be repeated |
 | Lead: one node's error | fixed | DistributedScanTest.internalErrorFailsQueryOnlyIfEveryReplicaRaisesIt | none |  |

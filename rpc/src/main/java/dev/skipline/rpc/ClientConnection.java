@@ -41,17 +41,18 @@ final class ClientConnection extends FrameHandler {
 
   private record PendingCall<R>(
       RpcMethod<?, R> method, CompletableFuture<R> result, long deadlineNanos) {
-    void completeWith(Frame frame) {
+    /** Returns whether {@code frame} is a response that has reached the caller. */
+    boolean completeWith(Frame frame) {
       try {
         if (frame.type() == Frame.RESPONSE) {
-          result.complete(RecordCodec.decode(method.responseType(), frame.payload()));
-        } else {
-          Frame.Failure failure = RecordCodec.decode(Frame.Failure.class, frame.payload());
-          result.completeExceptionally(new SqlException(failure.state(), failure.message()));
+          return result.complete(RecordCodec.decode(method.responseType(), frame.payload()));
         }
+        Frame.Failure failure = RecordCodec.decode(Frame.Failure.class, frame.payload());
+        result.completeExceptionally(new SqlException(failure.state(), failure.message()));
       } catch (RuntimeException | Error failure) {
         result.completeExceptionally(SqlException.from(failure));
       }
+      return false;
     }
   }
 
@@ -241,7 +242,16 @@ final class ClientConnection extends FrameHandler {
       if (frame.type() == Frame.FAILURE) {
         var _ = writer.dropFrames(frame.callId());
       }
-      runDecoder(frame, () -> call.completeWith(frame));
+      runDecoder(
+          frame,
+          () -> {
+            if (!call.completeWith(frame)
+                && frame.type() == Frame.RESPONSE
+                && !eventLoop.isShuttingDown()) {
+              eventLoop.execute(
+                  () -> writer.addFrame(Frame.createEmpty(Frame.CANCEL, frame.callId())));
+            }
+          });
     }
   }
 

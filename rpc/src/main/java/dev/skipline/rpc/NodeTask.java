@@ -16,6 +16,8 @@ public final class NodeTask implements AutoCloseable {
   private final ResourceAccount account;
   private final Cancellation cancellation = new Cancellation();
   private final AtomicBoolean isClosed = new AtomicBoolean();
+  private final Cancellation responseLoss = new Cancellation();
+  private volatile boolean hasResponseLossListener;
   private volatile boolean isRunning;
 
   NodeTask(NodeQuery query, TaskContext context, MemoryBudget memory) {
@@ -38,6 +40,24 @@ public final class NodeTask implements AutoCloseable {
    */
   public Cancellation getCancellation() {
     return cancellation;
+  }
+
+  /**
+   * Runs {@code listener} if the call fails or the caller cancels it, even after its response has
+   * left. It never runs once the caller's future has completed normally.
+   */
+  public void addResponseLossListener(Runnable listener) {
+    hasResponseLossListener = true;
+    responseLoss.addListener(_ -> listener.run());
+  }
+
+  /** Returns what fires the listeners of {@link #addResponseLossListener}. */
+  Cancellation getResponseLoss() {
+    return responseLoss;
+  }
+
+  boolean hasResponseLossListener() {
+    return hasResponseLossListener;
   }
 
   /**

@@ -3,6 +3,8 @@ package dev.skipline.rpc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.skipline.core.codec.EncodedMessage;
 import dev.skipline.core.codec.MessagePrefix;
 import dev.skipline.core.codec.RecordCodec;
@@ -10,10 +12,12 @@ import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.TaskContext;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +44,13 @@ final class ServerConnection extends FrameHandler {
   private final EventLoops eventLoops;
   private final Channel channel;
   private final Map<Long, Call> calls = new HashMap<>();
+
+  /** By call ID, for a CANCEL frame that crosses the response. */
+  private final Cache<Long, Cancellation> responseLosses =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .expireAfterWrite(Duration.ofSeconds(30))
+          .build();
 
   /** Call IDs ascend, so a request with no call and at most this ID belongs to an ended task. */
   private long lastTaskId;
@@ -116,6 +127,7 @@ final class ServerConnection extends FrameHandler {
       if (call != null && !writer.dropFrames(call.id)) {
         endCall(call);
       }
+      reportResponseLoss(frame.callId(), call == null ? null : call.task);
       return;
     }
     Call call = findCall(frame.type(), frame.callId());
@@ -271,6 +283,10 @@ final class ServerConnection extends FrameHandler {
   private void sendResponse(Call call, EncodedMessage response) {
     if (!call.end.isDone()) {
       call.hasResponse = true;
+      NodeTask task = call.task;
+      if (task != null && task.hasResponseLossListener()) {
+        responseLosses.put(call.id, task.getResponseLoss());
+      }
       writer.addFrame(Frame.RESPONSE, call.id, response, () -> endCall(call));
     }
   }
@@ -291,6 +307,7 @@ final class ServerConnection extends FrameHandler {
       error = reason;
     }
     endCall(call);
+    reportResponseLoss(call.id, task);
     if (error.getState() == SqlState.INTERNAL_ERROR) {
       LOGGER.error("RPC handler failed", failure);
     }
@@ -300,6 +317,13 @@ final class ServerConnection extends FrameHandler {
             call.id,
             RecordCodec.encode(
                 Frame.Failure.class, new Frame.Failure(error.getState(), error.getMessage()))));
+  }
+
+  private void reportResponseLoss(long callId, @Nullable NodeTask task) {
+    Cancellation loss = task == null ? responseLosses.getIfPresent(callId) : task.getResponseLoss();
+    if (loss != null) {
+      loss.cancel(endReason);
+    }
   }
 
   private void endCall(Call call) {

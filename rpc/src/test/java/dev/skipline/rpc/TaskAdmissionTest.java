@@ -165,6 +165,40 @@ class TaskAdmissionTest {
   }
 
   @Test
+  void reportsLossOnlyOfResponseThatCrossesItsCancellation() throws Exception {
+    try (PausableProxy proxy = new PausableProxy(address.port())) {
+      List<CompletableFuture<byte[]>> calls = new ArrayList<>();
+      List<StartedTask> tasks = new ArrayList<>();
+      BlockingQueue<StartedTask> lostTasks = new LinkedBlockingQueue<>();
+      for (int queryId = 0; queryId < 2; queryId++) {
+        calls.add(
+            client.callTask(
+                proxy.getAddress(),
+                TaskRequest.encode(TASK, new byte[0]),
+                new TaskContext(
+                    queryId,
+                    WorkloadGroup.DEFAULT,
+                    TaskContext.NO_DEADLINE,
+                    SemanticsVersion.CURRENT),
+                TIMEOUT));
+        StartedTask started = awaitStart();
+        started.task.addResponseLossListener(() -> lostTasks.add(started));
+        tasks.add(started);
+      }
+      proxy.pauseTraffic();
+      tasks.forEach(started -> started.response.complete(new byte[1]));
+      waitUntilMemoryIsReleased();
+      assertThat(calls.getLast().cancel(false)).isTrue();
+      proxy.resumeTraffic();
+
+      assertThat(calls.getFirst().get()).hasSize(1);
+      assertThat(lostTasks.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isSameAs(tasks.getLast());
+      client.callBlocking(proxy.getAddress(), RpcMethod.PING, Empty.INSTANCE, TIMEOUT);
+      assertThat(lostTasks).isEmpty();
+    }
+  }
+
+  @Test
   void dropsTasksPastTheirDeadline() {
     assertFailure(sendTask(0, 0, SemanticsVersion.CURRENT), SqlState.QUERY_CANCELED);
     assertThat(startedTasks).isEmpty();

@@ -102,7 +102,6 @@ final class ReplicatedOutputs implements AutoCloseable {
           new TaskScheduler(
               context.router(), context.query(), work, tasks, sources, new HashSet<>())) {
         if (!scheduler.runTasks()) {
-          scheduler.awaitRunningAttempts(RoutingPolicy.MIN_STALL_NANOS);
           throw new OriginalLostException(scheduler.getBlamedResultIds());
         }
       }

@@ -174,7 +174,9 @@ public final class Router {
 
   /** Frees a held result early; it would expire anyway. */
   void discardResult(NodeAddress address, UUID resultId) {
-    var _ = client.call(address, ReadProtocol.DISCARD_RESULT, resultId, Duration.ofSeconds(1));
+    var _ =
+        client.call(
+            address, ReadProtocol.DISCARD_RESULT, resultId, ReadProtocol.HELD_RESULT_TIMEOUT);
   }
 
   /** Returns the moving geometric mean of the latency of all requests. */

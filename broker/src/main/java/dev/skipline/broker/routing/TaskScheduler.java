@@ -148,19 +148,6 @@ final class TaskScheduler implements AutoCloseable {
     return true;
   }
 
-  /**
-   * Waits up to {@code timeoutNanos} for the running attempts, so that closing discards their
-   * results. A result whose reply crosses a cancellation stays until it expires.
-   */
-  void awaitRunningAttempts(long timeoutNanos) {
-    long startNanos = System.nanoTime();
-    while (running.stream().anyMatch(attempt -> !attempt.reply.isDone())
-        && System.nanoTime() - startNanos < timeoutNanos) {
-      context.checkCancellation();
-      var _ = pollReply();
-    }
-  }
-
   /** Returns the sources that several nodes could not reach. */
   Set<UUID> getBlamedResultIds() {
     return linkFailures.getBlamedResultIds();

@@ -8,7 +8,8 @@ package dev.skipline.catalog.state;
  *     nothing
  * @param rulesVersion the version of the rules that apply the command, so that an entry of an
  *     earlier release replays with its original effect. Version 0 has no grace period, row
- *     revisions or superseded digests. Version 1 lets a restore or a partial removal commit with stale projection parts.
+ *     revisions or superseded digests. Version 1 lets a restore or a partial removal commit with
+ *     stale projection parts.
  */
 public record CatalogEntry(
     String requestId, long timeMillis, CatalogCommand command, int rulesVersion) {

@@ -85,9 +85,6 @@ final class CommitEditor {
       restoredLoadsByDay.values().forEach(numbers -> numbers.retainAll(restoration.loadNumbers()));
     }
     checkAddedCoverage(removed, added);
-    if ((commit.retention() || commit.discardsLostRows()) && editor.entry.hasRulesVersion(2)) {
-      checkProjectionsReplaced(removed);
-    }
     Table changed = replaceParts(removed, added);
     List<LoadRecord> removedLoads = loads.resolveRemovedLoads();
     Set<Long> removedNumbers = Set.copyOf(listLoadNumbers(removedLoads));
@@ -106,6 +103,9 @@ final class CommitEditor {
     for (int day : days) {
       checkBaseRows(changed, day, removedNumbers, restoredLoadsByDay.getOrDefault(day, Set.of()));
       checkProjectionCoverage(changed, projections, day);
+    }
+    if ((commit.retention() || commit.discardsLostRows()) && editor.entry.hasRulesVersion(2)) {
+      checkProjectionsReplaced(removed);
     }
 
     editor.putTable(changed);

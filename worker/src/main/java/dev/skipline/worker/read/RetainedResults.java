@@ -87,7 +87,7 @@ final class RetainedResults {
     }
     Entry entry = createEntry(producer);
     entry.result = result;
-    UUID resultId = addEntry(entry);
+    UUID resultId = addEntry(entry, producer);
     try {
       producer.getMemory().releaseBytes(byteCount);
       entry.task.getMemory().reserveBytes(byteCount);
@@ -127,7 +127,7 @@ final class RetainedResults {
       producer.getCancellation().throwIfCanceled();
       isRetained = true;
       return new ReadProtocol.RetainedResult(
-          addEntry(entry),
+          addEntry(entry, producer),
           new long[] {output.sumBytes()},
           false,
           statistics,
@@ -153,10 +153,11 @@ final class RetainedResults {
     return new Entry(task);
   }
 
-  private UUID addEntry(Entry entry) {
+  private UUID addEntry(Entry entry, NodeTask producer) {
     UUID resultId = UUID.randomUUID();
     entries.put(resultId, entry);
     entry.task.getCancellation().addListener(_ -> discardResult(resultId));
+    producer.addResponseLossListener(() -> discardResult(resultId));
     return resultId;
   }
 
