@@ -17,7 +17,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | D12 D14 W7 W8 C13 C15 (Parquet) | fixed earlier, verified | LoadCommandTest, HeaderDetectionTest, ParquetEncodingTest | telecom 25/25 (options named by the 4 accepted errors not rerun); files/ as expected, except brotli.parquet: its nested column is refused by name |  |
 | D15 | fixed earlier | GracePeriodTest | none | disk space for 24 hours |
 | D17 | fixed | MediumDamageTest (skipped without mount privilege) | defect, then pass | checks read the disk |
-| D18 | fixed | CommandInputTest.signalToPipelineCommitsNoRows | pass | 200 ms per `sql` COPY |
+| D18 | fixed where detectable | CommandInputTest.signalToPipelineCommitsNoRows, KnownIssueTest (expected failure) | pass | 200 ms per `sql` COPY |
 | D19 | fixed | CatalogLossTest.membersKeepTheirLogsThroughSyncErrors (seen failing); the cluster ID part has no test | both pass (on the base too, though logs were discarded there) | log is read once more at each opening; bin/test installs gcc |
 | D20 | fixed | CommandInputTest.readsArgumentsAndEnvironmentAsUtf8InAnyLocale | both pass | arguments must be UTF-8 |
 | D21 | fixed | TextMisreadTest.refusesInputAndNamesCause, CommandInputTest.inputOfZeroBytesReplacesNoLoad | both pass | an empty input cannot replace a load |
@@ -29,7 +29,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | D27 | fixed | RestoreHistoryTest.nodesJoinASecondRestoreThatRanWithoutThem, .singleNodeWithoutMarkersShowsWhichGenerationIsUsed (both seen failing) | pass | the version may jump twice |
 | D28 | fixed | TombstoneExecutorTest (not run without the fix); the leader's check before a drop and the drain race have no test | pass on base and after | a move reads 3 copies, not 1 |
 | D29 | fixed (refused) | CommandInputTest.refusesCopyThatWouldMissItsRows | pass | one COPY FROM STDIN per run |
-| D30 | fixed | ParquetDamageTest.damagedFooterChangesNoRow | pass |  |
+| D30 | fixed where detectable | ParquetDamageTest.damagedFooterChangesNoRow, KnownIssueTest (expected failure) | pass |  |
 | D31 | fixed | LoadOutcomeTest.delayedStatementKeepsLaterLoadWithTheSameId | status 2 on the base; adapted copy passes with AND without the fix | 55000/40001 for racing replacements |
 | D32 | fixed for `load`; narrowed for plain COPY, and the rest open after an attempt | LoadOutcomeTest, InputGathererTest, KnownIssueTest (expected failure) | pass | COPY option AWAIT_SHARDS; 20 s keepalive; staggered plain shards commit up to 25 s later |
 | D33, L2 | fixed | RestoreHistoryTest.changeWithoutMarkerIsNotAcknowledgedAndItsBackupIsNotExtended, .nodesJoinASecondRestoreThatRanWithoutThem (seen failing) | pass | DDL fails while all storage nodes are down |
@@ -39,12 +39,12 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | D37 | fixed | LoadOutcomeTest.acknowledgedIndexSurvivesCancellationOfAnotherBuild | pass | IF NOT EXISTS waits for the build |
 | W2, W3, W4 | fixed earlier | RewriteDifferentialTest | none | |
 | W5, W6 | fixed earlier | TimeZoneRulesTest, the differential tests | 13 of 13 pass | |
-| W9 | fixed, except the scrubber without direct I/O | SegmentCorruptionTest.changeUnderTheMappingIsNeverReturned, CheckedRangeTest, ParquetDamageTest | both: defect, then pass | range count 0.27 to 0.45 ns/row; 512 KiB per reading thread; see docs/performance.md |
+| W9 | fixed, except behind caches that the scrubber cannot evict | MediumDamageTest, SegmentCorruptionTest.changeUnderTheMappingIsNeverReturned, CheckedRangeTest, ParquetDamageTest | both: defect, then pass | range count 0.27 to 0.45 ns/row; 512 KiB per reading thread; see docs/performance.md |
 | W10 | fixed (earlier; multi-block frames added) | ParquetDamageTest.readsHadoopLz4Frames | pass |  |
 | W11 | fixed | RequestOutcomeTest.refusedExtendedCopyGetsOneReadyForQuery | pass | The error follows the client's first copy message |
 | W12, J3 | fixed | FilterTranslatorTest.overflowRaisesTheErrorOfTheEvaluator | pass | more planning; an index on a wrapped column may go unused |
 | W13 | fixed earlier | RegexDifferentialTest.chosenPatternsAgree | pass |  |
-| W14 | fixed, except after RESET | CommandInputTest.ignoresTimeZoneOfClientMachine, SessionStateTest, KnownIssueTest (expected failure) | both pass | a reported parameter |
+| W14 | fixed | CommandInputTest, SessionStateTest | both pass | a reported parameter; a second login outside UTC |
 | W15 | fixed | TextMisreadTest | three pass | uneven trailing separators refused; 1 wire member |
 | W16 | fixed | TextMisreadTest, ParquetDamageTest.refusesDateOutOfRange | five pass |  |
 | W17 | fixed; five BIG5 codes keep their characters, where PostgreSQL stores U+FFFD | TextMisreadTest.resolvesEncodingAsPostgresDoes, .preservesDuplicateBig5Codes (seen failing) | both pass | `UTC+3` refused |
@@ -52,7 +52,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | W19 | fixed | SessionTest.volatileOutputRunsOnlyForRowsWithinLimit, SessionStateTest | pass | a filter with a side effect runs row by row |
 | W20 FORCE_NULL | fixed | SqlCommandTest.appliesColumnListOptionsOnlyToNamedColumns | its line is ok; the script exits 1 on three HTTP lines |  |
 | W20 (protocol) | fixed | RequestOutcomeTest.repeatedParameterHasOneType, HttpApiTest, SessionSemanticsTest | pass | one more catalog read; two more binding passes if inference fails |
-| W20 (queries) | fixed; two spellings of one subquery key are refused | RewriteDifferentialTest, SubqueryGroupKeyTest (one expected failure) | pass | some grouping sets are refused |
+| W20 (queries) | fixed, except N230 | RewriteDifferentialTest, SubqueryGroupKeyTest | pass | some grouping sets are refused |
 | W21 | fixed earlier | RestoreHistoryTest.clientFollowsNeitherASiblingRestoreNorAnotherCluster | new_cluster passes; forced_restore: original 2, adapted passes | such a broker needs a restart |
 | W22 | fixed | ParquetDamageTest, TextMisreadTest.readsLeadingRowsThatExceedOneBlock | both pass | 1 wire member |
 | S3 | fixed | SessionSafetyTest.commitChecksPrivilegesAgain, commitChecksTheUserOfEveryShard | pass | New catalog command |
@@ -125,7 +125,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N20 | fixed, by refusal | LegacyLoadIdsTest | rows correct; it expects no refusal | |
 | N21 | fixed | ClusterLayoutTest | pass | |
 | N22 | fixed | LoadIdTest.undoneResetDoesNotAllowLoadWithoutId | pass |  |
-| N23 | fixed for files; load versions can repeat | RestoreHistoryTest.skipsGenerationThatBeganWithoutAnIncarnation | pass | IDs start higher after a forced restore |
+| N23 | fixed for files; repeated load versions open after a failed attempt | RestoreHistoryTest (one expected failure) | pass | IDs start higher after a forced restore |
 | N25 | fixed | DeletedDirectoryTest, RestoreHistoryTest | pass; durability/06 used this fault, and passes as an adapted copy | a listing per marker write |
 | N24 | fixed | RestoreHistoryTest.refusesUncheckedBackupWhileKnownNodesAreStopped | not rerun | a forced restore needs one known node |
 | N26 | fixed | HttpShutdownTest | none | a stop waits for unread responses |
@@ -139,7 +139,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N50, N51 | fixed | OperandTypeTest (seen failing) | pass | a view whose comparison binds differently is not used until it is created again |
 | N52, N53 | not attempted | OperandTypeTest (expected failures) | defect |  |
 | N60 to N62 | fixed | RemovalLineageTest, ContentDigestsTest, LoadIdTest | pass |  |
-| N70 | fixed; leaders can alternate if a broker's port is closed | ConnectivityMonitorTest | pass | a ping per node and second |
+| N70 | fixed; leaders can alternate if a broker's port is closed (failed attempt) | ConnectivityMonitorTest (one expected failure) | pass | a ping per node and second |
 | N71 | fixed for refused loads and rewrites; other changes not attempted | MarkerReserveTest (one expected failure) | pass |  |
 | N80 | fixed | RepairSchedulingTest.dropsSurplusReplicasWithoutAbortingMaintenance | pass | none |
 | N81 | fixed | HungDiskTest | pass | call file.pingDrive; a rewrite fails if its input's only replica stalls |
@@ -160,7 +160,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N162 | fixed | LoadCommandTest.refusesFilesOfTableWithLog, .refusesUncommittedJobOutput (seen failing) | none | a list of a lake table's files needs `--current-files` |
 | N260 | fixed | DriverTest.restoresDumpOfTable (seen failing) | not rerun | none |
 | N150 | fixed | RollupMatcherTest.localDayKeyOfUtcTimestampPreservesLocalDays (seen failing) | none | none |
-| N151 | fixed | CatalogStateTest.partialRemovalFailsIfBackfillIndexedItsRows (seen failing) | none | `discard-lost` derives more parts |
+| N151 | fixed | CatalogStateTest.partialRemovalFailsIfBackfillIndexedItsRows (seen failing) | none | `DISCARD LOST FILES` derives more parts |
 | N156 | fixed | CatalogStateTest.restoreFailsIfAnotherRestoreRevivedItsIndexRows (seen failing) | none | a retry |
 | N180 | fixed | SessionSemanticsTest.parameterTypeDecidesWhetherTrailingSpacesCount (seen failing) | generated queries | a padded `text` parameter no longer matches a `char(n)` |
 | N210, N211 | fixed | SessionTest (seen failing) | none | none |
