@@ -520,6 +520,15 @@ final class ExpressionBinder {
       return context.createCall(
           "round_timestamp", List.of(context.createCast(operand, type), digitCount));
     }
+    DataType elementType = type.elementType();
+    if (elementType != null
+        && elementType.precision() > 0
+        && (elementType.kind() == TypeKind.NUMERIC || elementType.kind() == TypeKind.TEXT)) {
+      // The array parser neither rounds a NUMERIC nor truncates a varchar; an element cast does.
+      DataType baseType = Parameters.removeModifiers(type);
+      Expression array = context.createCast(context.createCast(operand, baseType), type);
+      return elementType.kind() == TypeKind.NUMERIC ? context.createCast(array, baseType) : array;
+    }
     if (type.kind() == TypeKind.NUMERIC) {
       // The modifiers apply to this conversion alone.
       return context.createCast(
