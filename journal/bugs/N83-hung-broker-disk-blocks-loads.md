@@ -13,5 +13,12 @@ without the fix; it now passes.
 
 **Cost.** A thread handoff for each 480 KiB of input, which was not measured.
 
-**Open, not attempted.** A tester showed that `ParquetSplitter` still waits for its temporary file, beyond `statement_timeout`.
-Expected failure: `HungDiskTest.timeoutEndsParquetCopyOnHungBrokerDisk`.
+**Parquet.** A tester showed that `ParquetSplitter` still waited for its temporary file, beyond `statement_timeout`.
+`TemporaryFile` now creates, writes and reads it on a dedicated thread, for which the statement waits until it is canceled,
+and closes it asynchronously. `HungDiskTest.timeoutEndsParquetCopyOnHungBrokerDisk`, an expected failure before,
+blocks the creation; no test blocks a write or read. The cost is a thread per file and a few handoffs per 128 KiB, which
+was not measured. A canceled `COPY` keeps its thread until the disk responds. The first version also used the thread
+outside a task, which slowed `ParquetDamageTest`.
+
+**Open, not attempted.** Spilling may wait in the same way, and a node with a hung disk reports ready.
+Expected failure: `HungDiskTest.brokerWithHungDiskIsNotReady`.

@@ -13,6 +13,7 @@ import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -22,11 +23,8 @@ import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -112,14 +110,11 @@ public final class ParquetSplitter {
       transferRowGroups(input, parseFooter(footer));
       return;
     }
-    try (FileChannel file =
-        FileChannel.open(
-            Files.createTempFile(Files.createDirectories(scratchDirectory), "input", ".parquet"),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE)) {
+    try (TemporaryFile file = new TemporaryFile(scratchDirectory, ".parquet")) {
       CRC32C writtenChecksum = new CRC32C();
-      new CheckedInputStream(input, writtenChecksum).transferTo(Channels.newOutputStream(file));
+      OutputStream output = new BufferedOutputStream(Channels.newOutputStream(file), COPY_BYTES);
+      new CheckedInputStream(input, writtenChecksum).transferTo(output);
+      output.flush();
       if (transferStoredFile(file) != writtenChecksum.getValue()) {
         throw SqlException.of(
             SqlState.DATA_CORRUPTED,
@@ -130,7 +125,7 @@ public final class ParquetSplitter {
   }
 
   /** Returns the CRC32C of the bytes that were used, none of which is read twice. */
-  private long transferStoredFile(FileChannel file) throws IOException {
+  private long transferStoredFile(TemporaryFile file) throws IOException {
     byte[] footer = readFooter(file, options.fileName());
     byte[] tail =
         Bytes.concat(

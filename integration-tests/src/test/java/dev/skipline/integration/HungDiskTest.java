@@ -1,14 +1,16 @@
 package dev.skipline.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
 
@@ -45,8 +47,20 @@ class HungDiskTest {
   }
 
   @Test
-  @ExpectedFailure("N83")
   void timeoutEndsParquetCopyOnHungBrokerDisk() throws Exception {
+    assertThat(copyParquetOnHungBrokerDisk("15s").sqlState()).isEqualTo("57014");
+  }
+
+  @Test
+  @ExpectedFailure("N83")
+  void brokerWithHungDiskIsNotReady() throws Exception {
+    assertThat(copyParquetOnHungBrokerDisk("5s").readinessStatus()).isEqualTo(503);
+  }
+
+  /** The error of a COPY, and the broker's HTTP readiness status while its disk still hangs. */
+  private record CopyOutcome(String sqlState, int readinessStatus) {}
+
+  private static CopyOutcome copyParquetOnHungBrokerDisk(String statementTimeout) throws Exception {
     try (TestCluster cluster = TestCluster.start(1, 1)) {
       SyncFaults syncFaults = new SyncFaults(cluster);
       syncFaults.restartWithLibrary("broker-1");
@@ -56,16 +70,20 @@ class HungDiskTest {
         var copier = connection.unwrap(PGConnection.class).getCopyAPI();
         var content = new ByteArrayOutputStream();
         copier.copyOut("COPY (SELECT 1 AS v) TO STDOUT (FORMAT parquet)", content);
-        TestCluster.executeSql(connection, "SET statement_timeout = '15s'");
+        TestCluster.executeSql(connection, "SET statement_timeout = '" + statementTimeout + "'");
         syncFaults.beginStall("broker-1");
         var failure =
             executor.submit(() ->
-                catchThrowable(() ->
-                    copier.copyIn(
-                        "COPY t FROM STDIN (FORMAT parquet)",
-                        new ByteArrayInputStream(content.toByteArray()))));
+                catchThrowableOfType(
+                    SQLException.class,
+                    () ->
+                        copier.copyIn(
+                            "COPY t FROM STDIN (FORMAT parquet)",
+                            new ByteArrayInputStream(content.toByteArray()))));
         try {
-          assertThat(failure).succeedsWithin(Duration.ofSeconds(25));
+          return new CopyOutcome(
+              failure.get(25, TimeUnit.SECONDS).getSQLState(),
+              new StorageFaults(cluster).fetchReadinessStatus("broker-1"));
         } finally {
           syncFaults.endStall("broker-1");
         }
