@@ -48,9 +48,8 @@ final class AggregateBinder {
       throw BrokerCalls.createUndefinedFunctionError(call.name(), List.of());
     }
     List<Expression> arguments = bindArguments(call, function, binder);
-    if (!call.order().isEmpty()) {
-      bindOrder(call, arguments, binder, calls);
-    }
+    Expression orderFilter =
+        call.order().isEmpty() ? Expression.TRUE : bindOrder(call, arguments, binder, calls);
     Expression filter =
         call.filter() == null ? Expression.TRUE : binder.bindPredicate(call.filter());
     if (calls != null && binder.readsOnlyOuterColumns()) {
@@ -63,7 +62,7 @@ final class AggregateBinder {
     if (calls == null || dependsOnRowOrder(aggregate)) {
       context.markUnrepeatable();
     }
-    return aggregate;
+    return DeferredCalls.addFilter(aggregate, orderFilter);
   }
 
   /** Whether two runs on the same rows can give results that are not equal. */
@@ -99,8 +98,12 @@ final class AggregateBinder {
         call.name());
   }
 
-  /** The engine sorts the aggregated values themselves if the last argument gives a direction. */
-  private static void bindOrder(
+  /**
+   * The engine sorts the aggregated values themselves if the last argument gives a direction.
+   *
+   * @return a condition to add to the aggregate's filter
+   */
+  private static Expression bindOrder(
       Node.FunctionCall call,
       List<Expression> arguments,
       ExpressionBinder binder,
@@ -129,8 +132,10 @@ final class AggregateBinder {
         throw SqlErrors.createUnsupportedError(
             "an aggregate with DISTINCT and an order other than that of its argument");
       } else {
-        calls.requireAggregateOrder(keys, OrderItem.toSortKeys(call.order()));
+        return calls.requireAggregateOrder(
+            keys, OrderItem.toSortKeys(call.order()), binder.context.plans);
       }
     }
+    return Expression.TRUE;
   }
 }
