@@ -304,7 +304,8 @@ final class SelectBinder {
       List<Expression> conjuncts = Expressions.splitConjuncts(groupAdapter.apply(having));
       boolean hasGuardedKey =
           conjuncts.stream()
-              .dropWhile(this::readsNoAggregate)
+              .dropWhile(conjunct ->
+                  readsNoAggregate(conjunct) && !BrokerExpressions.requiresBroker(conjunct))
               .anyMatch(
                   conjunct -> readsNoAggregate(conjunct) && FunctionProperties.canFail(conjunct));
       plan =
