@@ -166,8 +166,9 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N210, N211 | fixed | SessionTest (seen failing) | none | none |
 | N212 | fixed for up to 32 loads at once | RemovalLineageTest (seen failing; one expected failure) | none | a copy per load whose stray rows expire |
 | N220 | fixed for new loads | ParquetInputTest.storesCharValuesWithoutPadding (seen failing) | pass | a pass over `char(n)` values |
-| N230, N231 | not attempted | SubqueryGroupKeyTest (expected failures) | | |
+| N230, N231 | open after failed attempts | SubqueryGroupKeyTest (expected failures) | | |
 | N240 | fixed | DriveTest.recreatesMarkerDirectoryOnCopyOfItsVolume (seen failing) | none | none |
+| N261 | fixed | BackupFileTest (seen failing) | none | none |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |
 | Lead: hung read | fixed | DistributedScanTest.repeatsHungRequestOnAnotherReplica, .repeatsHungStageTaskOnAnotherNode | none | a very slow scan may be repeated |

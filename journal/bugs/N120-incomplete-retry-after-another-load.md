@@ -20,7 +20,8 @@ every COPY. A reset or another load's commit only ends the need for an ID; the f
 failure. 17 of its 19 cases failed without the fix; the other two check what must stay accepted.
 `LoadIdTest.retryAfterAnotherLoadNeedsItsReplacement` runs on a cluster.
 
-**Cost.** A new load that reuses a failed load's ID without its replacement must reset that setting.
+**Cost.** A new load that reuses a failed load's ID without its replacement must reset that setting. After a failed COPY
+with other settings and `ROLLBACK TO`, a further COPY of the pending load must set its ID again.
 
 **Not refused.** A COPY under a newly set ID is a new load, as is one without an ID after that load's commit. Settings
 that no COPY ever had, such as those in a request with a syntax error, leave no record. A session tracks 100 failed IDs.

@@ -16,6 +16,7 @@ import dev.skipline.server.node.CatalogAccess;
 import dev.skipline.storage.io.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -155,10 +156,15 @@ public final class AdminCommand {
       description = "Writes the catalog, password verifiers included, to a file.")
   void backUpCatalog(@Mixin AdminTarget target, @Parameters(paramLabel = "FILE") Path file)
       throws IOException {
+    // The write renames a temporary file, which would replace a link, pipe or device.
+    boolean exists = Files.exists(file, LinkOption.NOFOLLOW_LINKS);
+    if (exists && !Files.isRegularFile(file)) {
+      throw new IOException(file + " is not a regular file or a link to one");
+    }
     CatalogSnapshot snapshot =
         target.callCatalog(catalog ->
             catalog.callLeader(CatalogProtocol.GET_SNAPSHOT, Empty.INSTANCE, TRANSFER_TIMEOUT));
-    DurableFiles.writeFile(file, CatalogCodec.encodeRecord(snapshot));
+    DurableFiles.writeFile(exists ? file.toRealPath() : file, CatalogCodec.encodeRecord(snapshot));
     System.out.println("Wrote load version " + snapshot.loadVersion() + " to " + file + ".");
   }
 
