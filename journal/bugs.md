@@ -86,7 +86,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | B1 (broker) | fixed | BrokerShutdownTest | pass |  |
 | B2 | fixed | ClusterReconfigurationTest.restartsAndStartsWithoutDrainedNode | pass |  |
 | B3 (memory parts) | fixed earlier | RetainedMemoryTest.join*, .topGroups* | 3 pass |  |
-| B3 (guards) | fixed for uncorrelated subqueries in WHERE and aggregates in HAVING; joins open after a failed attempt; correlated EXISTS not attempted | ConjunctOrderTest, SessionSemanticsTest (expected failures in both) | pass | a failing query may run three times |
+| B3 (guards) | fixed for subqueries and HAVING; joins open after a failed attempt | ConjunctOrderTest (two expected failures), SessionSemanticsTest | pass | a failing query may run three times |
 | B4 | fixed | SessionTest.acceptsDeallocateBetweenDefinitionAndCommit, showsPasswordEncryptionForPsql | both 0 |  |
 | B5 "healed" | fixed | RepairSchedulingTest.clusterIsNotHealedBeforeItHasTheRaisedReplicaCount | check 1 clean; script exited 1 at 37c183f on checks 2 and 3 (metrics) |  |
 | B5 (log) | fixed | RequestOutcomeTest.disconnectDuringResultIsRecordedAsFailure | pass |  |
@@ -137,14 +137,15 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N41 | fixed | BrokerMemoryTest.firstAndLastValueSpillALargePartition | none | none |
 | N42 | fixed | ScanOutcomeDifferentialTest | none | a hash entry per group and value |
 | N50, N51 | fixed | OperandTypeTest (seen failing) | pass | a view whose comparison binds differently is not used until it is created again |
-| N52, N53 | not attempted | OperandTypeTest (expected failures) | defect |  |
+| N52 | not attempted; it needs a new stored format | OperandTypeTest (expected failure) | defect |  |
+| N53 | fixed | OperandTypeTest (seen failing), test_drivers.py | not rerun | n orders sort n times the rows |
 | N60 to N62 | fixed | RemovalLineageTest, ContentDigestsTest, LoadIdTest | pass |  |
 | N70 | fixed; leaders can alternate if a broker's port is closed (failed attempt) | ConnectivityMonitorTest (one expected failure) | pass | a ping per node and second |
 | N71 | fixed for refused loads and rewrites; other changes not attempted | MarkerReserveTest (one expected failure) | pass |  |
 | N80 | fixed | RepairSchedulingTest.dropsSurplusReplicasWithoutAbortingMaintenance | pass | none |
 | N81 | fixed | HungDiskTest | pass | call file.pingDrive; a rewrite fails if its input's only replica stalls |
 | N82 | fixed | QueryLogTest.hungWriteBlocksNoAppendAndBoundsTheBacklog | pass | log lines can be dropped during a hang |
-| N83 | fixed for text; Parquet not attempted | SplitSpoolTest, HungDiskTest (expected failure) | text passes; Parquet: defect | a thread handoff per 480 KiB |
+| N83 | fixed for loads; readiness and spilling are open | SplitSpoolTest, HungDiskTest (one expected failure) | text passes | a thread handoff per 480 KiB of text, a few per 128 KiB of Parquet |
 | N90 | fixed | BucketRoutingTest | none | one disk serves a cold lookup |
 | N91 | fixed | NodeHealthTest.failedStartLeavesNoReadyFileOfEarlierRun | none | none |
 | N92 | fixed | DriveTest.runningNodeRefusesVolumeWithoutItsIdentity | adapted (it restarts the node), pass | a new volume needs a restart |
@@ -169,6 +170,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N230, N231 | open after failed attempts | SubqueryGroupKeyTest (expected failures) | | |
 | N240 | fixed | DriveTest.recreatesMarkerDirectoryOnCopyOfItsVolume (seen failing) | none | none |
 | N261 | fixed | BackupFileTest (seen failing) | none | none |
+| N250 | fixed | ArrayCastTest (seen failing) | not rerun | up to two more passes over the array |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |
 | Lead: hung read | fixed | DistributedScanTest.repeatsHungRequestOnAnotherReplica, .repeatsHungStageTaskOnAnotherNode | none | a very slow scan may be repeated |

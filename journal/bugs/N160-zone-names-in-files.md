@@ -15,6 +15,9 @@
 regions extends the conflicts noted in PostgreSQL's `timezonesets/Default` by hand, and may be incomplete. SQL literals and the
 values of a plain COPY are unchanged.
 
+**Second attempt.** Another model, testing the fix, showed that date(1)'s `13:04:00 CST 2027` and `20270131130400 EST-05`
+bypassed the checks. The layout is now normalized first. `checksTimeZoneInEveryDateLayout` failed without that.
+
 **Rejected.** A table of offsets would refuse `PST` in `Asia/Shanghai`, which has Manila's offset. The JDK's zone names lack the
 local meanings too.
 

@@ -12,3 +12,5 @@ same; `--current-files` keeps such a list loadable. A file that a client pipes i
 imitate the directory layouts; no real table writer was run.
 
 **Cost.** Scripts that list a table's current files must add the option. A few `stat` calls per directory.
+
+Another model, testing the fix, showed that Impala's and Hive's other staging names were missing. They are now refused too.

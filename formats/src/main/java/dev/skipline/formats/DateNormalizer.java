@@ -76,12 +76,17 @@ final class DateNormalizer {
     return true;
   }
 
+  /** Returns {@code text} with the year before a time that has colons, and thus any zone last. */
+  static String normalizeLayout(String text) {
+    String value = WEEKDAY.matcher(text).replaceFirst("");
+    value = YEAR_AFTER_TIME.matcher(value).replaceFirst("$1 $3 $2");
+    return COMPACT_TIMESTAMP.matcher(value).replaceFirst("$1 $2:$3:$4");
+  }
+
   /** Returns {@code text}, which has single spaces and none at its ends, in PostgreSQL's syntax. */
   static String normalizeDate(String text, DateOrder dateOrder) {
-    String value = text;
+    String value = normalizeLayout(text);
     if (text.chars().anyMatch(Character::isLetter)) {
-      value = WEEKDAY.matcher(value).replaceFirst("");
-      value = YEAR_AFTER_TIME.matcher(value).replaceFirst("$1 $3 $2");
       value = PREFIXED_OFFSET.matcher(value).replaceFirst(" $1");
       Matcher offset = NAMED_OFFSET.matcher(value);
       if (offset.find() && AmbiguousZones.hasAmbiguousSign(offset.group(1))) {
@@ -89,7 +94,6 @@ final class DateNormalizer {
             "the sign of " + offset.group(1) + " is ambiguous; write the offset without a name");
       }
     }
-    value = COMPACT_TIMESTAMP.matcher(value).replaceFirst("$1 $2:$3:$4");
     for (Pattern pattern : UNAMBIGUOUS_DATES) {
       Matcher date = pattern.matcher(value);
       if (date.matches()) {

@@ -139,10 +139,11 @@ final class ValueParser {
       return convertInstant(
           micros.precision() < 19 ? micros.longValue() : (long) micros.doubleValue());
     }
-    Matcher abbreviated = ABBREVIATION.matcher(value);
+    String normalized = DateNormalizer.normalizeLayout(value);
+    Matcher abbreviated = ABBREVIATION.matcher(normalized);
     if (type.kind() != TypeKind.DATE
-        && !value.isEmpty()
-        && Character.isLetter(value.charAt(value.length() - 1))
+        && !normalized.isEmpty()
+        && Character.isLetter(normalized.charAt(normalized.length() - 1))
         && abbreviated.matches()) {
       byte[] local = normalizeDate(abbreviated.group(1) + abbreviated.group(3));
       OptionalLong instant =

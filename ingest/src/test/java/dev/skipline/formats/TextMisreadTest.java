@@ -152,6 +152,19 @@ class TextMisreadTest {
     }
   }
 
+  @Test
+  void checksTimeZoneInEveryDateLayout() throws IOException {
+    String options = "detect=on timezone=Asia/Shanghai";
+    assertThat(decodeCsv("s", options, "a\nSun Jan 31 13:04:00 CST 2027\n20270131130400 CST\n"))
+        .containsExactly("2027-01-31 05:04:00+00", "2027-01-31 05:04:00+00");
+    for (String value :
+        List.of("Sun Jan 31 13:04:00 IST 2027", "20270131130400 EST-05", "20270131T130400 CET+1")) {
+      assertThatThrownBy(() -> decodeCsv("s", options, "a\n" + value + "\n"))
+          .as(value)
+          .hasMessageContaining("ambiguous");
+    }
+  }
+
   /** The expected text is that of iconv and Python. PostgreSQL has U+FFFD for the first five. */
   @Test
   void preservesDuplicateBig5Codes() throws IOException {

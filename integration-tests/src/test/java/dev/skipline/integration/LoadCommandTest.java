@@ -99,9 +99,11 @@ class LoadCommandTest {
   void refusesUncommittedJobOutput() throws Exception {
     cluster.executeSql("CREATE TABLE job_output (id int)");
     Path committed = writeFile("out/metadata/part-0.csv", "id\n1\n");
-    writeFile("out/_temporary/0/part-1.csv", "id\n2\n");
-    assertThat(runLoad("job_output", directory.resolve("out/_temporary"), committed).errors())
-        .contains("_temporary holds uncommitted output");
+    for (String name : List.of("_temporary", "_impala_insert_staging", "_tmp.-ext-10000")) {
+      writeFile("out/" + name + "/0/part-1.csv", "id\n2\n");
+      assertThat(runLoad("job_output", directory.resolve("out/" + name), committed).errors())
+          .contains(name + " holds uncommitted output");
+    }
     runLoad("job_output", directory.resolve("out")).assertSuccess();
     assertThat(listIds("job_output")).containsExactly("1");
   }

@@ -19,7 +19,8 @@ final class StaleFileGuard {
       List.of("_delta_log", ".hoodie", "_spark_metadata");
 
   private static final Pattern STAGING_NAME =
-      Pattern.compile("_temporary|\\.(?:spark|hive)-staging.*");
+      Pattern.compile(
+          "_temporary|_impala_insert_staging|_(?:task_)?tmp\\..*|\\.(?:spark|hive)-staging.*");
 
   private final Set<Path> checkedDirectories = new HashSet<>();
 
