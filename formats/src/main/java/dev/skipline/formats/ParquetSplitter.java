@@ -13,7 +13,6 @@ import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -112,9 +111,12 @@ public final class ParquetSplitter {
     }
     try (TemporaryFile file = new TemporaryFile(scratchDirectory, ".parquet")) {
       CRC32C writtenChecksum = new CRC32C();
-      OutputStream output = new BufferedOutputStream(Channels.newOutputStream(file), COPY_BYTES);
-      new CheckedInputStream(input, writtenChecksum).transferTo(output);
-      output.flush();
+      InputStream content = new CheckedInputStream(input, writtenChecksum);
+      OutputStream output = Channels.newOutputStream(file);
+      // Each write costs a thread handoff, so the buffer is larger than that of transferTo.
+      for (int count = content.read(buffer); count >= 0; count = content.read(buffer)) {
+        output.write(buffer, 0, count);
+      }
       if (transferStoredFile(file) != writtenChecksum.getValue()) {
         throw SqlException.of(
             SqlState.DATA_CORRUPTED,
