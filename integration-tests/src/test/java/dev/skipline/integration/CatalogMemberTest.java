@@ -103,6 +103,19 @@ class CatalogMemberTest {
     faults.waitUntilReadiness("catalog-3", 503);
   }
 
+  @Test
+  void singleMemberKeepsItsLogWhenRemovedMembersRestart() throws Exception {
+    String remaining = faults.listMembersByRole().getFirst();
+    faults.runAdmin("set-members", faults.joinAddresses(remaining)).assertSuccess();
+    faults.loadNumber(20);
+
+    cluster.killNodes(MEMBERS);
+    cluster.startNodes(MEMBERS);
+    faults.waitUntilReadiness(remaining, 200);
+    assertThat(cluster.getDataDirectory(remaining).resolve("raft-superseded")).doesNotExist();
+    faults.assertSum(21);
+  }
+
   /** An election on a full disk leaves this file empty. */
   @Test
   void keepsTheLogWhenTheTermFileIsTruncated() throws Exception {

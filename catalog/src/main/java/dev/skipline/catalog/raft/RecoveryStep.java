@@ -62,6 +62,15 @@ public sealed interface RecoveryStep {
             .anyMatch(peer -> !peer.isEmpty() || !own.listVoters().equals(List.of(self)))) {
       return new Resume(floor);
     }
+    MemberStatus remaining = findRemainingMember(statuses);
+    if (remaining != null) {
+      if (remaining.logId().equals(own.logId())) {
+        return floor != null ? new Resume(floor) : new Wait();
+      }
+      return remaining.hasLeader()
+          ? new JoinLog(remaining.logId(), remaining.listVoters())
+          : new Wait();
+    }
     MemberStatus majorityLog = isLed ? null : findMajorityLog(own, statuses, configuredMembers);
     if (majorityLog != null) {
       return new JoinLog(majorityLog.logId(), majorityLog.listVoters());
@@ -91,6 +100,40 @@ public sealed interface RecoveryStep {
         .filter(voter -> !voter.equals(self))
         .map(statuses::get)
         .anyMatch(status -> status != null && !status.isCaughtUp());
+  }
+
+  /**
+   * Returns the single member that has completed the removal of the others, or null. It takes a new
+   * log ID at each start, and {@code LOG_ORDER} would prefer the logs of the removed members.
+   */
+  private static @Nullable MemberStatus findRemainingMember(
+      Map<NodeAddress, MemberStatus> statuses) {
+    for (var member : statuses.entrySet()) {
+      MemberStatus status = member.getValue();
+      if (status.listVoters().equals(List.of(member.getKey()))
+          && continuesOtherLogs(status, statuses.values())) {
+        return status;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns whether no log of another ID has a leader, and the newest of them ends no later than
+   * {@code own}, during or after the change to the members of {@code own}.
+   */
+  private static boolean continuesOtherLogs(MemberStatus own, Collection<MemberStatus> statuses) {
+    List<MemberStatus> others =
+        statuses.stream()
+            .filter(other -> !other.isEmpty() && !other.logId().equals(own.logId()))
+            .toList();
+    if (others.isEmpty() || others.stream().anyMatch(MemberStatus::hasLeader)) {
+      return false;
+    }
+    MemberStatus newest = RecoveryFloor.findNewestStatus(others.getFirst(), others);
+    return newest.voterSets().getFirst().equals(own.listVoters())
+        && newest.lastLogTerm() <= own.lastLogTerm()
+        && newest.lastLogIndex() <= own.lastLogIndex();
   }
 
   /** Returns whether {@code other} has a log in which {@code self} is not the only member. */

@@ -3,11 +3,14 @@ package dev.skipline.catalog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.rpc.NodeAddress;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryStepTest {
   private static final List<NodeAddress> MEMBERS =
@@ -79,8 +82,48 @@ class RecoveryStepTest {
         .isEqualTo(new RecoveryStep.Wait());
   }
 
+  /** The last entry that a removed member receives is usually the joint configuration. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void removedMembersDoNotReplaceTheLogOfTheRemainingMember(int remainingIndex) {
+    List<NodeAddress> voters = MEMBERS.subList(0, 3);
+    NodeAddress remaining = voters.get(remainingIndex);
+    NodeAddress removed = voters.get((remainingIndex + 1) % 3);
+    NodeAddress lagging = voters.get((remainingIndex + 2) % 3);
+    LogId oldId = new LogId(1, 1);
+    LogId newId = new LogId(1, 2);
+    Map<NodeAddress, MemberStatus> statuses = new HashMap<>();
+    statuses.put(remaining, createStatus(newId, 30, List.of(remaining)));
+    statuses.put(removed, createStatus(oldId, 20, List.of(List.of(remaining), voters), false));
+    statuses.put(lagging, createStatus(oldId, 19, voters));
+
+    assertThat(RecoveryStep.chooseStep(remaining, statuses, voters, false))
+        .isInstanceOf(RecoveryStep.Resume.class);
+    assertThat(voters)
+        .extracting(
+            member -> RecoveryStep.chooseStep(member, statuses, voters, member.equals(remaining)))
+        .containsOnly(new RecoveryStep.Wait());
+
+    statuses.put(remaining, createStatus(newId, 31, List.of(List.of(remaining)), true));
+    assertThat(List.of(removed, lagging))
+        .extracting(member -> RecoveryStep.chooseStep(member, statuses, voters, false))
+        .containsOnly(new RecoveryStep.JoinLog(newId, List.of(remaining)));
+
+    // A disk from an earlier period as the single member lacks the entries up to index 20.
+    statuses.put(remaining, createStatus(newId, 10, List.of(remaining)));
+    assertThat(RecoveryStep.chooseStep(voters.getFirst(), statuses, voters, false))
+        .isEqualTo(
+            new RecoveryStep.FoundLog(
+                List.of(removed, lagging, remaining), Set.of(remaining), true));
+  }
+
   private static MemberStatus createStatus(LogId logId, long lastIndex, List<NodeAddress> voters) {
+    return createStatus(logId, lastIndex, List.of(voters), false);
+  }
+
+  private static MemberStatus createStatus(
+      LogId logId, long lastIndex, List<List<NodeAddress>> voterSets, boolean hasLeader) {
     return new MemberStatus(
-        0, logId, 1, lastIndex < 0 ? 0 : 1, lastIndex, List.of(voters), false, false, Set.of());
+        0, logId, 1, lastIndex < 0 ? 0 : 1, lastIndex, voterSets, false, hasLeader, Set.of());
   }
 }
