@@ -102,8 +102,12 @@ public final class CatalogProtocol {
 
   public record AddressList(List<NodeAddress> addresses) {}
 
-  /** A storage node's registration, and the time since the leader last heard from it. */
-  public record NodeRegistration(StorageNodeInfo node, long silenceMillis) {}
+  /**
+   * A storage node's registration, and the time since the leader last heard from it.
+   *
+   * @param node null for one of the {@code CatalogState.skippedNodeIds}
+   */
+  public record NodeRegistration(@Nullable StorageNodeInfo node, long silenceMillis) {}
 
   public record LocateRequest(List<FileId> files) {}
 

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -109,6 +110,40 @@ class CatalogRestoreTest {
       faults.restoreCatalog(1, backup);
       cluster.startAllNodes();
       faults.assertSum(1);
+    }
+  }
+
+  @Test
+  void forcedRestoreFindsFilesOnANodeAddedAfterTheBackup() throws Exception {
+    try (CatalogFaults faults =
+        new CatalogFaults(TestCluster.configure(4, 1, List.of(), List.of()))) {
+      TestCluster cluster = faults.cluster();
+      cluster.startNodes(
+          "catalog-1", "catalog-2", "catalog-3", "storage-1", "storage-2", "storage-3", "broker-1");
+      cluster.executeSql("CREATE TABLE numbers (n integer)");
+      faults.loadNumber(1);
+      String backup = directory.resolve("backup").toString();
+      faults.runAdmin("backup", backup).assertSuccess();
+      cluster.startNodes("storage-4");
+      faults.runAdmin("drain", "1").assertSuccess();
+      cluster.waitUntilResult("SELECT count(*) FROM system.nodes WHERE storage_node_id = 1", "0");
+
+      cluster.killAllNodes();
+      faults.emptyDisks(MEMBERS);
+      cluster.startNodes(MEMBERS);
+      faults.runAdmin("restore", "--accept-data-loss", backup).assertSuccess();
+      cluster.startNodes("storage-4", "broker-1");
+      waitUntil(
+          "the replicas on storage-4 are readable",
+          () -> {
+            try {
+              return cluster
+                  .queryRows("SELECT sum(n) FROM numbers WHERE n % 2 = 1")
+                  .equals(List.of("1"));
+            } catch (SQLException _) {
+              return false;
+            }
+          });
     }
   }
 

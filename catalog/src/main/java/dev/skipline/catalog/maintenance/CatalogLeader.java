@@ -194,6 +194,9 @@ public final class CatalogLeader implements AutoCloseable {
 
   public CatalogProtocol.NodeRegistration getRegistration(int nodeId) {
     CatalogState state = getVerifiedState();
+    if (state.skippedNodeIds().contains(nodeId)) {
+      return new CatalogProtocol.NodeRegistration(null, 0);
+    }
     return new CatalogProtocol.NodeRegistration(
         state.getNode(nodeId), detector.getSilence(state, nodeId).toMillis());
   }

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /** A {@link CatalogState} as plain records and lists, for serialization. */
 public record CatalogSnapshot(
@@ -39,7 +40,8 @@ public record CatalogSnapshot(
     Map<Long, Map<Integer, Long>> rowRevisions,
     WorkloadSettings workloads,
     RecoveryInfo recovery,
-    int featureLevel) {
+    int featureLevel,
+    @Nullable List<Integer> skippedNodeIds) {
   public CatalogSnapshot {
     pendingWrites = requireNonNullElse(pendingWrites, Map.of());
     rowRevisions = requireNonNullElse(rowRevisions, Map.of());
@@ -95,7 +97,8 @@ public record CatalogSnapshot(
         new TreeMap<>(state.rowRevisions()),
         state.workloads(),
         state.recovery(),
-        state.featureLevel());
+        state.featureLevel(),
+        state.skippedNodeIds().isEmpty() ? null : List.copyOf(state.skippedNodeIds()));
   }
 
   public CatalogState toState() {
@@ -132,7 +135,8 @@ public record CatalogSnapshot(
         workloads,
         recovery,
         results,
-        featureLevel);
+        featureLevel,
+        skippedNodeIds == null ? TreePSet.empty() : TreePSet.from(skippedNodeIds));
   }
 
   private static Map<Integer, PartSet> groupParts(List<Part> parts) {

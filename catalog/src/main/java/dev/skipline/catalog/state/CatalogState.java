@@ -12,9 +12,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
+import org.pcollections.PSortedSet;
 import org.pcollections.TreePMap;
+import org.pcollections.TreePSet;
 
 /**
  * The whole catalog at one position. It is immutable, and shares all but the changed paths with its
@@ -32,6 +35,8 @@ import org.pcollections.TreePMap;
  * @param pendingWrites by write ID, for some of the open writes
  * @param rowRevisions by table ID, then day; see {@link #getRowRevision}
  * @param featureLevel the protocol version that every node speaks; 0 if it was never set
+ * @param skippedNodeIds the IDs that lost entries may have assigned, and under which no node has
+ *     registered since
  */
 public record CatalogState(
     long position,
@@ -53,7 +58,8 @@ public record CatalogState(
     WorkloadSettings workloads,
     RecoveryInfo recovery,
     RecentResults recentResults,
-    int featureLevel) {
+    int featureLevel,
+    PSortedSet<Integer> skippedNodeIds) {
   public static final int DEFAULT_REPLICA_COUNT = 3;
   private static final int MAX_REPLICA_COUNT = 9;
 
@@ -90,7 +96,8 @@ public record CatalogState(
           WorkloadSettings.EMPTY,
           RecoveryInfo.EMPTY,
           RecentResults.EMPTY,
-          0);
+          0,
+          TreePSet.empty());
 
   /**
    * Returns the state after {@code entry}. A rejected command changes only the position and the
@@ -163,7 +170,9 @@ public record CatalogState(
         workloads,
         recovery,
         recentResults,
-        featureLevel);
+        featureLevel,
+        skippedNodeIds.plusAll(
+            IntStream.range(nextNodeId, nextNodeId + SKIPPED_ID_COUNT).boxed().toList()));
   }
 
   /** Returns the last ID of {@link #getLineage} without building it. */

@@ -17,15 +17,23 @@ final class NodeEditor {
 
   int registerNode(CatalogCommand.RegisterNode command) {
     Integer claimedId = command.nodeId();
-    StorageNodeInfo known =
-        claimedId != null
-            ? editor.previous.getNode(claimedId)
-            : editor.nodes.values().stream()
-                .filter(node -> node.address().equals(command.address()))
-                // Of the nodes that have had this address, the latest; the lowest ID on a tie.
-                .max(Comparator.comparingLong(this::getRegistrationRank))
-                .orElse(null);
-    int nodeId = known != null ? known.id() : editor.nextNodeId++;
+    StorageNodeInfo known = null;
+    int nodeId;
+    if (claimedId != null && editor.skippedNodeIds.contains(claimedId)) {
+      // The node joined after the restored backup, and may have the last copies of its files.
+      nodeId = claimedId;
+      editor.skippedNodeIds = editor.skippedNodeIds.minus(claimedId);
+    } else {
+      known =
+          claimedId != null
+              ? editor.previous.getNode(claimedId)
+              : editor.nodes.values().stream()
+                  .filter(node -> node.address().equals(command.address()))
+                  // Of the nodes that have had this address, the latest; the lowest ID on a tie.
+                  .max(Comparator.comparingLong(this::getRegistrationRank))
+                  .orElse(null);
+      nodeId = known != null ? known.id() : editor.nextNodeId++;
+    }
     boolean hasNewDisk = command.hasNewDisk() && (known != null || isAllDataOffline());
     NodeDirectory directory = command.directory();
     NodeDirectory earlier = known == null ? null : known.directory();

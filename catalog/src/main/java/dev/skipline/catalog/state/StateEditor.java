@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
+import org.pcollections.PSortedSet;
 import org.pcollections.TreePMap;
 
 /** The working copy of a state while one entry is applied. It is discarded on rejection. */
@@ -35,6 +36,7 @@ final class StateEditor {
   long nextId;
   int nextProjectionId;
   int nextNodeId;
+  PSortedSet<Integer> skippedNodeIds;
   PSortedMap<String, Table> tables;
   PSortedMap<String, User> users;
   PSortedMap<Integer, StorageNodeInfo> nodes;
@@ -64,6 +66,7 @@ final class StateEditor {
     nextId = previous.nextId();
     nextProjectionId = previous.nextProjectionId();
     nextNodeId = previous.nextNodeId();
+    skippedNodeIds = previous.skippedNodeIds();
     nodes = previous.nodes();
     nodeFiles = previous.nodeFiles();
     openWrites = previous.openWrites();
@@ -285,6 +288,7 @@ final class StateEditor {
         workloads,
         recovery,
         previous.recentResults().addResult(result),
-        featureLevel);
+        featureLevel,
+        skippedNodeIds);
   }
 }

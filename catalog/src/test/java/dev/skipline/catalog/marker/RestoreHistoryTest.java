@@ -97,6 +97,28 @@ class RestoreHistoryTest {
     assertThat(getServedState().tables()).containsOnlyKeys("first", "delayed", "generation_2");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeAddedAfterTheBackupRejoinsUntilItIsRemoved(boolean runsDuringRestore) {
+    SimulatedStorageNode addedNode = createNode(4);
+    nodes.add(addedNode);
+    startNodes(nodes);
+    int nodeId = requireNonNull(addedNode.disk.nodeId);
+
+    nodes.forEach(RestoreHistoryTest::deleteMarkers);
+    loseCatalog(runsDuringRestore ? nodes : nodes.subList(0, 3));
+    restoreCatalog(backup, true);
+    startNodes(nodes);
+    assertThat(addedNode.isRegistered).isTrue();
+    assertThat(getServedState().getNode(nodeId).zone()).isEqualTo(addedNode.zone);
+
+    getLeader().commitCommand(new CatalogCommand.SetDraining(nodeId, true));
+    getLeader().commitCommand(new CatalogCommand.RemoveNode(nodeId));
+    var registration = new CatalogCommand.RegisterNode(nodeId, addedNode.address, addedNode.zone);
+    assertThatThrownBy(() -> getLeader().commitCommand(registration))
+        .hasMessage("storage node %d does not exist", nodeId);
+  }
+
   @Test
   void singleNodeWithoutMarkersShowsWhichGenerationIsUsed() {
     loseCatalog(List.of());

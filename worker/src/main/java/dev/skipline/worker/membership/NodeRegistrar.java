@@ -1,5 +1,7 @@
 package dev.skipline.worker.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.skipline.catalog.CatalogConnection;
 import dev.skipline.catalog.CatalogProtocol;
 import dev.skipline.catalog.marker.MarkerService;
@@ -164,7 +166,7 @@ final class NodeRegistrar {
             lineage.incarnationIds().getFirst(),
             (int) catalog.submitCommand(command, StorageMembership.CALL_TIMEOUT));
     if (stored == null) {
-      StorageNodeInfo node = fetchRegistration(registered.nodeId()).node();
+      StorageNodeInfo node = requireNonNull(fetchRegistration(registered.nodeId()).node());
       boolean isRetained = node.hasNewDisk();
       if (isRetained) {
         LOGGER.warn(
@@ -188,8 +190,9 @@ final class NodeRegistrar {
 
   private void checkPreviousAddress(int nodeId) {
     CatalogProtocol.NodeRegistration registration = fetchRegistration(nodeId);
-    NodeAddress address = registration.node().address();
-    if (!address.equals(config.address())) {
+    StorageNodeInfo node = registration.node();
+    if (node != null && !node.address().equals(config.address())) {
+      NodeAddress address = node.address();
       checkNoRival(address);
       if (registration.silenceMillis() < MIN_SILENCE.toMillis()) {
         throw SqlException.of(
