@@ -171,6 +171,8 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N240 | fixed | DriveTest.recreatesMarkerDirectoryOnCopyOfItsVolume (seen failing) | none | none |
 | N261 | fixed | BackupFileTest (seen failing) | none | none |
 | N250 | fixed | ArrayCastTest (seen failing) | not rerun | up to two more passes over the array |
+| N270 | fixed, if a removed member's log has the change | RecoveryStepTest (seen failing), CatalogMemberTest | not rerun | none |
+| N271 | fixed | RestoreHistoryTest (seen failing), CatalogRestoreTest | not rerun | a snapshot field after a forced restore |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |
 | Lead: hung read | fixed | DistributedScanTest.repeatsHungRequestOnAnotherReplica, .repeatsHungStageTaskOnAnotherNode | none | a very slow scan may be repeated |
