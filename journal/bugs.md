@@ -86,7 +86,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | B1 (broker) | fixed | BrokerShutdownTest | pass |  |
 | B2 | fixed | ClusterReconfigurationTest.restartsAndStartsWithoutDrainedNode | pass |  |
 | B3 (memory parts) | fixed earlier | RetainedMemoryTest.join*, .topGroups* | 3 pass |  |
-| B3 (guards) | fixed for subqueries and HAVING; joins open after a failed attempt | ConjunctOrderTest (two expected failures), SessionSemanticsTest | pass | a failing query may run three times |
+| B3 (guards) | fixed for uncorrelated subqueries in WHERE and aggregates in HAVING; joins and correlated EXISTS open after failed attempts | ConjunctOrderTest, SessionSemanticsTest (expected failures in both) | pass | a failing query may run three times |
 | B4 | fixed | SessionTest.acceptsDeallocateBetweenDefinitionAndCommit, showsPasswordEncryptionForPsql | both 0 |  |
 | B5 "healed" | fixed | RepairSchedulingTest.clusterIsNotHealedBeforeItHasTheRaisedReplicaCount | check 1 clean; script exited 1 at 37c183f on checks 2 and 3 (metrics) |  |
 | B5 (log) | fixed | RequestOutcomeTest.disconnectDuringResultIsRecordedAsFailure | pass |  |
@@ -138,7 +138,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N42 | fixed | ScanOutcomeDifferentialTest | none | a hash entry per group and value |
 | N50, N51 | fixed | OperandTypeTest (seen failing) | pass | a view whose comparison binds differently is not used until it is created again |
 | N52 | not attempted; it needs a new stored format | OperandTypeTest (expected failure) | defect |  |
-| N53 | fixed | OperandTypeTest (seen failing), test_drivers.py | not rerun | n orders sort n times the rows |
+| N53 | open after a failed attempt | OperandTypeTest (expected failure) | defect |  |
 | N60 to N62 | fixed | RemovalLineageTest, ContentDigestsTest, LoadIdTest | pass |  |
 | N70 | fixed; leaders can alternate if a broker's port is closed (failed attempt) | ConnectivityMonitorTest (one expected failure) | pass | a ping per node and second |
 | N71 | fixed for refused loads and rewrites; other changes not attempted | MarkerReserveTest (one expected failure) | pass |  |
@@ -159,10 +159,10 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N160 | fixed | TextMisreadTest.resolvesTimeZoneOrNamesAmbiguity (seen failing) | none | ambiguous zones are refused |
 | N161 | fixed | TextMisreadTest (seen failing) | none | a text partition `NULL` needs `--null` |
 | N162 | fixed | LoadCommandTest.refusesFilesOfTableWithLog, .refusesUncommittedJobOutput (seen failing) | none | a list of a lake table's files needs `--current-files` |
-| N260 | fixed | DriverTest.restoresDumpOfTable (seen failing) | not rerun | none |
+| N260 | fixed | DriverTest.restoresDumpOfTable (seen failing) | pass | none |
 | N150 | fixed | RollupMatcherTest.localDayKeyOfUtcTimestampPreservesLocalDays (seen failing) | none | none |
 | N151 | fixed | CatalogStateTest.partialRemovalFailsIfBackfillIndexedItsRows (seen failing) | none | `DISCARD LOST FILES` derives more parts |
-| N156 | fixed | CatalogStateTest.restoreFailsIfAnotherRestoreRevivedItsIndexRows (seen failing) | none | a retry |
+| N156 | fixed | CatalogStateTest.restoreFailsIfAnotherRestoreRevivedItsIndexRows (seen failing) | defect, then pass | a retry |
 | N180 | fixed | SessionSemanticsTest.parameterTypeDecidesWhetherTrailingSpacesCount (seen failing) | generated queries | a padded `text` parameter no longer matches a `char(n)` |
 | N210, N211 | fixed | SessionTest (seen failing) | none | none |
 | N212 | fixed for up to 32 loads at once | RemovalLineageTest (seen failing; one expected failure) | none | a copy per load whose stray rows expire |
@@ -170,9 +170,11 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N230, N231 | open after failed attempts | SubqueryGroupKeyTest (expected failures) | | |
 | N240 | fixed | DriveTest.recreatesMarkerDirectoryOnCopyOfItsVolume (seen failing) | none | none |
 | N261 | fixed | BackupFileTest (seen failing) | none | none |
-| N250 | fixed | ArrayCastTest (seen failing) | not rerun | up to two more passes over the array |
+| N250 | fixed | ArrayCastTest (seen failing) | pass | up to two more passes over the array |
 | N270 | fixed, if a removed member's log has the change | RecoveryStepTest (seen failing), CatalogMemberTest | not rerun | none |
 | N271 | fixed | RestoreHistoryTest (seen failing), CatalogRestoreTest | not rerun | a snapshot field after a forced restore |
+| N232 | open; no fix was finished | KnownIssueTest (expected failures) | defect | |
+| N233 | open; no fix was finished | none | defect | |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |
 | Lead: hung read | fixed | DistributedScanTest.repeatsHungRequestOnAnotherReplica, .repeatsHungStageTaskOnAnotherNode | none | a very slow scan may be repeated |

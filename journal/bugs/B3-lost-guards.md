@@ -17,9 +17,8 @@ failed with 22012 for rows that the first conjunct excludes.
 - **Open.** Guards over a join or a `FROM` subquery (two tests of that class are expected to fail), and an
   error after the first row. Keeping such conjuncts above the join would stop `date_trunc` and arithmetic from pruning; that was not built.
 
-**Correlated `EXISTS`.** A tester showed that it did not guard a later `IN (SELECT ...)` operand, or a `HAVING` conjunct
-on a group key. Neither query was repeated: only an aggregate counted as a guard in `HAVING`, and the conditions of a later
-semi join were not examined. Both now are, and the repetition keeps such a join above the earlier ones.
-The first version missed a later subquery that runs as a broker call.
-Three inputs of `ConjunctOrderTest.correlatedExistsGuardsSubqueryOperand` failed before the fix, and
-`SessionSemanticsTest.subqueryGuardPrecedesCastInHaving` was an expected failure.
+**Also open, not attempted.** A tester showed that a correlated `EXISTS` does not guard a later `IN (SELECT ...)` operand, or a
+`HAVING` conjunct on a group key. The expected failure is `SessionSemanticsTest.subqueryGuardPrecedesCastInHaving`.
+
+**Failed attempt for correlated `EXISTS`.** 6c016a1 kept it before later conditions in `HAVING` and subqueries. It was undone after a
+model, as a tester, saw `HAVING EXISTS` time out on 100,000 groups. That was not compared with the earlier build.

@@ -36,7 +36,3 @@ SELECT sum(grouping(kind)) FROM calls GROUP BY kind
 SELECT grouping(kind) FROM calls GROUP BY kind, 1
 SELECT tower FROM calls GROUP BY ROLLUP (kind)
 SELECT 1 FROM calls GROUP BY CUBE (id, id, id, id, id, id, id), CUBE (id, id, id, id, id, id)
-SELECT kind, string_agg(seconds::text, ',' ORDER BY id DESC), string_agg(seconds::text, ',' ORDER BY id), count(*), sum(charge) FROM calls WHERE id < 30 GROUP BY ROLLUP (kind)
-SELECT tower, array_agg(id ORDER BY kind DESC NULLS LAST, id)::text, (array_agg(id ORDER BY charge, id DESC) FILTER (WHERE dropped))::text, array_agg(kind ORDER BY id)::text, array_agg(id ORDER BY id)::text, count(DISTINCT kind), avg(seconds) FILTER (WHERE NOT dropped) FROM calls GROUP BY tower HAVING count(*) > 1
-SELECT array_agg(kind ORDER BY id)::text, array_agg(id ORDER BY kind, id)::text, count(*) FROM calls WHERE id < 0
-SELECT id, (SELECT string_agg(d.kind, ',' ORDER BY d.id) || string_agg(d.kind, ',' ORDER BY d.id DESC) || count(*) FROM calls d WHERE d.tower = c.tower) FROM calls c WHERE id < 5

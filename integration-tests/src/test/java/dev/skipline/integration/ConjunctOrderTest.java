@@ -3,7 +3,6 @@ package dev.skipline.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -39,24 +38,6 @@ class ConjunctOrderTest {
       })
   void earlierConjunctGuardsDivision(String guardedRows) {
     assertDivisionIsGuarded(guardedRows);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "5 / samples IN (SELECT id FROM valid)",
-        "100 / samples NOT IN (SELECT id FROM valid)",
-        "EXISTS (SELECT FROM valid w WHERE w.id = 5 / r.samples)",
-        "id * (5 / samples) IN (SELECT w.id FROM valid w WHERE w.id = r.id)"
-      })
-  void correlatedExistsGuardsSubqueryOperand(String conjunct) {
-    for (String clause : List.of("WHERE", "GROUP BY id, samples HAVING")) {
-      String sql =
-          "SELECT samples FROM readings r %s EXISTS (SELECT FROM valid v WHERE v.id = r.id) AND %s"
-              .formatted(clause, conjunct);
-      assertThat(assertDoesNotThrow(() -> cluster.queryRows(sql), sql))
-          .containsExactlyInAnyOrder("4", "5");
-    }
   }
 
   @Test

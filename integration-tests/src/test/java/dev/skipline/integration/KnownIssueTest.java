@@ -27,6 +27,8 @@ class KnownIssueTest {
   @BeforeAll
   static void startCluster() throws Exception {
     cluster = TestCluster.start(3, 1);
+    cluster.executeSql("CREATE TABLE padded (c char(4), n char(4), v varchar)");
+    cluster.copyCsv("padded", "a,,\"a \"\n");
   }
 
   @AfterAll
@@ -111,6 +113,29 @@ class KnownIssueTest {
         CommandResult.runSkipline(
             "load", "--url", cluster.getUrl(), "--table", "damaged", file.toString());
     assertThat(cluster.queryRows("TABLE damaged")).as("rows after %s", result).isSubsetOf("1000");
+  }
+
+  @Test
+  @ExpectedFailure("N232")
+  void nameInListMakesTrailingSpacesCount() throws Exception {
+    assertThat(
+            cluster.queryRows(
+                "SELECT count(*) FILTER (WHERE c IN (current_user, 'a ')) FROM padded"))
+        .containsExactly("0");
+  }
+
+  @Test
+  @ExpectedFailure("N232")
+  void arrayRemoveIgnoresCharPadding() throws Exception {
+    assertThat(cluster.queryRows("SELECT cardinality(array_remove(ARRAY[c], 'a ')) FROM padded"))
+        .containsExactly("0");
+  }
+
+  @Test
+  @ExpectedFailure("N232")
+  void stringAggTrimsCharConditional() throws Exception {
+    assertThat(cluster.queryRows("SELECT length(string_agg(coalesce(n, v), ',')) FROM padded"))
+        .containsExactly("1");
   }
 
   private static void copyBytes(Connection connection, String sql, byte[] input) throws Exception {

@@ -3,6 +3,7 @@ package dev.skipline.integration.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -154,6 +155,7 @@ class SessionSemanticsTest {
   }
 
   @Test
+  @ExpectedFailure("B3")
   void subqueryGuardPrecedesCastInHaving() throws Exception {
     cluster.executeSql("CREATE TABLE readings (kind int, value text)");
     cluster.copyCsv("readings", "0,abc\n1,1\n2,7\n");

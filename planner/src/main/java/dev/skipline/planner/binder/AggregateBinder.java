@@ -48,8 +48,9 @@ final class AggregateBinder {
       throw BrokerCalls.createUndefinedFunctionError(call.name(), List.of());
     }
     List<Expression> arguments = bindArguments(call, function, binder);
-    Expression orderFilter =
-        call.order().isEmpty() ? Expression.TRUE : bindOrder(call, arguments, binder, calls);
+    if (!call.order().isEmpty()) {
+      bindOrder(call, arguments, binder, calls);
+    }
     Expression filter =
         call.filter() == null ? Expression.TRUE : binder.bindPredicate(call.filter());
     if (calls != null && binder.readsOnlyOuterColumns()) {
@@ -62,7 +63,7 @@ final class AggregateBinder {
     if (calls == null || dependsOnRowOrder(aggregate)) {
       context.markUnrepeatable();
     }
-    return DeferredCalls.addFilter(aggregate, orderFilter);
+    return aggregate;
   }
 
   /** Whether two runs on the same rows can give results that are not equal. */
@@ -98,12 +99,8 @@ final class AggregateBinder {
         call.name());
   }
 
-  /**
-   * The engine sorts the aggregated values themselves if the last argument gives a direction.
-   *
-   * @return a condition to add to the aggregate's filter
-   */
-  private static Expression bindOrder(
+  /** The engine sorts the aggregated values themselves if the last argument gives a direction. */
+  private static void bindOrder(
       Node.FunctionCall call,
       List<Expression> arguments,
       ExpressionBinder binder,
@@ -132,10 +129,8 @@ final class AggregateBinder {
         throw SqlErrors.createUnsupportedError(
             "an aggregate with DISTINCT and an order other than that of its argument");
       } else {
-        return calls.requireAggregateOrder(
-            keys, OrderItem.toSortKeys(call.order()), binder.context.plans);
+        calls.requireAggregateOrder(keys, OrderItem.toSortKeys(call.order()));
       }
     }
-    return Expression.TRUE;
   }
 }

@@ -304,8 +304,7 @@ final class SelectBinder {
       List<Expression> conjuncts = Expressions.splitConjuncts(groupAdapter.apply(having));
       boolean hasGuardedKey =
           conjuncts.stream()
-              .dropWhile(conjunct ->
-                  readsNoAggregate(conjunct) && !BrokerExpressions.requiresBroker(conjunct))
+              .dropWhile(this::readsNoAggregate)
               .anyMatch(
                   conjunct -> readsNoAggregate(conjunct) && FunctionProperties.canFail(conjunct));
       plan =

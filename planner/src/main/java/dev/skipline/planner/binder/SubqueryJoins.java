@@ -72,31 +72,17 @@ final class SubqueryJoins {
           (hasFilterJoin || !ordered.isEmpty()) && FunctionProperties.canFail(conjunct);
       (isGuarded || runsAfterScan(conjunct) ? ordered : movable).add(conjunct);
     }
-    boolean hasGuardedSubquery =
-        joins.stream().skip(1).anyMatch(SubqueryJoins::canConditionFail)
-            || (hasFilterJoin && ordered.stream().anyMatch(BrokerExpressions::requiresBroker));
     // Over a join, a conjunct may be the key, without which the join takes quadratic time.
-    if ((!hasGuardedSubquery && ordered.stream().allMatch(this::runsAfterScan))
+    if (ordered.stream().allMatch(this::runsAfterScan)
         || input.containsJoin()
         || binder.context.getSubqueryResults().tryReordering()) {
       return new Plan.Selection(joinInput(input), bound);
     }
-    Plan plan = new Plan.Selection(input, movable);
-    for (int index = 0; index < joins.size(); index++) {
-      Plan.Join join = joins.get(index);
-      Plan left = index > 0 && canConditionFail(join) ? blockPushdown(plan) : plan;
-      plan = join.withInputs(List.of(left, join.right()));
-    }
-    return selectInOrder(blockPushdown(plan), ordered, binder.context);
-  }
-
-  private static boolean canConditionFail(Plan.Join join) {
-    return join.conditions().stream().anyMatch(Decorrelation::canFail);
-  }
-
-  /** No conjunct or join moves below a limit. */
-  private static Plan blockPushdown(Plan input) {
-    return new Plan.Limit(input, 0, ScanOutput.NO_LIMIT);
+    // No conjunct moves below a limit.
+    return selectInOrder(
+        new Plan.Limit(new Plan.Selection(joinInput(input), movable), 0, ScanOutput.NO_LIMIT),
+        ordered,
+        binder.context);
   }
 
   /** Evaluates {@code conjuncts} as written, since the optimizer does not divide a coalesce. */
