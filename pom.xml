@@ -94,6 +94,12 @@
       <artifactId>junit-jupiter</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- Runs the test classes that .ci/run_tests.py schedules. -->
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
@@ -121,7 +127,7 @@
           <configuration>
             <excludedGroups>dev\.skipline</excludedGroups>
             <excludedScopes>test,provided</excludedScopes>
-            <outputDirectory>${project.build.directory}</outputDirectory>
+            <outputDirectory>${maven.multiModuleProjectDirectory}/target</outputDirectory>
             <force>true</force>
           </configuration>
         </plugin>
@@ -161,10 +167,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>@{coverage.agent} "@${maven.multiModuleProjectDirectory}/server/src/main/resources/jvm.options"</argLine>
-          <systemPropertyVariables>
-            <org.slf4j.simpleLogger.defaultLogLevel>error</org.slf4j.simpleLogger.defaultLogLevel>
-          </systemPropertyVariables>
+          <argLine>@{coverage.agent} "@${maven.multiModuleProjectDirectory}/server/src/main/resources/jvm.options" "@${maven.multiModuleProjectDirectory}/.ci/test-jvm.options"</argLine>
           <forkCount>${test.forks}</forkCount>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
@@ -185,13 +188,6 @@
   </build>
 
   <profiles>
-    <!-- Its own output directory lets bin/test run the unit tests beside the integration tests. -->
-    <profile>
-      <id>unit</id>
-      <build>
-        <directory>${project.basedir}/target/unit</directory>
-      </build>
-    </profile>
     <!-- Used by the coverage mode of bin/test. All modules append to one file of counts, so each
          report includes what the tests of later modules ran. -->
     <profile>

@@ -42,6 +42,12 @@ public final class TestCluster implements AutoCloseable {
           "-XX:ActiveProcessorCount=2",
           "-ea:dev.skipline...");
 
+  /** Makes a node's start cheaper. A full run of bin/test builds the archive. */
+  private static final List<String> CLASS_ARCHIVE_OPTIONS =
+      Stream.ofNullable(System.getProperty("skipline.classArchive"))
+          .map(archive -> "-XX:SharedArchiveFile=" + archive)
+          .toList();
+
   private static final List<String> SERVER_OPTIONS = List.of("--warm-up-seconds=0");
 
   static {
@@ -96,7 +102,9 @@ public final class TestCluster implements AutoCloseable {
             brokerCount,
             0,
             ports.getFirstPort(),
-            Stream.concat(JVM_OPTIONS.stream(), jvmOptions.stream()).toList(),
+            Stream.of(JVM_OPTIONS, CLASS_ARCHIVE_OPTIONS, jvmOptions)
+                .flatMap(List::stream)
+                .toList(),
             Stream.concat(SERVER_OPTIONS.stream(), serverOptions.stream()).toList());
     Path directory = Files.createTempDirectory("skipline-" + findCallerName() + "-");
     TestCluster cluster = new TestCluster(ports, LocalCluster.configure(directory, options));

@@ -3,15 +3,19 @@ package dev.skipline.integration.differential;
 import dev.skipline.engine.spill.SpillPolicy;
 import dev.skipline.integration.TestCluster;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.postgresql.PGConnection;
 
 /**
- * Runs PostgreSQL and a Skipline cluster for one test class. The system properties {@code
- * differential.seed} and {@code differential.scale} select other random cases, and more of them. A
- * small {@code skipline.maxOperatorBytes} makes the operators of all nodes spill.
+ * Runs PostgreSQL for one test class, and one Skipline cluster for all classes of a JVM. Each class
+ * begins without tables, and must neither inject faults nor change the cluster's settings. The
+ * system properties {@code differential.seed} and {@code differential.scale} select other random
+ * cases, and more of them. A small {@code skipline.maxOperatorBytes} makes the operators of all
+ * nodes spill.
  */
 abstract class DifferentialTestBase {
   static final long SEED = Long.getLong("differential.seed", 1);
@@ -36,16 +40,23 @@ abstract class DifferentialTestBase {
   @BeforeAll
   static void startServers() throws Exception {
     postgres = new PostgresServer();
-    cluster =
-        TestCluster.start(4, 1, "-Dskipline.maxOperatorBytes=" + SpillPolicy.MAX_OPERATOR_BYTES);
+    if (cluster == null) {
+      cluster =
+          TestCluster.start(4, 1, "-Dskipline.maxOperatorBytes=" + SpillPolicy.MAX_OPERATOR_BYTES);
+    }
   }
 
   @AfterAll
-  static void stopServers() {
+  static void resetServers() throws IOException, SQLException {
     try (var _ = postgres;
-        var _ = cluster) {
+        Connection connection = cluster.connect()) {
       postgres = null;
-      cluster = null;
+      String tableQuery = "SELECT tablename FROM pg_tables WHERE schemaname = 'public'";
+      for (String table : TestCluster.queryRows(connection, tableQuery)) {
+        TestCluster.executeSql(
+            connection,
+            "DROP TABLE " + connection.unwrap(PGConnection.class).escapeIdentifier(table));
+      }
     }
   }
 

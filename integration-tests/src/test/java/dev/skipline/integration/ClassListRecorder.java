@@ -1,0 +1,25 @@
+package dev.skipline.integration;
+
+/** The training run of {@code .ci/build-class-archive}. */
+final class ClassListRecorder {
+  private ClassListRecorder() {}
+
+  /** Takes the directory to which each node writes the list of the classes that it loads. */
+  static void main(String[] arguments) throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start(1, 1, "-XX:DumpLoadedClassList=" + arguments[0] + "/%p.classlist")) {
+      cluster.executeSql(
+          """
+          CREATE TABLE events (at timestamp, id bigint, label text)
+            WITH (time_column = 'at', cluster_by = 'id');
+          CREATE INDEX event_labels ON events (label);
+          CREATE MATERIALIZED VIEW totals AS SELECT label, sum(id) FROM events GROUP BY 1
+          """);
+      cluster.copyCsv("events", "2025-01-01,1,a\n2025-01-02,2,b\n");
+      cluster.queryRows(
+          "SELECT a.label, count(*), max(b.at) FROM events a JOIN events b ON a.id = b.id"
+              + " WHERE a.id > 0 GROUP BY 1 ORDER BY 2");
+      cluster.queryRows("SELECT count(*) FROM system.parts");
+    }
+  }
+}
