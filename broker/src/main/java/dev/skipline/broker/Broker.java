@@ -1,8 +1,9 @@
 package dev.skipline.broker;
 
-import dev.skipline.broker.routing.RemotePartStorage;
 import dev.skipline.broker.routing.Router;
+import dev.skipline.broker.scan.RemotePartStorage;
 import dev.skipline.broker.session.BrokerPeers;
+import dev.skipline.broker.stage.GroupExchange;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.files.FileClient;
@@ -58,7 +59,7 @@ public final class Broker implements Database, AutoCloseable {
     Router router = new Router(client, spillSpace);
     catalog.addStateListener(router::updateState);
     // Statements may take half of the heap, and the garbage collector needs room beyond the caches.
-    storage = new RemotePartStorage(router, heapBytes / 6);
+    storage = new RemotePartStorage(router, new GroupExchange(router), heapBytes / 6);
     resultCache = new ResultCache(heapBytes / 8);
     joinInputs = new JoinInputCache(heapBytes / 16);
     loads =

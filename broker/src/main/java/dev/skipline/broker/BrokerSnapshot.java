@@ -1,7 +1,7 @@
 package dev.skipline.broker;
 
-import dev.skipline.broker.routing.RemotePartStorage;
-import dev.skipline.broker.routing.StageBuilder;
+import dev.skipline.broker.scan.RemotePartStorage;
+import dev.skipline.broker.stage.StageBuilder;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;

@@ -2,8 +2,9 @@ package dev.skipline.benchmark.catalog;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.skipline.broker.routing.RemotePartStorage;
 import dev.skipline.broker.routing.Router;
+import dev.skipline.broker.scan.RemotePartStorage;
+import dev.skipline.broker.stage.GroupExchange;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.core.expression.Expression;
@@ -49,7 +50,7 @@ final class PlanningBroker implements PartStorage, AutoCloseable {
   PlanningBroker(CatalogAccess access) throws IOException {
     rpc = new RpcClient(access.readClusterSecret());
     Router router = new Router(rpc);
-    manifests = new RemotePartStorage(router, CACHE_BYTES);
+    manifests = new RemotePartStorage(router, new GroupExchange(router), CACHE_BYTES);
     catalog = new CatalogClient(rpc, access.listMembers());
     catalog.addStateListener(router::updateState);
   }

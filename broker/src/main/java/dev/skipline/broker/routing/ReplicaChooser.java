@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses replicas for one query. It prefers a file's home replica, whose page cache holds it, and
  * nodes that the query already uses, as long as their load is close to the lowest.
  */
-final class ReplicaChooser {
+public final class ReplicaChooser {
   private static final double AWAY_FROM_HOME_FACTOR = 1.1;
   private static final double NEW_NODE_FACTOR = 1.8;
 
@@ -57,7 +57,7 @@ final class ReplicaChooser {
   /**
    * Creates a chooser that prefers the replicas that occur least often in {@code avoidedNodeIds}.
    */
-  ReplicaChooser(Router router, Multiset<Integer> avoidedNodeIds) {
+  public ReplicaChooser(Router router, Multiset<Integer> avoidedNodeIds) {
     this.router = router;
     this.avoidedNodeIds = avoidedNodeIds;
   }
@@ -66,7 +66,7 @@ final class ReplicaChooser {
    * Returns the node that should read {@code rowCount} rows of {@code file}, or null if none is
    * left.
    */
-  @Nullable RoutedNode chooseReplica(StoredFile file, long rowCount, IntPredicate excluded) {
+  public @Nullable RoutedNode chooseReplica(StoredFile file, long rowCount, IntPredicate excluded) {
     double size = Math.min(1, rowCount / LARGE_TASK_ROWS);
     double awayFactor = AWAY_FROM_HOME_FACTOR * (1 - size) + LARGE_AWAY_FROM_HOME_FACTOR * size;
     awayFactor *= computeColdFactor(file);

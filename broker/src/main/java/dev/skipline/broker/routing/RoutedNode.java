@@ -11,14 +11,14 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What one broker knows about a storage node's health and load. Thread-safe. */
-final class RoutedNode {
+public final class RoutedNode {
   private static final double UNHEALTHY_COST = 1e9;
 
-  final int id;
-  final NodeAddress address;
+  private final int id;
+  private final NodeAddress address;
 
   /** The address as text. */
-  final String name;
+  private final String name;
 
   private final RpcClient client;
   private final AtomicInteger requestsInFlight = new AtomicInteger();
@@ -46,15 +46,27 @@ final class RoutedNode {
     this.client = client;
   }
 
-  void setDown(boolean down) {
+  public String getName() {
+    return name;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public NodeAddress getAddress() {
+    return address;
+  }
+
+  public void setDown(boolean down) {
     this.down = down;
   }
 
-  int getCoreCount() {
+  public int getCoreCount() {
     return load.coreCount();
   }
 
-  ReadProtocol.NodeLoad getLoad() {
+  public ReadProtocol.NodeLoad getLoad() {
     return load;
   }
 
@@ -71,35 +83,35 @@ final class RoutedNode {
   }
 
   /** Returns whether the catalog considers the node down and this broker has just failed too. */
-  boolean isLost() {
+  public boolean isLost() {
     return down
         && unreachable
         && System.nanoTime() - failureNanos < RoutingPolicy.PROBE_VALIDITY_NANOS;
   }
 
-  boolean isHealthy() {
+  public boolean isHealthy() {
     return estimateCost(System.nanoTime()) < UNHEALTHY_COST;
   }
 
-  boolean isDown() {
+  public boolean isDown() {
     return down;
   }
 
   /** Unlike {@link #isHealthy}, tolerates a short pause. */
-  boolean isReachable() {
+  public boolean isReachable() {
     return !unreachable && !isUnresponsive();
   }
 
-  boolean isSilent() {
+  public boolean isSilent() {
     return client.getSilenceNanos(address) > RoutingPolicy.SUSPECT_SILENCE_NANOS;
   }
 
-  boolean isUnresponsive() {
+  public boolean isUnresponsive() {
     return client.getSilenceNanos(address) > RoutingPolicy.UNRESPONSIVE_SILENCE_NANOS;
   }
 
   /** Returns the relative cost of sending the node more work. Probes it if it seems unhealthy. */
-  double estimateCost(long nowNanos) {
+  public double estimateCost(long nowNanos) {
     if (unreachable || isSilent()) {
       sendProbeIfDue(nowNanos);
       return 2 * UNHEALTHY_COST;
@@ -157,7 +169,7 @@ final class RoutedNode {
   }
 
   /** Opens the connection if necessary, and records whether the node answers, and its load. */
-  void sendProbe() {
+  public void sendProbe() {
     var _ = startProbe();
   }
 
@@ -170,7 +182,7 @@ final class RoutedNode {
   }
 
   /** Like {@link #sendProbe}; the result completes normally once the outcome is recorded. */
-  CompletableFuture<?> startProbe() {
+  public CompletableFuture<?> startProbe() {
     return client
         .call(address, ReadProtocol.GET_LOAD, Empty.INSTANCE, RoutingPolicy.PROBE_TIMEOUT)
         .thenAccept(this::recordLoad)
@@ -181,7 +193,7 @@ final class RoutedNode {
   }
 
   /** Records the failure of a request, or rethrows it if it would recur on every node. */
-  void recordFailure(SqlException failure) {
+  public void recordFailure(SqlException failure) {
     if (!ReadProtocol.isNodeFailure(failure)) {
       throw failure;
     }
@@ -194,7 +206,7 @@ final class RoutedNode {
   }
 
   /** Limits the hedges of requests that may be hung, since they may as well be merely long. */
-  synchronized boolean tryAcquireStallHedge(long nowNanos) {
+  public synchronized boolean tryAcquireStallHedge(long nowNanos) {
     if (nowNanos - nextStallHedgeNanos < 0) {
       return false;
     }
@@ -203,24 +215,24 @@ final class RoutedNode {
   }
 
   /** Lifts that limit once, after another replica has answered a hedged request first. */
-  synchronized void allowStallHedge() {
+  public synchronized void allowStallHedge() {
     nextStallHedgeNanos = System.nanoTime();
   }
 
-  void beginRequest() {
+  public void beginRequest() {
     requestsInFlight.incrementAndGet();
   }
 
-  void endRequest() {
+  public void endRequest() {
     requestsInFlight.decrementAndGet();
   }
 
-  void markUnreachable() {
+  public void markUnreachable() {
     failureNanos = System.nanoTime();
     unreachable = true;
   }
 
-  void recordLoad(ReadProtocol.NodeLoad reported) {
+  public void recordLoad(ReadProtocol.NodeLoad reported) {
     load = reported;
     loadNanos = System.nanoTime();
     unreachable = false;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One broker's view of the storage nodes, shared by its queries. Thread-safe. */
 public final class Router {
-  static final long MIN_WIDE_SCAN_ROWS = 1 << 23;
+  public static final long MIN_WIDE_SCAN_ROWS = 1 << 23;
 
   /** A grouping with too many groups for a broker is expected to need this share of memory. */
   private static final int WIDE_GROUPING_MEMORY_DIVISOR = 18;
@@ -73,11 +73,11 @@ public final class Router {
     state = newState;
   }
 
-  void updateNodes(Collection<StorageNodeInfo> members) {
+  public void updateNodes(Collection<StorageNodeInfo> members) {
     Map<Integer, RoutedNode> newNodes = new HashMap<>();
     for (StorageNodeInfo info : members) {
       RoutedNode node = nodes.get(info.id());
-      if (node == null || !node.address.equals(info.address())) {
+      if (node == null || !node.getAddress().equals(info.address())) {
         node = new RoutedNode(info.id(), info.address(), client);
         node.sendProbe();
       }
@@ -89,58 +89,58 @@ public final class Router {
         members.stream().collect(Collectors.toMap(StorageNodeInfo::id, StorageNodeInfo::zone));
   }
 
-  Map<Integer, String> getZonesByNodeId() {
+  public Map<Integer, String> getZonesByNodeId() {
     return zonesByNodeId;
   }
 
-  Admission getAdmission() {
+  public Admission getAdmission() {
     return admission;
   }
 
   /** Returns the cost of a merge of more groups than a broker holds. */
-  WorkCost estimateWideGroupingCost() {
+  public WorkCost estimateWideGroupingCost() {
     return new WorkCost(0, 0, loadMonitor.getLoad().memoryBytes() / WIDE_GROUPING_MEMORY_DIVISOR);
   }
 
-  int getNodeCount() {
+  public int getNodeCount() {
     return nodes.size();
   }
 
-  boolean isWideGrouping(long tableId, ScanOutput.Groups groups) {
+  public boolean isWideGrouping(long tableId, ScanOutput.Groups groups) {
     return wideGroupings.getIfPresent(Grouping.of(tableId, groups)) != null;
   }
 
-  void recordWideGrouping(long tableId, ScanOutput.Groups groups) {
+  public void recordWideGrouping(long tableId, ScanOutput.Groups groups) {
     wideGroupings.put(Grouping.of(tableId, groups), true);
   }
 
-  ScanCostModel getCostModel() {
+  public ScanCostModel getCostModel() {
     return costModel;
   }
 
-  SpillSpace getSpillSpace() {
+  public SpillSpace getSpillSpace() {
     return spillSpace;
   }
 
-  RpcClient getClient() {
+  public RpcClient getClient() {
     return client;
   }
 
   /** Returns the nodes that seem healthy; all nodes if none does. */
-  List<Integer> listHealthyNodeIds() {
+  public List<Integer> listHealthyNodeIds() {
     List<Integer> healthy =
-        nodes.values().stream().filter(RoutedNode::isHealthy).map(node -> node.id).toList();
+        nodes.values().stream().filter(RoutedNode::isHealthy).map(node -> node.getId()).toList();
     return new ArrayList<>(healthy.isEmpty() ? nodes.keySet() : healthy);
   }
 
   /**
    * Returns the node of a shared cache partition, by rendezvous hashing; null if it is unreachable.
    */
-  @Nullable RoutedNode findCacheNode(int partition) {
+  public @Nullable RoutedNode findCacheNode(int partition) {
     RoutedNode best = null;
     long bestWeight = Long.MIN_VALUE;
     for (RoutedNode node : nodes.values()) {
-      long weight = HashCommon.murmurHash3((long) partition << Integer.SIZE | node.id);
+      long weight = HashCommon.murmurHash3((long) partition << Integer.SIZE | node.getId());
       if (weight > bestWeight && !node.isDown()) {
         best = node;
         bestWeight = weight;
@@ -154,12 +154,12 @@ public final class Router {
   }
 
   /** Returns null for a node that has left the cluster. */
-  @Nullable RoutedNode findNode(int nodeId) {
+  public @Nullable RoutedNode findNode(int nodeId) {
     return nodes.get(nodeId);
   }
 
   /** Returns {@code part} with the replicas that repair has given it since a query's snapshot. */
-  Part findCurrentPart(Part part) {
+  public Part findCurrentPart(Part part) {
     return state.tables().values().stream()
         .flatMap(table ->
             table
@@ -173,18 +173,18 @@ public final class Router {
   }
 
   /** Frees a held result early; it would expire anyway. */
-  void discardResult(NodeAddress address, UUID resultId) {
+  public void discardResult(NodeAddress address, UUID resultId) {
     var _ =
         client.call(
             address, ReadProtocol.DISCARD_RESULT, resultId, ReadProtocol.HELD_RESULT_TIMEOUT);
   }
 
   /** Returns the moving geometric mean of the latency of all requests. */
-  synchronized long getTypicalLatencyNanos() {
+  public synchronized long getTypicalLatencyNanos() {
     return (long) Math.exp(logTypicalLatencyNanos);
   }
 
-  void recordLatency(RoutedNode node, long startNanos) {
+  public void recordLatency(RoutedNode node, long startNanos) {
     long nowNanos = System.nanoTime();
     double logRatio =
         Math.log((double) Math.max(RoutingPolicy.MIN_LATENCY_NANOS, nowNanos - startNanos));
@@ -218,7 +218,7 @@ public final class Router {
     }
   }
 
-  synchronized boolean tryAcquireHedge() {
+  public synchronized boolean tryAcquireHedge() {
     if (hedgeTokens < 1) {
       return false;
     }

@@ -7,7 +7,7 @@ import java.time.Duration;
 /**
  * The tuning constants of failure detection, hedging and load balancing; see journal/routing.md.
  */
-final class RoutingPolicy {
+public final class RoutingPolicy {
   /** A node whose ping has gone unanswered this long gets no new requests if there is a choice. */
   static final long SUSPECT_SILENCE_NANOS = MILLISECONDS.toNanos(70);
 
@@ -21,15 +21,15 @@ final class RoutingPolicy {
   static final long PROBE_VALIDITY_NANOS = MILLISECONDS.toNanos(2000);
 
   /** The interval at which a query examines its running requests. */
-  static final long HEDGE_CHECK_NANOS = MILLISECONDS.toNanos(15);
+  public static final long HEDGE_CHECK_NANOS = MILLISECONDS.toNanos(15);
 
-  static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(30);
-  static final long REHEDGE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+  public static final long MIN_HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(30);
+  public static final long REHEDGE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
   /** After this time and that of its rows, a request may be hung, and is hedged without budget. */
-  static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(10_000);
+  public static final long MIN_STALL_NANOS = MILLISECONDS.toNanos(10_000);
 
-  static final long STALL_NANOS_PER_ROW = 300;
+  public static final long STALL_NANOS_PER_ROW = 300;
 
   /** Hedges allowed per request sent, and in one burst. */
   static final double HEDGE_RATIO = 0.03;
@@ -37,13 +37,13 @@ final class RoutingPolicy {
   static final double MAX_HEDGE_BURST = 100;
 
   /** A request that waits for a busy disk is not hedged, which would fill a second cache. */
-  static final double MAX_HEDGED_DISK_UTILIZATION = 0.5;
+  public static final double MAX_HEDGED_DISK_UTILIZATION = 0.5;
 
   /** A generous cost of scanning one row; a request within it is not slow. */
-  static final long EXPECTED_NANOS_PER_ROW = 30;
+  public static final long EXPECTED_NANOS_PER_ROW = 30;
 
   /** A request's disk wait up to this long does not count as slowness of its node. */
-  static final long MAX_NORMAL_DISK_WAIT_NANOS = MILLISECONDS.toNanos(1000);
+  public static final long MAX_NORMAL_DISK_WAIT_NANOS = MILLISECONDS.toNanos(1000);
 
   /** A shorter latency counts as this, since their logarithms are averaged. */
   static final long MIN_LATENCY_NANOS = 100_000;

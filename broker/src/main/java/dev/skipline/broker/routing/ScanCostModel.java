@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
  * synopses and the page cache are on the storage nodes, so to a broker a lookup plans as many rows
  * as a full scan, and a cold scan looks like a cached one. Thread-safe.
  */
-final class ScanCostModel {
+public final class ScanCostModel {
   /** Ruling out a row costs about this fraction of reading it. */
   private static final double MIN_READ_FRACTION = 1.0 / 1024;
 
@@ -41,7 +41,7 @@ final class ScanCostModel {
    * @param filterHash covers the table, the projection and the filter, which decide the rows read
    * @param hash also covers the output
    */
-  record Scan(long filterHash, long hash, long rowCount, int taskCount) {
+  public record Scan(long filterHash, long hash, long rowCount, int taskCount) {
     double getUnitCount() {
       return (double) rowCount + ROWS_PER_TASK * taskCount;
     }
@@ -52,7 +52,7 @@ final class ScanCostModel {
    *
    * @param readFraction the rows read over the rows planned
    */
-  record Cost(double readFraction, long cpuNanos, long diskNanos) {}
+  public record Cost(double readFraction, long cpuNanos, long diskNanos) {}
 
   /** Moving sums, whose ratios weigh each scan by its size. */
   private record Rates(double unitCount, double cpuNanos, double diskNanos) {
@@ -79,7 +79,7 @@ final class ScanCostModel {
   }
 
   /** Takes the shape from the middle task. */
-  static Scan describeScan(List<ScanTask> tasks, ScanOutput output) {
+  public static Scan describeScan(List<ScanTask> tasks, ScanOutput output) {
     if (tasks.isEmpty()) {
       return new Scan(0, 0, 0, 0);
     }
@@ -130,7 +130,7 @@ final class ScanCostModel {
     return depth < MAX_HASHED_DEPTH ? Math.min(operands.size(), MAX_HASHED_OPERANDS) : 0;
   }
 
-  Cost estimateCost(Scan scan) {
+  public Cost estimateCost(Scan scan) {
     Double learnedFraction = readFractions.getIfPresent(scan.filterHash);
     double readFraction =
         learnedFraction == null ? 1 : Math.clamp(learnedFraction, MIN_READ_FRACTION, 1);
@@ -148,7 +148,7 @@ final class ScanCostModel {
         readFraction, (long) (scale * learned.cpuNanos), (long) (scale * learned.diskNanos));
   }
 
-  void recordCost(Scan scan, Cost cost) {
+  public void recordCost(Scan scan, Cost cost) {
     if (scan.rowCount > 0) {
       readFractions.asMap().merge(scan.filterHash, cost.readFraction, ScanCostModel::smooth);
       Rates sample =

@@ -1,5 +1,5 @@
 /**
- * Estimates the cost of scans, assigns them to replicas, retries and hedges them, and merges large
- * partial aggregates.
+ * One broker's view of the storage nodes: their health and load, the choice of a replica, and the
+ * estimated cost of scans.
  */
 package dev.skipline.broker.routing;

@@ -3,6 +3,8 @@ package dev.skipline.broker.session;
 import static dev.skipline.broker.pgcatalog.ComputedTable.createRow;
 
 import dev.skipline.broker.pgcatalog.ComputedTable;
+import dev.skipline.broker.querylog.QueryRecord;
+import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.planner.database.StageProfile;

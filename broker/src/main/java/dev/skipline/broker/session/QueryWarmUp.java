@@ -1,5 +1,10 @@
 package dev.skipline.broker.session;
 
+import dev.skipline.broker.querylog.QueryRecord;
+import dev.skipline.broker.settings.Setting;
+import dev.skipline.broker.settings.Settings;
+import dev.skipline.broker.statement.ParsedStatement;
+import dev.skipline.broker.statement.StatementResult;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.BatchCursor;
@@ -65,11 +70,11 @@ public final class QueryWarmUp implements AutoCloseable {
         Settings.ofStartupParameters(
             Map.of(),
             Map.of(
-                Setting.TIME_ZONE.sqlName,
+                Setting.TIME_ZONE.getSqlName(),
                 sample.timeZone,
-                Setting.STATEMENT_TIMEOUT.sqlName,
+                Setting.STATEMENT_TIMEOUT.getSqlName(),
                 "5s",
-                Setting.CACHE.sqlName,
+                Setting.CACHE.getSqlName(),
                 passIndex % 2 == 0 ? "on" : "off"));
     try (SqlSession session = new SqlSession(manager, 0, USER, settings)) {
       ParsedStatement parsed = session.parseStatements(sample.text).getFirst();

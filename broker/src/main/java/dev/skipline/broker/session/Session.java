@@ -1,5 +1,9 @@
 package dev.skipline.broker.session;
 
+import dev.skipline.broker.statement.ParsedStatement;
+import dev.skipline.broker.statement.StatementDescription;
+import dev.skipline.broker.statement.StatementResult;
+import dev.skipline.broker.transaction.TransactionStatus;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.ZoneOffsets;
@@ -18,13 +22,6 @@ import org.jspecify.annotations.Nullable;
  * with {@link #commitImplicitTransaction} or {@link #failTransaction}.
  */
 public interface Session extends AutoCloseable {
-  /** The state that ReadyForQuery reports. */
-  enum TransactionStatus {
-    IDLE,
-    IN_BLOCK,
-    FAILED
-  }
-
   /** Returns the ID that {@code pg_backend_pid()} reports, unique among this broker's sessions. */
   int getProcessId();
 

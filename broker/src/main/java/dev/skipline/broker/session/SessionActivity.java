@@ -5,6 +5,9 @@ import static dev.skipline.broker.pgcatalog.ComputedTable.createRow;
 import com.google.common.base.Ascii;
 import dev.skipline.broker.pgcatalog.CatalogObjects;
 import dev.skipline.broker.pgcatalog.ComputedTable;
+import dev.skipline.broker.settings.Setting;
+import dev.skipline.broker.settings.Settings;
+import dev.skipline.broker.transaction.TransactionStatus;
 import dev.skipline.sql.RelationName;
 import java.net.InetSocketAddress;
 import java.time.Instant;
@@ -58,7 +61,7 @@ final class SessionActivity {
             previous.applicationName);
   }
 
-  void beginIdlePeriod(Session.TransactionStatus transaction, Settings settings) {
+  void beginIdlePeriod(TransactionStatus transaction, Settings settings) {
     Status previous = status;
     status =
         new Status(
@@ -68,7 +71,7 @@ final class SessionActivity {
               case FAILED -> "idle in transaction (aborted)";
             },
             Instant.now(),
-            transaction == Session.TransactionStatus.IDLE ? null : previous.transactionTime,
+            transaction == TransactionStatus.IDLE ? null : previous.transactionTime,
             previous.queryTime,
             previous.text,
             settings.getValue(Setting.APPLICATION_NAME));

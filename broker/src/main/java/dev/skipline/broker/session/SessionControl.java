@@ -1,5 +1,8 @@
 package dev.skipline.broker.session;
 
+import dev.skipline.broker.statement.ActivityClock;
+import dev.skipline.broker.statement.ParsedStatement;
+import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
@@ -152,7 +155,7 @@ public final class SessionControl implements MemoryHolder {
     try {
       throwIfStopped();
     } catch (SqlException reason) {
-      statement.context.cancel(reason);
+      statement.getContext().cancel(reason);
     }
   }
 
@@ -178,7 +181,7 @@ public final class SessionControl implements MemoryHolder {
     }
     for (RunningStatement statement : openStatements) {
       if (includesSuspended || !statement.isSuspended()) {
-        statement.context.cancel(reason);
+        statement.getContext().cancel(reason);
       }
     }
   }

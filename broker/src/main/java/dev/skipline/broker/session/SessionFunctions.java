@@ -7,6 +7,9 @@ import static dev.skipline.core.type.DataType.INTEGER;
 import static dev.skipline.core.type.DataType.TEXT;
 
 import com.google.common.collect.Iterables;
+import dev.skipline.broker.settings.Setting;
+import dev.skipline.broker.settings.Settings;
+import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.type.DataType;
 import dev.skipline.engine.plan.BrokerFunction;
@@ -27,13 +30,17 @@ final class SessionFunctions {
   private SessionFunctions() {}
 
   static @Nullable BrokerFunction findFunction(
-      String name, RunningStatement statement, SearchPath searchPath, Instant statementTime) {
+      String name,
+      SqlSession session,
+      RunningStatement statement,
+      SearchPath searchPath,
+      Instant statementTime) {
     return switch (name) {
       case "load_version" -> BrokerFunction.of(BIGINT, _ -> statement.getLoadVersion());
       case "version" ->
-          BrokerFunction.of(TEXT, _ -> "PostgreSQL " + Setting.SERVER_VERSION.defaultValue);
+          BrokerFunction.of(TEXT, _ -> "PostgreSQL " + Setting.SERVER_VERSION.getDefaultValue());
       case "current_user", "current_role", "user", "session_user" ->
-          BrokerFunction.of(TEXT, _ -> statement.session.loginUser.name());
+          BrokerFunction.of(TEXT, _ -> session.loginUser.name());
       case "current_database", "current_catalog" ->
           BrokerFunction.of(TEXT, _ -> RelationName.DATABASE);
       case "current_schema" ->
@@ -47,7 +54,7 @@ final class SessionFunctions {
           BrokerFunction.of(
                   TEXT,
                   arguments ->
-                      statement.session.changeSetting(
+                      session.changeSetting(
                           arguments.getText(0), arguments.getText(1), arguments.getLong(2) != 0),
                   TEXT,
                   TEXT,
@@ -57,9 +64,9 @@ final class SessionFunctions {
       case "pg_advisory_unlock_all" -> BrokerFunction.of(TEXT, _ -> "");
       case "current_setting" ->
           BrokerFunction.of(
-                  TEXT, arguments -> readSetting(arguments, statement.settings), TEXT, BOOLEAN)
+                  TEXT, arguments -> readSetting(arguments, statement.getSettings()), TEXT, BOOLEAN)
               .withRequiredCount(1);
-      case "pg_backend_pid" -> BrokerFunction.of(INTEGER, _ -> statement.session.getProcessId());
+      case "pg_backend_pid" -> BrokerFunction.of(INTEGER, _ -> session.getProcessId());
       case "statement_timestamp" ->
           BrokerFunction.of(DataType.TIMESTAMPTZ, _ -> toMicros(statementTime));
       case "clock_timestamp" ->
@@ -68,19 +75,21 @@ final class SessionFunctions {
       case "pg_cancel_backend" ->
           BrokerFunction.of(
                   BOOLEAN,
-                  arguments -> signalSession(arguments, statement, ClusterSessions.Signal.CANCEL),
+                  arguments ->
+                      signalSession(arguments, session, statement, ClusterSessions.Signal.CANCEL),
                   INTEGER)
               .asVolatile();
       case "pg_terminate_backend" ->
           BrokerFunction.of(
                   BOOLEAN,
                   arguments ->
-                      signalSession(arguments, statement, ClusterSessions.Signal.TERMINATE),
+                      signalSession(
+                          arguments, session, statement, ClusterSessions.Signal.TERMINATE),
                   INTEGER)
               .asVolatile();
       case "pg_sleep" ->
           BrokerFunction.of(
-                  TEXT, arguments -> sleep(arguments.getDouble(0), statement.context), DOUBLE)
+                  TEXT, arguments -> sleep(arguments.getDouble(0), statement.getContext()), DOUBLE)
               .asVolatile();
       case "random" ->
           BrokerFunction.of(DOUBLE, _ -> ThreadLocalRandom.current().nextDouble()).asVolatile();
@@ -110,9 +119,12 @@ final class SessionFunctions {
   }
 
   private static boolean signalSession(
-      BrokerFunction.Arguments arguments, RunningStatement caller, ClusterSessions.Signal signal) {
+      BrokerFunction.Arguments arguments,
+      SqlSession session,
+      RunningStatement caller,
+      ClusterSessions.Signal signal) {
     ClusterSessions.SignalResult result =
-        caller.session.manager.cluster.signalSession(
+        session.manager.cluster.signalSession(
             new ClusterSessions.SignalRequest(
                 (int) arguments.getLong(0),
                 signal,

@@ -1,9 +1,15 @@
 package dev.skipline.broker.session;
 
 import com.google.common.collect.Maps;
+import dev.skipline.broker.definition.WorkloadDefinitions;
 import dev.skipline.broker.pgcatalog.ComputedTable;
 import dev.skipline.broker.pgcatalog.InformationSchemaTables;
 import dev.skipline.broker.pgcatalog.PgCatalogTables;
+import dev.skipline.broker.querylog.QueryLog;
+import dev.skipline.broker.querylog.QueryLogArchive;
+import dev.skipline.broker.querylog.QueryRecord;
+import dev.skipline.broker.settings.Setting;
+import dev.skipline.broker.settings.Settings;
 import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.memory.MemoryBudget;
@@ -213,7 +219,8 @@ public final class SessionManager implements AutoCloseable {
         session ->
             Arrays.stream(Setting.values())
                 .map(setting ->
-                    ComputedTable.createRow(setting.sqlName, session.getSetting(setting.sqlName))));
+                    ComputedTable.createRow(
+                        setting.getSqlName(), session.getSetting(setting.getSqlName()))));
   }
 
   @Override

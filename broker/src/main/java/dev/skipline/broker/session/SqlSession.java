@@ -2,9 +2,24 @@ package dev.skipline.broker.session;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import dev.skipline.broker.copy.CopyFromResult;
+import dev.skipline.broker.copy.CopyToResult;
+import dev.skipline.broker.copy.ParquetCopyResult;
+import dev.skipline.broker.definition.DefinitionExecutor;
 import dev.skipline.broker.pgcatalog.ColumnOrigin;
 import dev.skipline.broker.pgcatalog.ComputedTable;
-import dev.skipline.broker.session.Session.TransactionStatus;
+import dev.skipline.broker.query.ExplainCommand;
+import dev.skipline.broker.query.QueryProcessor;
+import dev.skipline.broker.settings.Setting;
+import dev.skipline.broker.settings.SettingValues;
+import dev.skipline.broker.settings.Settings;
+import dev.skipline.broker.statement.ParsedStatement;
+import dev.skipline.broker.statement.RunningStatement;
+import dev.skipline.broker.statement.StatementDescription;
+import dev.skipline.broker.statement.StatementResult;
+import dev.skipline.broker.transaction.SessionCursors;
+import dev.skipline.broker.transaction.Transaction;
+import dev.skipline.broker.transaction.TransactionStatus;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
@@ -49,6 +64,7 @@ final class SqlSession implements Session {
   private final int secretKey = RANDOM.nextInt();
   private final SessionCursors cursors;
   private final Transaction transaction;
+  private final SessionStatements statements;
   private @Nullable RunningStatement lastStatement;
 
   SqlSession(SessionManager manager, int processId, User loginUser, Settings settings) {
@@ -57,8 +73,9 @@ final class SqlSession implements Session {
     this.loginUser = loginUser;
     control = new SessionControl(manager);
     activity = new SessionActivity(settings);
-    cursors = new SessionCursors(control);
+    cursors = new SessionCursors(control::suspendResults);
     this.transaction = new Transaction(settings, cursors, manager.database);
+    statements = new SessionStatements(this, transaction);
   }
 
   @Override
@@ -127,10 +144,6 @@ final class SqlSession implements Session {
   @Override
   public boolean holdsSnapshot() {
     return !cursors.isEmpty() || transaction.hasSnapshot();
-  }
-
-  SharedSnapshot chooseSnapshot(SharedSnapshot latest) {
-    return transaction.chooseSnapshot(latest);
   }
 
   /** Implements {@code set_config}, which takes effect with the next statement. */
@@ -207,7 +220,8 @@ final class SqlSession implements Session {
       case SqlStatement.Explain(Query query, var options) -> {
         ExplainCommand command = ExplainCommand.ofOptions(options);
         QueryProcessor explainer =
-            new QueryProcessor(statement, transaction.getStartTime(), command.getMode());
+            new QueryProcessor(
+                statement, statements, transaction.getStartTime(), command.getMode());
         Batch lines = command.explainQuery(() -> explainer.planQuery(query, parameters), statement);
         yield new StatementResult.Rows(
             "EXPLAIN",
@@ -223,7 +237,7 @@ final class SqlSession implements Session {
         DefinitionExecutor executor = new DefinitionExecutor(statement, processor);
         String tag = executor.resolveDefinition(definition);
         statement.releaseSnapshot();
-        transaction.addDefinition(executor::commitChanges, statement.context);
+        transaction.addDefinition(executor::commitChanges, statement.getContext());
         statement.close();
         yield new StatementResult.Command(tag);
       }
@@ -310,11 +324,12 @@ final class SqlSession implements Session {
           List.of(new Column(1, "name", DataType.TEXT), new Column(2, "setting", DataType.TEXT));
       rows =
           Arrays.stream(Setting.values())
-              .map(setting -> ComputedTable.createRow(setting.sqlName, settings.getValue(setting)))
+              .map(setting ->
+                  ComputedTable.createRow(setting.getSqlName(), settings.getValue(setting)))
               .toList();
     } else {
       Setting setting = Setting.getByName(show.name());
-      columns = List.of(new Column(1, setting.sqlName, DataType.TEXT));
+      columns = List.of(new Column(1, setting.getSqlName(), DataType.TEXT));
       rows = List.of(ComputedTable.createRow(settings.getValue(setting)));
     }
     return new StatementResult.Rows(
@@ -342,7 +357,7 @@ final class SqlSession implements Session {
             statement.releaseSnapshot();
           }
           statement
-              .runStep(() -> transaction.commitChange(statement.context))
+              .runStep(() -> transaction.commitChange(statement.getContext()))
               .ifPresent(statement::setLoadVersion);
         }
       }
@@ -354,14 +369,8 @@ final class SqlSession implements Session {
 
   private RunningStatement startStatement(
       String text, List<Constant> parameters, long parseMillis) {
-    RunningStatement statement =
-        new RunningStatement(this, transaction.getSettings(), text, parameters, parseMillis);
-    lastStatement = statement;
-    control.addStatement(statement);
-    if (!isWarmUp()) {
-      manager.history.addRunning(statement);
-    }
-    return statement;
+    lastStatement = statements.startStatement(text, parameters, parseMillis);
+    return lastStatement;
   }
 
   /** Returns the session's user among {@code users}, or throws if it was dropped. */
@@ -374,7 +383,7 @@ final class SqlSession implements Session {
   }
 
   private QueryProcessor createProcessor(RunningStatement statement) {
-    return new QueryProcessor(statement, transaction.getStartTime());
+    return new QueryProcessor(statement, statements, transaction.getStartTime());
   }
 
   @Override
@@ -431,7 +440,9 @@ final class SqlSession implements Session {
 
   @Override
   public QueryStatistics getLastStatistics() {
-    return lastStatement == null ? new QueryStatistics() : lastStatement.context.getStatistics();
+    return lastStatement == null
+        ? new QueryStatistics()
+        : lastStatement.getContext().getStatistics();
   }
 
   @Override

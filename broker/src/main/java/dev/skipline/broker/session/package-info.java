@@ -1,4 +1,5 @@
 /**
- * Sessions, transactions, settings, and the life of a statement from its text to its log record.
+ * The sessions of a broker: each dispatches one client's statements, and all can be listed, limited
+ * and canceled across brokers.
  */
 package dev.skipline.broker.session;

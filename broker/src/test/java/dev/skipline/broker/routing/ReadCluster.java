@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import dev.skipline.broker.scan.RemotePartStorage;
+import dev.skipline.broker.stage.GroupExchange;
 import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.catalog.state.NodeHealth;
 import dev.skipline.catalog.state.StorageNodeInfo;
@@ -68,18 +70,18 @@ import java.util.stream.LongStream;
  * its table cycles through the values 0 to {@code valueCount - 1} in column {@link #VALUE}, and is
  * on three nodes.
  */
-final class ReadCluster implements AutoCloseable {
-  static final int SERVER_COUNT = 6;
-  static final Column VALUE = new Column(1, "value", DataType.BIGINT);
-  static final int ROWS_PER_CHUNK = 65_536;
+public final class ReadCluster implements AutoCloseable {
+  public static final int SERVER_COUNT = 6;
+  public static final Column VALUE = new Column(1, "value", DataType.BIGINT);
+  public static final int ROWS_PER_CHUNK = 65_536;
   private static final ClusterSecret SECRET = new ClusterSecret("0123456789abcdef0123456789abcdef");
 
-  final List<FileStore> stores = new ArrayList<>();
-  final List<Part> parts = new ArrayList<>();
-  final RemotePartStorage storage;
+  public final List<FileStore> stores = new ArrayList<>();
+  public final List<Part> parts = new ArrayList<>();
+  public final RemotePartStorage storage;
   private final Multiset<Integer> scansByNodeId = ConcurrentHashMultiset.create();
-  final RpcClient client = new RpcClient(SECRET);
-  final Router router;
+  public final RpcClient client = new RpcClient(SECRET);
+  public final Router router;
   private final List<StorageNodeInfo> nodes = new ArrayList<>();
   private final List<Column> columns;
   private int valueCount;
@@ -87,12 +89,12 @@ final class ReadCluster implements AutoCloseable {
   private final List<PausableProxy> proxies = new ArrayList<>();
   private final List<Runnable> closers = new ArrayList<>();
 
-  ReadCluster(Path directory, int partCount, int rowsPerPart, Duration heldResultTimeout)
+  public ReadCluster(Path directory, int partCount, int rowsPerPart, Duration heldResultTimeout)
       throws IOException {
     this(directory, partCount, 1, rowsPerPart, rowsPerPart, heldResultTimeout);
   }
 
-  ReadCluster(
+  public ReadCluster(
       Path directory,
       int partCount,
       int segmentsPerPart,
@@ -116,7 +118,7 @@ final class ReadCluster implements AutoCloseable {
    * Creates a table with other rows; all segments of a part have the same chunks. The {@code
    * isolatedNodeIds} answer calls, but their own calls fail.
    */
-  ReadCluster(
+  public ReadCluster(
       Path directory,
       int serverCount,
       Set<Integer> isolatedNodeIds,
@@ -150,7 +152,7 @@ final class ReadCluster implements AutoCloseable {
       nodes.add(new StorageNodeInfo(nodeId, proxy.getAddress(), "zone", NodeHealth.UP, false));
     }
     router.updateNodes(nodes);
-    storage = new RemotePartStorage(router, 1 << 20);
+    storage = new RemotePartStorage(router, new GroupExchange(router), 1 << 20);
 
     for (int index = 0; index < partCount; index++) {
       List<Batch> chunks = chunksByPart.apply(index);
@@ -182,7 +184,7 @@ final class ReadCluster implements AutoCloseable {
     return refused;
   }
 
-  static List<Batch> generateCycle(int rowCount, int valueCount) {
+  public static List<Batch> generateCycle(int rowCount, int valueCount) {
     List<Batch> chunks = new ArrayList<>();
     for (int start = 0; start < rowCount; start += ROWS_PER_CHUNK) {
       long[] values =
@@ -210,17 +212,17 @@ final class ReadCluster implements AutoCloseable {
   }
 
   /** Leaves the router no choice, so that consecutive segments go to consecutive nodes. */
-  void keepFirstReplicas() {
+  public void keepFirstReplicas() {
     parts.replaceAll(
         part -> part.mapFiles(file -> file.withReplicas(file.replicas().subList(0, 1))));
   }
 
-  static QueryContext createContext() {
+  public static QueryContext createContext() {
     return new QueryContext(true, true, new MemoryBudget("query", 1L << 30, null));
   }
 
   /** Returns {@code SELECT value, count(*) GROUP BY value}. */
-  static ScanOutput.Groups countByValue() {
+  public static ScanOutput.Groups countByValue() {
     return new ScanOutput.Groups(
         List.of(VALUE.toReference()),
         List.of(
@@ -229,30 +231,30 @@ final class ReadCluster implements AutoCloseable {
   }
 
   /** Returns the segment scans that all nodes have started. */
-  int getScanCount() {
+  public int getScanCount() {
     return scansByNodeId.size();
   }
 
   /** Returns the memory that requests and held results take on all nodes. */
-  long sumTaskMemoryBytes() {
+  public long sumTaskMemoryBytes() {
     return servers.stream().mapToLong(RpcServer::getTaskMemoryBytes).sum();
   }
 
   /** Returns the nodes that have scanned, the busiest first. */
-  List<Integer> listNodeIdsByScanCount() {
+  public List<Integer> listNodeIdsByScanCount() {
     return scansByNodeId.elementSet().stream()
         .sorted(Comparator.<Integer>comparingInt(scansByNodeId::count).reversed())
         .toList();
   }
 
-  Table getTable() {
+  public Table getTable() {
     return new Table(
         new TableSchema(1, "numbers", 1, columns, null, List.of(), List.of(), 0),
         Map.of(Projection.BASE_ID, PartSet.EMPTY.replaceParts(List.of(), parts)));
   }
 
   /** Scans with a result group per part, and with row counts so high that every node gets work. */
-  ScanStream scanAllParts(ScanOutput output, QueryContext context) {
+  public ScanStream scanAllParts(ScanOutput output, QueryContext context) {
     // So many rows for each core make the router spread the tasks evenly.
     long rowCount = (1L << 25) * Runtime.getRuntime().availableProcessors();
     List<ScanTask> tasks = new ArrayList<>();
@@ -269,7 +271,7 @@ final class ReadCluster implements AutoCloseable {
   /**
    * Returns the first {@code groupLimit} groups of {@link #countByValue}, as a broker reads them.
    */
-  List<Batch> runQuery(
+  public List<Batch> runQuery(
       PartStorage partStorage, ResultCache cache, long groupLimit, QueryContext context) {
     TableQuery query =
         new TableQuery(
@@ -280,7 +282,7 @@ final class ReadCluster implements AutoCloseable {
     return runQuery(query, partStorage, cache, context);
   }
 
-  static List<Batch> runQuery(
+  public static List<Batch> runQuery(
       TableQuery query, PartStorage partStorage, ResultCache cache, QueryContext context) {
     List<Batch> batches = new ArrayList<>();
     try (BatchCursor cursor = new TableReader(query, partStorage, cache, context).executeQuery()) {
@@ -292,7 +294,7 @@ final class ReadCluster implements AutoCloseable {
   }
 
   /** Routes the node's requests to a socket that never answers, until the result is closed. */
-  AutoCloseable silenceNode(int nodeId) throws IOException {
+  public AutoCloseable silenceNode(int nodeId) throws IOException {
     ServerSocket socket = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
     List<StorageNodeInfo> changed = new ArrayList<>(nodes);
     changed.set(
@@ -311,41 +313,41 @@ final class ReadCluster implements AutoCloseable {
   }
 
   /** Asserts that {@code batches} are the final result of {@link #countByValue}. */
-  void assertCountsByValue(List<Batch> batches) {
+  public void assertCountsByValue(List<Batch> batches) {
     long expectedCount = parts.size() * parts.getFirst().rowCount() / valueCount;
     assertThat(streamColumn(batches, 0).sorted().toArray())
         .isEqualTo(LongStream.range(0, valueCount).toArray());
     assertThat(streamColumn(batches, 1).filter(count -> count != expectedCount).count()).isZero();
   }
 
-  static LongStream streamColumn(List<Batch> batches, int column) {
+  public static LongStream streamColumn(List<Batch> batches, int column) {
     return batches.stream()
         .flatMapToLong(batch ->
             Arrays.stream(((LongVector) batch.getColumn(column)).values(), 0, batch.rowCount()));
   }
 
   /** Closes the node's sockets, as the kernel does for a killed process. */
-  void disconnectNode(int nodeId) {
+  public void disconnectNode(int nodeId) {
     proxies.get(nodeId).close();
     servers.get(nodeId).close();
   }
 
   /** Leaves the node's sockets open and silent, as those of a stopped process are. */
-  void pauseNode(int nodeId) {
+  public void pauseNode(int nodeId) {
     proxies.get(nodeId).pauseTraffic();
   }
 
   /** Keeps the broker's open connection to the node, which its peers have not opened yet. */
-  void refuseConnections(int nodeId) {
+  public void refuseConnections(int nodeId) {
     proxies.get(nodeId).refuseConnections();
   }
 
-  void resumeNode(int nodeId) {
+  public void resumeNode(int nodeId) {
     proxies.get(nodeId).resumeTraffic();
   }
 
   /** Closes the node's connections; it accepts new ones. */
-  void resetConnections(int nodeId) {
+  public void resetConnections(int nodeId) {
     proxies.get(nodeId).resetConnections();
   }
 

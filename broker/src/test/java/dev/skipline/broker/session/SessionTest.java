@@ -3,6 +3,7 @@ package dev.skipline.broker.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skipline.broker.statement.StatementDescription;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;

@@ -3,9 +3,9 @@ package dev.skipline.server.http;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import dev.skipline.broker.session.ParsedStatement;
 import dev.skipline.broker.session.Session;
-import dev.skipline.broker.session.StatementResult;
+import dev.skipline.broker.statement.ParsedStatement;
+import dev.skipline.broker.statement.StatementResult;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;

@@ -1,7 +1,7 @@
 package dev.skipline.server.node;
 
 import dev.skipline.broker.Broker;
-import dev.skipline.broker.session.QueryLogArchive;
+import dev.skipline.broker.querylog.QueryLogArchive;
 import dev.skipline.broker.session.QueryWarmUp;
 import dev.skipline.broker.session.SessionManager;
 import dev.skipline.core.error.FatalErrors;

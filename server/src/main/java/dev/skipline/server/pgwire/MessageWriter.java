@@ -3,7 +3,7 @@ package dev.skipline.server.pgwire;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.skipline.broker.pgcatalog.ColumnOrigin;
-import dev.skipline.broker.session.Session;
+import dev.skipline.broker.transaction.TransactionStatus;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
@@ -93,7 +93,7 @@ final class MessageWriter {
   }
 
   /** Ends a response and flushes it. */
-  void writeReadyForQuery(Session.TransactionStatus status) throws IOException {
+  void writeReadyForQuery(TransactionStatus status) throws IOException {
     beginMessage('Z');
     buffer.appendByte(
         switch (status) {

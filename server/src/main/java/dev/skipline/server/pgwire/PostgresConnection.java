@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.broker.session.Session;
+import dev.skipline.broker.transaction.TransactionStatus;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.User;
@@ -286,7 +287,7 @@ final class PostgresConnection implements Runnable {
     while (true) {
       protocol.sendReadyForQuery();
       keepAlive.setShortTimeout(protocol.hasUncommittedLoad());
-      boolean isIdle = opened.getTransactionStatus() == Session.TransactionStatus.IDLE;
+      boolean isIdle = opened.getTransactionStatus() == TransactionStatus.IDLE;
       phase = isIdle ? Phase.IDLE : Phase.IDLE_IN_TRANSACTION;
       int type = reader.readHeader();
       phaseStartNanos = System.nanoTime();

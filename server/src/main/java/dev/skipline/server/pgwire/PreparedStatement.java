@@ -2,9 +2,9 @@ package dev.skipline.server.pgwire;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skipline.broker.session.ParsedStatement;
 import dev.skipline.broker.session.Session;
-import dev.skipline.broker.session.StatementDescription;
+import dev.skipline.broker.statement.ParsedStatement;
+import dev.skipline.broker.statement.StatementDescription;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;

@@ -2,10 +2,11 @@ package dev.skipline.server.pgwire;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.skipline.broker.session.ParsedStatement;
 import dev.skipline.broker.session.Session;
 import dev.skipline.broker.session.SessionControl;
-import dev.skipline.broker.session.StatementDescription;
+import dev.skipline.broker.statement.ParsedStatement;
+import dev.skipline.broker.statement.StatementDescription;
+import dev.skipline.broker.transaction.TransactionStatus;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
@@ -101,7 +102,7 @@ final class QueryProtocol implements AutoCloseable {
       control.failStatements(failure);
       isSkippingToSync = !endsRequest;
       portalToDescribe = null;
-      if (session.getTransactionStatus() != Session.TransactionStatus.FAILED) {
+      if (session.getTransactionStatus() != TransactionStatus.FAILED) {
         portals.removeIf(portal -> portal.equals(executingPortal));
       }
       if (session.getSavepointCount() == 0) {
@@ -122,8 +123,8 @@ final class QueryProtocol implements AutoCloseable {
   }
 
   void sendReadyForQuery() throws IOException {
-    Session.TransactionStatus status = session.getTransactionStatus();
-    if (status == Session.TransactionStatus.IDLE) {
+    TransactionStatus status = session.getTransactionStatus();
+    if (status == TransactionStatus.IDLE) {
       portals.clear();
       if (hasUncommittedLoad) {
         hasUncommittedLoad = false;

@@ -1,0 +1,77 @@
+package dev.skipline.broker.copy;
+
+import com.google.common.base.Ascii;
+import dev.skipline.broker.definition.TableDefinitions;
+import dev.skipline.broker.query.QueryProcessor;
+import dev.skipline.broker.settings.LoadSettings;
+import dev.skipline.broker.statement.RunningStatement;
+import dev.skipline.broker.statement.StatementResult;
+import dev.skipline.broker.transaction.Transaction;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.planner.database.TableLoad;
+import dev.skipline.sql.SqlStatement;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A COPY FROM STDIN that awaits its data. */
+public final class CopyFromResult implements StatementResult.CopyIn {
+  private final RunningStatement statement;
+  private final TableSchema table;
+  private final List<Column> columns;
+  private final Map<String, String> options;
+  private final TableLoad load;
+
+  public CopyFromResult(
+      SqlStatement.CopyFrom copy,
+      RunningStatement statement,
+      QueryProcessor processor,
+      Transaction transaction) {
+    this.statement = statement;
+    transaction.checkWritable();
+    statement
+        .getContext()
+        .addAuthorization(
+            statement.authorizeChange(
+                LoadSettings.of(statement.getSettings()).getRequiredPrivilege()));
+    table = processor.getTable(copy.table());
+    statement.releaseSnapshot();
+    columns = TableDefinitions.resolveColumns(table.columns(), copy.columnNames());
+    options = new HashMap<>(copy.options());
+    options.putIfAbsent("timezone", statement.getSettings().getTimeZone().getId());
+    load = transaction.joinLoad(table, columns.isEmpty() ? table.columns() : columns);
+  }
+
+  @Override
+  public int getColumnCount() {
+    return (columns.isEmpty() ? table.columns() : columns).size();
+  }
+
+  @Override
+  public boolean isBinary() {
+    return Set.of("binary", "parquet")
+        .contains(Ascii.toLowerCase(options.getOrDefault("format", "text")));
+  }
+
+  @Override
+  public long loadInput(InputStream input) {
+    long rowCount =
+        statement.runStep(() -> load.appendInput(input, columns, options, statement.getContext()));
+    statement.addRows(rowCount);
+    statement.close();
+    return rowCount;
+  }
+
+  @Override
+  public List<String> listNotices() {
+    return statement.getContext().listNotices();
+  }
+
+  @Override
+  public void close() {
+    statement.abandon();
+  }
+}

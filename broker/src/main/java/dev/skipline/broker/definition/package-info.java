@@ -1,0 +1,5 @@
+/**
+ * DDL: resolves the statements that define tables, projections, users and workload groups into
+ * catalog changes.
+ */
+package dev.skipline.broker.definition;

@@ -1,0 +1,425 @@
+package dev.skipline.broker.dispatch;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.skipline.broker.routing.ReplicaChooser;
+import dev.skipline.broker.routing.RoutedNode;
+import dev.skipline.broker.routing.Router;
+import dev.skipline.broker.routing.RoutingPolicy;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics.Counter;
+import dev.skipline.rpc.TaskRequest;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.worker.read.ReadProtocol;
+import dev.skipline.worker.read.ReadProtocol.Reply;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one query's tasks on replicas, with one request per node, retries and hedges. A reply merges
+ * the results of its tasks, so it is accepted only if none of them is done yet. Every task is thus
+ * in exactly one accepted reply, or the query fails. Only the query's thread uses a dispatcher.
+ */
+public final class Dispatcher<T> implements AutoCloseable {
+  /** Bounds nothing in practice: statement timeouts and pings end requests sooner. */
+  static final Duration REQUEST_TIMEOUT = Duration.ofDays(1);
+
+  private static final long MIN_CHARGED_REQUEST_BYTES = 4 << 10;
+
+  /** How tasks become requests. */
+  public interface Protocol<T> {
+    /** Returns the file that the task reads, from the part as {@code locator} returns it. */
+    StoredFile getFile(T task, UnaryOperator<Part> locator);
+
+    long getRowCount(T task);
+
+    /** Whether to accept the reference to a held result instead of fetching the result. */
+    default boolean acceptsReference(List<T> tasks, ReadProtocol.RetainedResult held) {
+      return false;
+    }
+
+    /**
+     * Returns the most bytes that concurrent fetches may total. A larger result is fetched alone.
+     */
+    default long getMaxFetchBytes() {
+      return 64 << 20;
+    }
+
+    TaskRequest<Reply> createRequest(List<T> tasks);
+  }
+
+  /** An accepted reply, with its tasks in request order. */
+  public record Accepted<T>(RoutedNode node, List<T> tasks, ReadProtocol.Body body) {}
+
+  private final Router router;
+  private final Protocol<T> protocol;
+  private final QueryContext context;
+  private final Hedger<T> hedger;
+  private final StageRecorder recorder;
+
+  private final Set<Attempt<T>> running = new LinkedHashSet<>();
+  private final Deque<Attempt<T>> unsent = new ArrayDeque<>();
+  private final Deque<Attempt<T>> unfetched = new ArrayDeque<>();
+  private final BlockingQueue<Attempt<T>> replied = new LinkedBlockingQueue<>();
+  private final Multiset<Integer> avoidedNodeIds = HashMultiset.create();
+  private int maxRequestCount;
+  private long remainingTaskCount;
+  private long fetchBytes;
+  private ReadProtocol.Usage usage = ReadProtocol.Usage.NONE;
+
+  /** Creates a dispatcher that has at most {@code maxRequestCount} first attempts running. */
+  public Dispatcher(
+      Router router, Protocol<T> protocol, int maxRequestCount, QueryContext context) {
+    this.router = router;
+    this.protocol = protocol;
+    this.maxRequestCount = maxRequestCount;
+    this.context = context;
+    hedger = new Hedger<>(router);
+    recorder = new StageRecorder(context.getStatistics());
+  }
+
+  /** Assigns tasks to nodes; {@link #awaitReply} sends them. */
+  public void addTasks(List<T> values) {
+    List<DispatchedTask<T>> tasks = new ArrayList<>(values.size());
+    values.forEach(value ->
+        tasks.add(new DispatchedTask<>(value, protocol.getFile(value, UnaryOperator.identity()))));
+    remainingTaskCount += tasks.size();
+    unsent.addAll(assignTasks(tasks));
+  }
+
+  /** Gives the node only those later tasks whose other replicas have failed at least as often. */
+  public void avoidNode(int nodeId) {
+    avoidedNodeIds.add(nodeId);
+  }
+
+  /** Returns what the nodes have spent on the answered requests. */
+  public ReadProtocol.Usage getUsage() {
+    return usage;
+  }
+
+  public int getRunningCount() {
+    return running.size();
+  }
+
+  /** Returns the next accepted reply, or null once every task has been in one. */
+  public @Nullable Accepted<T> awaitReply() {
+    while (remainingTaskCount > 0) {
+      context.checkCancellation();
+      while (running.size() < maxRequestCount && !unsent.isEmpty()) {
+        sendAttempt(unsent.removeFirst());
+      }
+      startFetches();
+      checkState(!running.isEmpty(), "%s tasks have no request", remainingTaskCount);
+      Attempt<T> attempt = pollReply();
+      Accepted<T> accepted =
+          attempt != null && running.contains(attempt) ? handleReply(attempt) : null;
+      if (accepted != null) {
+        return accepted;
+      }
+      hedger.hedgeAttempts(running, tasks -> resendTasks(tasks, Counter.HEDGES));
+    }
+    return null;
+  }
+
+  private @Nullable Attempt<T> pollReply() {
+    try {
+      return replied.poll(RoutingPolicy.HEDGE_CHECK_NANOS, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException failure) {
+      Thread.currentThread().interrupt();
+      throw new SqlException(SqlState.QUERY_CANCELED, "query was interrupted", failure);
+    }
+  }
+
+  /** Groups tasks by chosen replica. Throws if a task has neither a replica nor a request left. */
+  private List<Attempt<T>> assignTasks(List<DispatchedTask<T>> tasks) {
+    ReplicaChooser chooser = new ReplicaChooser(router, avoidedNodeIds);
+    List<Attempt<T>> attempts = new ArrayList<>();
+    Map<RoutedNode, Attempt<T>> latestAttempts = new HashMap<>();
+    for (DispatchedTask<T> task : tasks) {
+      RoutedNode node = chooseReplica(chooser, task);
+      if (node == null && task.activeNodeIds.isEmpty() && !task.isRelocated) {
+        // One more round covers a replica added by repair and a connection that was merely stale.
+        task.isRelocated = true;
+        task.file = protocol.getFile(task.value, router::findCurrentPart);
+        task.failedNodeIds.clear();
+        probeLostReplicas(task.file);
+        node = chooseReplica(chooser, task);
+      }
+      if (node != null) {
+        task.activeNodeIds.add(node.getId());
+        Attempt<T> attempt = latestAttempts.get(node);
+        if (attempt == null) {
+          attempt = new Attempt<>(node);
+          attempts.add(attempt);
+          latestAttempts.put(node, attempt);
+        }
+        attempt.tasks.add(task);
+        attempt.rowCount += protocol.getRowCount(task.value);
+      } else if (task.activeNodeIds.isEmpty()) {
+        throw createUnavailableError(task);
+      }
+    }
+    return attempts;
+  }
+
+  /** If every replica is lost, waits until one answers a new probe or all probes have failed. */
+  private void probeLostReplicas(StoredFile file) {
+    List<RoutedNode> nodes =
+        file.replicas().stream().map(router::findNode).filter(Objects::nonNull).toList();
+    if (nodes.stream().allMatch(RoutedNode::isLost)) {
+      List<CompletableFuture<?>> probes = new ArrayList<>();
+      nodes.forEach(node -> probes.add(node.startProbe()));
+      while (!probes.isEmpty() && nodes.stream().noneMatch(RoutedNode::isReachable)) {
+        context.awaitResult(CompletableFuture.anyOf(probes.toArray(CompletableFuture[]::new)));
+        probes.removeIf(CompletableFuture::isDone);
+      }
+    }
+  }
+
+  private @Nullable RoutedNode chooseReplica(ReplicaChooser chooser, DispatchedTask<T> task) {
+    return chooser.chooseReplica(
+        task.file,
+        protocol.getRowCount(task.value),
+        nodeId -> task.failedNodeIds.contains(nodeId) || task.activeNodeIds.contains(nodeId));
+  }
+
+  private SqlException createUnavailableError(DispatchedTask<T> task) {
+    SqlException failure = task.failure;
+    if (failure != null
+        && (failure.getState() == SqlState.INSUFFICIENT_RESOURCES
+            || failure.getState() == SqlState.QUERY_CANCELED
+            || failure.getState() == SqlState.INTERNAL_ERROR)) {
+      return failure;
+    }
+    return SqlException.of(
+        SqlState.CLUSTER_UNAVAILABLE,
+        "no replica of file %s is readable on storage nodes %s%s",
+        task.file.id(),
+        task.file.replicas(),
+        failure == null ? "" : ": " + failure.getMessage());
+  }
+
+  private void sendAttempt(Attempt<T> attempt) {
+    RoutedNode node = attempt.node;
+    long startNanos = System.nanoTime();
+    attempt.startNanos = startNanos;
+    TaskRequest<Reply> request = protocol.createRequest(attempt.getValues());
+    if (request.ownBytes() >= MIN_CHARGED_REQUEST_BYTES) {
+      context.getMemory().reserveBytes(request.ownBytes());
+      attempt.requestBytes = request.ownBytes();
+    }
+    CompletableFuture<Reply> reply =
+        router
+            .getClient()
+            .callTask(node.getAddress(), request, context.createTaskContext(), REQUEST_TIMEOUT);
+    running.add(attempt);
+    node.beginRequest();
+    attempt.reply = reply;
+    var _ =
+        recorder.recordRequest(node, request, reply).whenComplete((_, _) -> replied.add(attempt));
+    var _ =
+        reply.whenComplete((result, _) -> {
+          node.endRequest();
+          if (result != null) {
+            node.recordLoad(result.load());
+            // Another replica would wait for its disk as well, and then cache a second copy.
+            router.recordLatency(
+                node,
+                startNanos
+                    + Math.min(
+                        result.usage().diskWaitNanos(), RoutingPolicy.MAX_NORMAL_DISK_WAIT_NANOS));
+          }
+        });
+  }
+
+  private void startFetches() {
+    while (!unfetched.isEmpty()) {
+      long byteCount = requireNonNull(unfetched.getFirst().held).sumBytes();
+      if (fetchBytes == 0 || fetchBytes + byteCount <= protocol.getMaxFetchBytes()) {
+        fetchResult(unfetched.removeFirst());
+      } else if (!tryReplaceStalledFetch()) {
+        return;
+      }
+    }
+  }
+
+  /** Ends a fetch from an unresponsive node whose hedge has a result, which is fetched next. */
+  private boolean tryReplaceStalledFetch() {
+    for (Attempt<T> stalled : running) {
+      if (stalled.fetchBytes == 0 || !stalled.node.isUnresponsive()) {
+        continue;
+      }
+      for (Attempt<T> hedge : unfetched) {
+        if (hedge.node.isReachable() && !Collections.disjoint(hedge.tasks, stalled.tasks)) {
+          unfetched.remove(hedge);
+          unfetched.addFirst(hedge);
+          retryAttempt(stalled, _ -> false, null);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void fetchResult(Attempt<T> attempt) {
+    ReadProtocol.RetainedResult held = requireNonNull(attempt.held);
+    long byteCount = held.sumBytes();
+    // The encoded reply is a second copy until it is decoded.
+    context.getMemory().reserveBytes(2 * byteCount);
+    attempt.fetchBytes = byteCount;
+    fetchBytes += byteCount;
+    attempt.held = null;
+
+    CompletableFuture<Reply> reply =
+        router
+            .getClient()
+            .call(
+                attempt.node.getAddress(),
+                ReadProtocol.FETCH_RESULT,
+                held.resultId(),
+                REQUEST_TIMEOUT);
+    attempt.reply = reply;
+    var _ = reply.whenComplete((_, _) -> replied.add(attempt));
+    var _ = reply.whenComplete((_, _) -> context.getMemory().releaseBytes(byteCount));
+  }
+
+  private @Nullable Accepted<T> handleReply(Attempt<T> attempt) {
+    ReadProtocol.Body body;
+    try {
+      Reply reply = requireNonNull(attempt.reply).join();
+      usage = usage.plus(reply.usage());
+      context.getStatistics().addCount(Counter.STORAGE_CPU_NANOS, reply.usage().cpuNanos());
+      body = reply.body();
+    } catch (CompletionException failure) {
+      SqlException error = SqlException.from(failure);
+      attempt.node.recordFailure(error);
+      retryAttempt(attempt, _ -> true, error);
+      return null;
+    }
+    switch (body) {
+      case ReadProtocol.RetainedResult held
+          when !protocol.acceptsReference(attempt.getValues(), held) -> {
+        attempt.held = held;
+        unfetched.add(attempt);
+      }
+      case ReadProtocol.Expired _ -> requeueAttempt(attempt);
+      case ReadProtocol.Unreadable unreadable ->
+          retryAttempt(
+              attempt,
+              unreadable.file()::equals,
+              new SqlException(SqlState.DATA_CORRUPTED, unreadable.reason()));
+      default -> {
+        acceptAttempt(attempt);
+        return new Accepted<>(attempt.node, attempt.getValues(), body);
+      }
+    }
+    return null;
+  }
+
+  private void acceptAttempt(Attempt<T> attempt) {
+    attempt.isAccepted = true;
+    endAttempt(attempt);
+    hedger.recordAcceptance(attempt);
+    boolean duplicated = false;
+    for (DispatchedTask<T> task : attempt.tasks) {
+      checkState(!task.isDone, "a task of file %s has two accepted replies", task.file.id());
+      task.isDone = true;
+      duplicated |= !task.activeNodeIds.isEmpty();
+    }
+    remainingTaskCount -= attempt.tasks.size();
+    if (duplicated) {
+      for (Attempt<T> other : List.copyOf(running)) {
+        if (other.tasks.stream().anyMatch(task -> task.isDone)) {
+          if (other.isHedged) {
+            router.recordLatency(other.node, other.startNanos);
+            other.node.allowStallHedge();
+          }
+          retryAttempt(other, _ -> false, null);
+        }
+      }
+    }
+  }
+
+  /** Ends an attempt without a result, and resends its tasks that have no other request. */
+  private void retryAttempt(
+      Attempt<T> attempt, Predicate<FileId> failedFiles, @Nullable SqlException failure) {
+    endAttempt(attempt);
+    avoidedNodeIds.add(attempt.node.getId());
+    List<DispatchedTask<T>> orphaned = new ArrayList<>();
+    for (DispatchedTask<T> task : attempt.tasks) {
+      if (failedFiles.test(task.file.id())) {
+        task.failedNodeIds.add(attempt.node.getId());
+        task.failure = failure;
+      }
+      if (task.needsRequest()) {
+        orphaned.add(task);
+      }
+    }
+    resendTasks(orphaned, Counter.RETRIES);
+  }
+
+  /**
+   * A result expires if the client reads slowly. With as many requests running, the next would too.
+   */
+  private void requeueAttempt(Attempt<T> attempt) {
+    endAttempt(attempt);
+    maxRequestCount = Math.clamp(running.size() / 2, 1, maxRequestCount);
+    context.getStatistics().addCount(Counter.RETRIES, 1);
+    unsent.addAll(
+        assignTasks(attempt.tasks.stream().filter(DispatchedTask::needsRequest).toList()));
+  }
+
+  private void resendTasks(List<DispatchedTask<T>> tasks, Counter counter) {
+    for (Attempt<T> attempt : assignTasks(tasks)) {
+      context.getStatistics().addCount(counter, 1);
+      sendAttempt(attempt);
+    }
+  }
+
+  private void endAttempt(Attempt<T> attempt) {
+    running.remove(attempt);
+    CompletableFuture<Reply> reply = requireNonNull(attempt.reply);
+    reply.cancel(false);
+    if (!attempt.isAccepted
+        && !reply.isCompletedExceptionally()
+        && reply.join().body() instanceof ReadProtocol.RetainedResult held) {
+      attempt.held = held;
+    }
+    attempt.tasks.forEach(task -> task.activeNodeIds.rem(attempt.node.getId()));
+    if (attempt.held != null) {
+      unfetched.remove(attempt);
+      router.discardResult(attempt.node.getAddress(), attempt.held.resultId());
+    }
+    fetchBytes -= attempt.fetchBytes;
+    context.getMemory().releaseBytes(attempt.requestBytes + attempt.fetchBytes);
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(running).forEach(this::endAttempt);
+  }
+}

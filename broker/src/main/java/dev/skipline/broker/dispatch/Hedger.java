@@ -1,0 +1,111 @@
+package dev.skipline.broker.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.broker.routing.RoutedNode;
+import dev.skipline.broker.routing.Router;
+import dev.skipline.broker.routing.RoutingPolicy;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Decides which of one query's running requests are repeated on other replicas. */
+final class Hedger<T> {
+  private final Router router;
+  private long slowestAcceptedNanos;
+  private long largestAcceptedRows;
+  private long checkNanos = System.nanoTime();
+
+  Hedger(Router router) {
+    this.router = router;
+  }
+
+  /** Takes an answered request as the measure of its peers. */
+  void recordAcceptance(Attempt<T> attempt) {
+    slowestAcceptedNanos = Math.max(slowestAcceptedNanos, System.nanoTime() - attempt.startNanos);
+    largestAcceptedRows = Math.max(largestAcceptedRows, attempt.rowCount);
+  }
+
+  /** Passes the tasks of each slow request to {@code sender}, which may change {@code running}. */
+  void hedgeAttempts(Collection<Attempt<T>> running, Consumer<List<DispatchedTask<T>>> sender) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - checkNanos < RoutingPolicy.HEDGE_CHECK_NANOS) {
+      return;
+    }
+    checkNanos = nowNanos;
+    long delayNanos =
+        Math.max(
+            RoutingPolicy.MIN_HEDGE_DELAY_NANOS,
+            Math.max(2 * slowestAcceptedNanos, 10 * router.getTypicalLatencyNanos()));
+    for (Attempt<T> attempt : List.copyOf(running)) {
+      if (requireNonNull(attempt.reply).isDone()) {
+        continue;
+      }
+      if (attempt.fetchBytes > 0) {
+        // A fetch runs on the bulk connection, and silence is measured on the other one.
+        attempt.node.sendProbe();
+      }
+      if (mayBeHung(attempt, nowNanos) && attempt.node.tryAcquireStallHedge(nowNanos)) {
+        attempt.tasks.forEach(this::forgetRefusals);
+        attempt.hedgeNanos = nowNanos;
+        attempt.isHedged = true;
+        sender.accept(attempt.tasks);
+      } else if (attempt.isHedged) {
+        if (attempt.node.isUnresponsive()
+            && nowNanos - attempt.hedgeNanos > RoutingPolicy.REHEDGE_INTERVAL_NANOS) {
+          // A replica that refused a task earlier may now be the only one that answers.
+          List<DispatchedTask<T>> stalled = attempt.tasks.stream().filter(this::isStalled).toList();
+          stalled.forEach(this::forgetRefusals);
+          attempt.hedgeNanos = nowNanos;
+          sender.accept(stalled);
+        }
+      } else if (attempt.node.isUnresponsive()
+          || (isSlow(attempt, nowNanos - delayNanos) && router.tryAcquireHedge())) {
+        attempt.hedgeNanos = nowNanos;
+        attempt.isHedged = true;
+        sender.accept(attempt.tasks);
+      }
+    }
+  }
+
+  /**
+   * Keeps the failures of unreachable nodes, or silent replicas would be tried in turn for ever.
+   */
+  private void forgetRefusals(DispatchedTask<T> task) {
+    task.failedNodeIds.removeIf((int nodeId) -> {
+      RoutedNode node = router.findNode(nodeId);
+      return node != null && node.isReachable();
+    });
+  }
+
+  /** A node whose read does not return still answers pings, and reports a busy disk. */
+  private boolean mayBeHung(Attempt<T> attempt, long nowNanos) {
+    return nowNanos - (attempt.isHedged ? attempt.hedgeNanos : attempt.startNanos)
+        > RoutingPolicy.MIN_STALL_NANOS
+            + 2 * slowestAcceptedNanos
+            + RoutingPolicy.STALL_NANOS_PER_ROW * attempt.rowCount;
+  }
+
+  /** Returns whether a request should have ended by {@code dueNanos}, given its extra rows. */
+  private boolean isSlow(Attempt<T> attempt, long dueNanos) {
+    RoutedNode node = attempt.node;
+    long overdueNanos = dueNanos - attempt.startNanos;
+    if (attempt.fetchBytes > 0 || overdueNanos <= 0) {
+      return false;
+    }
+    // A node that does not answer pings, as in a long garbage collection, is not scanning either.
+    long extraRowCount = Math.max(0, attempt.rowCount - largestAcceptedRows);
+    return node.isSilent()
+        || (overdueNanos
+                > RoutingPolicy.EXPECTED_NANOS_PER_ROW * extraRowCount / node.getCoreCount()
+            && node.getLoad().diskUtilization() <= RoutingPolicy.MAX_HEDGED_DISK_UTILIZATION);
+  }
+
+  /** Whether every request for {@code task} waits on an unresponsive node. */
+  private boolean isStalled(DispatchedTask<T> task) {
+    return task.activeNodeIds
+        .intStream()
+        .mapToObj(router::findNode)
+        .allMatch(node -> node == null || node.isUnresponsive());
+  }
+}

@@ -1,0 +1,321 @@
+package dev.skipline.broker.query;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
+import dev.skipline.broker.pgcatalog.CatalogFunctions;
+import dev.skipline.broker.pgcatalog.CatalogObjects;
+import dev.skipline.broker.pgcatalog.CatalogSession;
+import dev.skipline.broker.pgcatalog.ColumnOrigin;
+import dev.skipline.broker.pgcatalog.ComputedTable;
+import dev.skipline.broker.pgcatalog.UtilityFunctions;
+import dev.skipline.broker.settings.Setting;
+import dev.skipline.broker.statement.RunningStatement;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.ExpressionFactory;
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
+import dev.skipline.core.schema.WorkloadSettings;
+import dev.skipline.core.task.TaskMemory;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.operator.RowCollector;
+import dev.skipline.engine.plan.BrokerFunction;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.planner.binder.BindContext;
+import dev.skipline.planner.binder.BindingEnvironment;
+import dev.skipline.planner.binder.BoundQuery;
+import dev.skipline.planner.binder.NamedRelation;
+import dev.skipline.planner.binder.Parameters;
+import dev.skipline.planner.binder.RollupBinder;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.Snapshot;
+import dev.skipline.planner.database.TableStatistics;
+import dev.skipline.planner.optimizer.StagedPlan;
+import dev.skipline.planner.plan.PlanContext;
+import dev.skipline.sql.Query;
+import dev.skipline.sql.RelationName;
+import dev.skipline.sql.SearchPath;
+import dev.skipline.storage.part.Table;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Binds, optimizes and runs the queries of one statement on its snapshot. */
+public final class QueryProcessor implements BindingEnvironment, CatalogSession {
+  private final RunningStatement statement;
+  private final QueryEnvironment environment;
+  private final Snapshot snapshot;
+  private final SearchPath searchPath;
+  private final StageScheduler scheduler;
+  private final boolean executes;
+  private final ExpressionFactory factory;
+  private final Map<String, BrokerFunction> functions = new HashMap<>();
+  private final Instant statementTime;
+  private @Nullable CatalogObjects catalog;
+
+  public QueryProcessor(
+      RunningStatement statement, QueryEnvironment environment, Instant transactionTime) {
+    this(statement, environment, transactionTime, StageScheduler.Mode.EXECUTE);
+  }
+
+  public QueryProcessor(
+      RunningStatement statement,
+      QueryEnvironment environment,
+      Instant transactionTime,
+      StageScheduler.Mode mode) {
+    this.statement = statement;
+    this.environment = environment;
+    snapshot = statement.getSnapshot();
+    searchPath =
+        statement
+            .getSettings()
+            .getSearchPath()
+            .resolveSchemas(statement.getUser().name(), CatalogObjects.NAMESPACE_OIDS::containsKey);
+    executes = mode != StageScheduler.Mode.EXPLAIN;
+    scheduler =
+        new StageScheduler(
+            snapshot,
+            statement.getContext(),
+            environment.getSpillSpace(),
+            statement.getSettings().getExchangePolicy(),
+            mode);
+    // The first statement of a transaction starts with it.
+    statementTime = Comparators.max(statement.getStartTime(), transactionTime);
+    factory =
+        new ExpressionFactory(
+            statement.getSettings().getTimeZone(),
+            ChronoUnit.MICROS.between(Instant.EPOCH, transactionTime));
+  }
+
+  /** A query that is ready to run. */
+  public record PlannedQuery(
+      StageScheduler.ExecutablePlan plan,
+      List<Column> columns,
+      List<ColumnOrigin> origins,
+      StageScheduler scheduler,
+      MemoryBudget memory) {
+    public BatchCursor openCursor() {
+      return scheduler.openPlan(plan, memory);
+    }
+  }
+
+  public PlannedQuery planQuery(Query query, List<Constant> parameters) {
+
+    QueryStatistics statistics = statement.getContext().getStatistics();
+    long startNanos =
+        System.nanoTime() - statistics.getCount(QueryStatistics.Counter.PLANNING_NANOS);
+    PlannedQuery planned = buildPlan(pass -> pass.bindQuery(query), parameters);
+    // The elapsed time already includes the pruning for subqueries and small join inputs.
+    statistics.addCount(
+        QueryStatistics.Counter.PLANNING_NANOS,
+        System.nanoTime()
+            - startNanos
+            - statistics.getCount(QueryStatistics.Counter.PLANNING_NANOS));
+    return planned;
+  }
+
+  private PlannedQuery buildPlan(
+      Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
+    StageScheduler.Binding<BoundQuery> binding =
+        scheduler.bindQuery(
+            new BindContext(this, Parameters.ofValues(parameters)), binder, executes);
+    Plan bound = binding.query().plan();
+    PlanContext context = binding.pass().getPlanContext();
+    return new PlannedQuery(
+        executes
+            ? scheduler.prepareQuery(
+                new StageScheduler.Binding<>(bound, binding.pass()),
+                pass -> binder.apply(pass).plan())
+            : new StageScheduler.ExecutablePlan(
+                new StagedPlan(bound, context).buildFinalPlan(), context),
+        binding.query().listColumns(),
+        ColumnOrigin.listOrigins(bound),
+        scheduler,
+        getMemory());
+  }
+
+  /** See {@code Session.resolveParameters}. */
+  public List<Constant> resolveParameters(Query query, List<Constant> values) {
+    Parameters literals = Parameters.ofLiterals(values);
+    var _ = new BindContext(this, literals).bindQuery(query);
+    List<Constant> resolved = literals.convertLiterals(getFactory());
+    var _ = new BindContext(this, Parameters.ofLiterals(resolved)).bindQuery(query);
+    return resolved;
+  }
+
+  public BoundQuery describeQuery(Query query, Parameters parameters) {
+
+    boolean infersTypes = parameters.hasUnknownTypes();
+    BoundQuery bound = new BindContext(this, parameters).bindQuery(query);
+    // A parameter's first use may precede the one that decides its type.
+    return infersTypes
+        ? describeQuery(query, Parameters.ofTypes(parameters.listTypes(), 0))
+        : bound;
+  }
+
+  @Override
+  public Batch runPlan(Plan plan, PlanContext context) {
+    return scheduler.runSubquery(plan, context);
+  }
+
+  @Override
+  public Batch runQuery(BindContext firstPass, Function<BindContext, Plan> binder) {
+    return scheduler.runQuery(firstPass, binder);
+  }
+
+  @Override
+  public TableStatistics getStatistics() {
+    return snapshot.getStatistics(statement.getContext());
+  }
+
+  @Override
+  public ExpressionFactory getFactory() {
+    return factory;
+  }
+
+  @Override
+  public @Nullable NamedRelation findRelation(RelationName name) {
+    for (RelationName candidate : searchPath.listCandidates(name)) {
+      NamedRelation relation = findInSchema(candidate);
+      if (relation != null) {
+        return relation;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable NamedRelation findInSchema(RelationName name) {
+    ComputedTable computed = environment.getComputedTables().get(name);
+    if (computed != null) {
+      return new NamedRelation.Computed(
+          name, computed.columns(), () -> readComputedTable(computed));
+    }
+    if (!name.isPublic()) {
+      return null;
+    }
+    Table table = snapshot.getTables().get(name.name());
+    return table != null ? new NamedRelation.Stored(name, table) : findMaterializedView(name);
+  }
+
+  private @Nullable NamedRelation findMaterializedView(RelationName name) {
+    for (Table table : snapshot.getTables().values()) {
+      for (Projection projection : table.schema().projections()) {
+        if (projection instanceof Projection.Rollup rollup && rollup.name().equals(name.name())) {
+          return new NamedRelation.MaterializedView(name, table, rollup);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns the definition of a table, or throws. */
+  public TableSchema getTable(RelationName name) {
+    if (findRelation(name) instanceof NamedRelation.Stored stored) {
+      return stored.table().schema();
+    }
+    throw SqlException.of(SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist", name);
+  }
+
+  @Override
+  public void checkReadPrivilege() {
+    getUser().checkPrivilege(User.Privilege.READ);
+  }
+
+  private Batch readComputedTable(ComputedTable table) {
+    Batch rows =
+        RowCollector.buildBatch(
+            Lists.transform(table.columns(), Column::type), table.source().apply(this));
+    TaskMemory.retainBytes(rows.estimateBytes());
+    return rows;
+  }
+
+  @Override
+  public @Nullable BrokerFunction findFunction(String name) {
+    return functions.computeIfAbsent(name, this::createFunction);
+  }
+
+  private @Nullable BrokerFunction createFunction(String name) {
+    BrokerFunction function =
+        environment.findSessionFunction(name, statement, searchPath, statementTime);
+    if (function == null) {
+      function = new CatalogFunctions(this).findFunction(name);
+    }
+    return function == null ? UtilityFunctions.findFunction(name) : function;
+  }
+
+  @Override
+  public MemoryBudget getMemory() {
+    return statement.getContext().getMemory();
+  }
+
+  @Override
+  public Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  @Override
+  public CatalogObjects getCatalog() {
+    if (catalog == null) {
+      catalog =
+          new CatalogObjects(
+              snapshot,
+              searchPath,
+              environment.getComputedTables().values(),
+              this::describeView,
+              this::findViewZone);
+    }
+    return catalog;
+  }
+
+  private List<Column> describeView(Table table, Projection.Rollup rollup) {
+    return tryBindView(() -> RollupBinder.listColumns(table, rollup, this)).orElse(List.of());
+  }
+
+  private Optional<String> findViewZone(Table table, Projection.Rollup rollup) {
+    return tryBindView(() -> Optional.ofNullable(RollupBinder.findTimeZone(table, rollup, this)))
+        .flatMap(zone -> zone);
+  }
+
+  /** A view whose text only an earlier release accepted has no result, so others can be listed. */
+  private static <T> Optional<T> tryBindView(Supplier<T> binder) {
+    try {
+      return Optional.of(binder.get());
+    } catch (SqlException failure) {
+      if (!failure.getState().isValueError()) {
+        throw failure;
+      }
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public SearchPath getSearchPath() {
+    return searchPath;
+  }
+
+  @Override
+  public WorkloadSettings getWorkloadSettings() {
+    return statement.getDatabase().getWorkloadSettings();
+  }
+
+  @Override
+  public User getUser() {
+    return statement.getUser();
+  }
+
+  @Override
+  public String getSetting(String name) {
+    return statement.getSettings().getValue(Setting.getByName(name));
+  }
+}

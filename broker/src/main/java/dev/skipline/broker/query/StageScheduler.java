@@ -1,0 +1,268 @@
+package dev.skipline.broker.query;
+
+import com.google.common.base.Predicates;
+import com.google.common.collect.Maps;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.operator.OperatorContext;
+import dev.skipline.engine.operator.RowCollector;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.spill.SpillPolicy;
+import dev.skipline.engine.spill.SpillSpace;
+import dev.skipline.engine.vector.Vectors;
+import dev.skipline.planner.access.GroupingIndexes;
+import dev.skipline.planner.binder.BindContext;
+import dev.skipline.planner.binder.SubqueryResults;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.Snapshot;
+import dev.skipline.planner.database.TableQuery;
+import dev.skipline.planner.fragment.ExchangePolicy;
+import dev.skipline.planner.fragment.FragmentedPlan;
+import dev.skipline.planner.fragment.Fragmenter;
+import dev.skipline.planner.optimizer.RowEstimates;
+import dev.skipline.planner.optimizer.StagedPlan;
+import dev.skipline.planner.plan.PlanContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes a query from its syntax to a cursor. It runs the parts that the plan of the rest depends on
+ * first: uncorrelated subqueries, then small join inputs.
+ */
+final class StageScheduler {
+  private static final int MAX_RECORDED_SUBQUERIES = 20;
+
+  /** A stage may take this fraction of the statement's memory. */
+  private static final int STAGE_MEMORY_DIVISOR = 4;
+
+  private final Snapshot snapshot;
+  private final QueryContext query;
+  private final SpillSpace spillSpace;
+  private final ExchangePolicy exchangePolicy;
+  private final Mode mode;
+  private final List<ExecutablePlan> subqueries = new ArrayList<>();
+
+  /** What the statement does with its query. */
+  enum Mode {
+    EXECUTE,
+    /** Runs nothing that planning can do without. */
+    EXPLAIN,
+    EXPLAIN_ANALYZE
+  }
+
+  /** An optimized plan, and the context that resolves its names. */
+  record ExecutablePlan(Plan plan, PlanContext context) {}
+
+  /** A bound query, and the pass that bound it. */
+  record Binding<T>(T query, BindContext pass) {}
+
+  StageScheduler(
+      Snapshot snapshot,
+      QueryContext query,
+      SpillSpace spillSpace,
+      ExchangePolicy exchangePolicy,
+      Mode mode) {
+    this.exchangePolicy = exchangePolicy;
+    this.snapshot = snapshot;
+    this.query = query;
+    this.spillSpace = spillSpace;
+    this.mode = mode;
+  }
+
+  /** Returns the first subqueries that ran, or would run, if the statement is an EXPLAIN. */
+  List<ExecutablePlan> listSubqueries() {
+    return subqueries;
+  }
+
+  /** Binds a query again until the results of all its uncorrelated subqueries are constants. */
+  <T> Binding<T> bindQuery(
+      BindContext firstPass, Function<BindContext, T> binder, boolean runsSubqueries) {
+    for (BindContext pass = firstPass; ; pass = pass.restartPass()) {
+      List<SubqueryResults.Request> requests;
+      try {
+        T bound = binder.apply(pass);
+        requests = pass.getSubqueryResults().drainRequests();
+        if (requests.isEmpty() || !runsSubqueries) {
+          requests.forEach(request -> explainSubquery(firstPass.startQuery(false), request));
+          return new Binding<>(bound, pass);
+        }
+      } catch (SqlException failure) {
+        // A clause that needs a constant, such as LIMIT, may hold a subquery.
+        requests = pass.getSubqueryResults().drainRequests();
+        if (requests.isEmpty() || !BindContext.mayNeedConstant(failure)) {
+          throw failure;
+        }
+      }
+      requests.forEach(request -> request.runner().run());
+    }
+  }
+
+  private void explainSubquery(BindContext pass, SubqueryResults.Request request) {
+    Binding<Plan> binding = bindQuery(pass, request.binder(), false);
+    PlanContext context = binding.pass.getPlanContext();
+    recordSubquery(
+        new ExecutablePlan(new StagedPlan(binding.query, context).buildFinalPlan(), context));
+  }
+
+  private void recordSubquery(ExecutablePlan plan) {
+    if (mode != Mode.EXECUTE && subqueries.size() < MAX_RECORDED_SUBQUERIES) {
+      subqueries.add(plan);
+    }
+  }
+
+  /**
+   * Runs the stages of {@code bound}, whose rows stay charged to {@code memory}, and returns the
+   * rest.
+   */
+  ExecutablePlan runStages(Plan bound, PlanContext context, MemoryBudget memory) {
+    StagedPlan plan = new StagedPlan(bound, context);
+    Map<Integer, MemoryBudget> budgetsByStage = new HashMap<>();
+    for (StagedPlan.Stage stage = plan.findNextStage();
+        stage != null;
+        stage = plan.findNextStage()) {
+      MemoryBudget stageMemory = new MemoryBudget("stage", Long.MAX_VALUE, memory);
+      Batch rows = readStage(stage, context, stageMemory);
+      // Only EXPLAIN needs a stage's plan, which holds the rows of the stages before it.
+      int stageId = context.addStage(mode == Mode.EXECUTE ? Plan.Values.SINGLE_ROW : stage.plan());
+      budgetsByStage.put(stageId, stageMemory);
+      if (rows == null) {
+        plan.abandonStage(stage);
+      } else {
+        plan.completeStage(stage, stageId, rows);
+      }
+      if (mode == Mode.EXECUTE) {
+        Map<Integer, MemoryBudget> unread =
+            Maps.filterKeys(budgetsByStage, Predicates.not(plan.collectStageIds()::contains));
+        unread.values().forEach(MemoryBudget::close);
+        unread.clear();
+      }
+    }
+    return new ExecutablePlan(plan.buildFinalPlan(), context);
+  }
+
+  /** Returns null if the stage has too many rows. */
+  private @Nullable Batch readStage(
+      StagedPlan.Stage stage, PlanContext context, MemoryBudget memory) {
+    Supplier<@Nullable Batch> reader =
+        () ->
+            tryCollectRows(
+                new ExecutablePlan(stage.plan(), context),
+                Math.min(stage.maxRowCount(), exchangePolicy.maxBroadcastRows()),
+                Math.min(
+                    SpillPolicy.MAX_OPERATOR_BYTES,
+                    query.getMemory().getLimitBytes() / STAGE_MEMORY_DIVISOR),
+                memory);
+    return stage.plan() instanceof Plan.RemoteScan scan
+        ? snapshot.readJoinInput(TableQuery.of(context.getTable(scan.table()), scan), query, reader)
+        : reader.get();
+  }
+
+  /**
+   * Like {@link #runStages}, but repeats the query if a subquery that became a join fails before
+   * the first row.
+   */
+  ExecutablePlan prepareQuery(Binding<Plan> binding, Function<BindContext, Plan> binder) {
+    PlanContext context = binding.pass.getPlanContext();
+    if (!binding.pass.getSubqueryResults().hasSpeculated()) {
+      return runStages(binding.query, context, query.getMemory());
+    }
+    Plan fallback =
+        context.createSource(
+            "the query with its subqueries as written",
+            () -> {
+              Batch rows = repeatQuery(binding.pass, binder);
+              query.getMemory().reserveBytes(rows.estimateBytes());
+              return rows;
+            },
+            binding.query.outputs());
+    try {
+      return new ExecutablePlan(
+          new Plan.Speculation(runStages(binding.query, context, query.getMemory()).plan, fallback),
+          context);
+    } catch (SqlException failure) {
+      if (!failure.getState().isValueError()) {
+        throw failure;
+      }
+      return new ExecutablePlan(fallback, context);
+    }
+  }
+
+  /** Binds a subquery and returns all its rows. The caller charges those that it retains. */
+  Batch runQuery(BindContext firstPass, Function<BindContext, Plan> binder) {
+    Binding<Plan> binding = bindQuery(firstPass, binder, true);
+    try {
+      return runSubquery(binding.query, binding.pass.getPlanContext());
+    } catch (SqlException failure) {
+      if (!failure.getState().isValueError()
+          || !binding.pass.getSubqueryResults().hasSpeculated()) {
+        throw failure;
+      }
+      return repeatQuery(binding.pass, binder);
+    }
+  }
+
+  private Batch repeatQuery(BindContext pass, Function<BindContext, Plan> binder) {
+    pass.getSubqueryResults().forbidSpeculation();
+    return runQuery(pass.restartPass(), binder);
+  }
+
+  /** Returns all rows of a subquery. The caller charges those that it retains. */
+  Batch runSubquery(Plan bound, PlanContext context) {
+    try (MemoryBudget memory = new MemoryBudget("subquery", Long.MAX_VALUE, query.getMemory())) {
+      ExecutablePlan plan = runStages(bound, context, memory);
+      recordSubquery(plan);
+      Batch rows = tryCollectRows(plan, Integer.MAX_VALUE / 2, Long.MAX_VALUE, memory);
+      if (rows == null) {
+        throw new SqlException(
+            SqlState.OUT_OF_MEMORY, "the result of a subquery exceeds 2^30 rows");
+      }
+      return rows;
+    }
+  }
+
+  private @Nullable Batch tryCollectRows(
+      ExecutablePlan plan, int maxRowCount, long maxBytes, MemoryBudget memory) {
+    try (BatchCursor cursor = openPlan(plan, memory)) {
+      return RowCollector.tryCollectRows(
+          cursor, Vectors.getTypes(plan.plan.outputs()), maxRowCount, maxBytes, memory);
+    }
+  }
+
+  /** Every plan of a statement runs through this method. Work begins at the first read. */
+  BatchCursor openPlan(ExecutablePlan plan, MemoryBudget memory) {
+    var operators =
+        new OperatorContext(
+            memory, query.getCancellation(), spillSpace, plan.context.getBrokerFunctions());
+    FragmentedPlan fragmented = fragmentPlan(plan.plan, plan.context);
+    Supplier<BatchCursor> source =
+        () ->
+            new FragmentedExecutor(
+                    fragmented, plan.context, snapshot, query, exchangePolicy, operators)
+                .openCursor();
+    return fragmented.gathers().isEmpty()
+        ? source.get()
+        : snapshot.readPlanResult(plan.plan, plan.context::getTable, query, source);
+  }
+
+  FragmentedPlan fragmentPlan(Plan plan, PlanContext context) {
+    return snapshot.runsFragments() && !exchangePolicy.equals(ExchangePolicy.NEVER)
+        ? Fragmenter.fragmentPlan(
+            plan,
+            context::allocateColumn,
+            new RowEstimates(context)::estimateRows,
+            (scan, key) ->
+                GroupingIndexes.findIndex(
+                        TableQuery.of(context.getTable(scan.table()), scan), List.of(key))
+                    != null,
+            exchangePolicy)
+        : new FragmentedPlan(plan, List.of());
+  }
+}

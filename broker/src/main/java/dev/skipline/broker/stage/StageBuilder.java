@@ -1,0 +1,168 @@
+package dev.skipline.broker.stage;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.broker.routing.Router;
+import dev.skipline.broker.scan.DistributedScan;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.exchange.Fragment;
+import dev.skipline.engine.exchange.Partitioning;
+import dev.skipline.engine.operator.PlanExecutor;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.vector.Vectors;
+import dev.skipline.planner.access.RemotePartials;
+import dev.skipline.planner.access.TableReader;
+import dev.skipline.planner.database.BrokerPlans;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.TableQuery;
+import dev.skipline.planner.fragment.DivisibleWindows;
+import dev.skipline.planner.fragment.FragmentedPlan;
+import dev.skipline.planner.fragment.StagePlan;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the stages of one gather. */
+public final class StageBuilder {
+  private final StageContext context;
+  private final Function<Plan.RemoteScan, TableReader> readers;
+  private final BrokerPlans plans;
+
+  /** The results of the {@link StagePlan.Groups} that no stage has taken yet, by their scans. */
+  private final IdentityHashMap<Plan, BatchCursor> scannedGroups = new IdentityHashMap<>();
+
+  private final IdentityHashMap<StagePlan, Stage> scanStages = new IdentityHashMap<>();
+
+  public StageBuilder(
+      Router router,
+      QueryContext query,
+      BrokerPlans plans,
+      Function<TableQuery, TableReader> readerFactory) {
+    context = StageContext.create(router, query, plans.policy(), plans.operators());
+    readers = readerFactory.compose(plans::resolveScan);
+    this.plans = plans;
+  }
+
+  /** Returns the rows of {@code gather}. Closing the cursor frees the outputs of all stages. */
+  public BatchCursor openGather(FragmentedPlan.Gather gather) {
+    BatchCursor rows;
+    try {
+      boolean hasRemoteGroups = scanGroups(gather.stage());
+      Plan brokerPlan = gather.brokerPlan();
+      rows =
+          brokerPlan != null && !hasRemoteGroups && context.policy().maxBrokerBytes() >= 0
+              ? openOnBroker(brokerPlan)
+              : new GatherCursor(
+                  context, createStage(gather.stage()), Vectors.getTypes(gather.outputs()));
+    } catch (RuntimeException | Error failure) {
+      scannedGroups.values().forEach(BatchCursor::close);
+      throw failure;
+    }
+    return new BatchCursor() {
+      @Override
+      public @Nullable Batch readBatch() {
+        return rows.readBatch();
+      }
+
+      @Override
+      public void close() {
+        rows.close();
+        scannedGroups.values().forEach(BatchCursor::close);
+      }
+    };
+  }
+
+  /** Scans the groups below {@code plan}, and returns whether any stay on the storage nodes. */
+  private boolean scanGroups(StagePlan plan) {
+    boolean hasRemoteGroups = false;
+    if (plan instanceof StagePlan.Groups(Plan.RemoteScan scan)
+        && !scannedGroups.containsKey(scan)) {
+      BatchCursor groups = readers.apply(scan).executeKeepingPartials();
+      scannedGroups.put(scan, groups);
+      hasRemoteGroups = groups instanceof RemotePartials;
+    }
+    for (StagePlan input : plan.getInputs()) {
+      hasRemoteGroups |= scanGroups(input);
+    }
+    return hasRemoteGroups;
+  }
+
+  private BatchCursor openLeaf(Plan leaf) {
+    BatchCursor groups = scannedGroups.remove(leaf);
+    return groups == null ? plans.openLeaf(leaf) : groups;
+  }
+
+  private BatchCursor openOnBroker(Plan plan) {
+    return new PlanExecutor(context.operators(), this::openLeaf).openCursor(plan);
+  }
+
+  private Stage createStage(StagePlan plan) {
+    List<Stage> inputs = plan.getInputs().stream().map(this::createStage).toList();
+    return switch (plan) {
+      case StagePlan.Scan scan -> {
+        Stage stage = ScanStage.ofRows(context, () -> startScan(scan));
+        scanStages.put(scan, stage);
+        yield stage;
+      }
+      case StagePlan.Groups(Plan.RemoteScan scan) -> createGroupsStage(scan);
+      case StagePlan.Broker(Plan brokerPlan, Partitioning partitioning) ->
+          new BrokerStage(
+              context, () -> openOnBroker(brokerPlan), brokerPlan.outputs(), partitioning);
+      case StagePlan.Compute compute -> {
+        DivisibleWindows windows =
+            inputs.size() == 1 ? DivisibleWindows.match(compute.fragment()) : null;
+        yield windows == null
+            ? new ComputeStage(context, compute.fragment(), inputs, compute.divisibleInputs())
+            : new WindowStage(context, windows, inputs.getFirst());
+      }
+      case StagePlan.Range range ->
+          new RangeStage(context, range.outputs(), range.order(), inputs.getFirst());
+      case StagePlan.Union _ -> new UnionStage(inputs);
+    };
+  }
+
+  private DistributedScan startScan(StagePlan.Scan plan) {
+    StagePlan.JoinBuild join = plan.join();
+    Fragment fragment =
+        join == null
+            ? plan.fragment()
+            : JoinKeyFilters.addFilter(
+                context, plan.fragment(), join, requireNonNull(scanStages.get(join.stage())));
+    return ScanStage.startScan(
+        context,
+        readers.apply(plan.scan()).planRowScan(listIndexKeys(plan)),
+        plan.scan().output(),
+        fragment);
+  }
+
+  /** Returns the table column by whose index buckets {@code plan} partitions, if it does. */
+  private static List<Expression> listIndexKeys(StagePlan.Scan plan) {
+    if (!plan.followsIndex()) {
+      return List.of();
+    }
+    Expression key = ((Partitioning.Hash) plan.fragment().partitioning()).keys().getFirst();
+    return List.of(
+        ((ScanOutput.Rows) plan.scan().output()).columns().get(plan.scan().outputs().indexOf(key)));
+  }
+
+  private Stage createGroupsStage(Plan.RemoteScan scan) {
+    ScanOutput.Groups groups = (ScanOutput.Groups) scan.output();
+    if (scannedGroups.get(scan) instanceof RemotePartials partials
+        && partials.getStream() instanceof DistributedScan stream
+        && !stream.splitsByValue(groups)) {
+      scannedGroups.remove(scan);
+      return ScanStage.ofPartials(
+          context, stream, partials.getQuery(), partials.takeBrokerPartials());
+    }
+    List<Expression> keys = List.copyOf(scan.outputs().subList(0, groups.keys().size()));
+    return new BrokerStage(
+        context,
+        () -> openLeaf(scan),
+        scan.outputs(),
+        new Partitioning.Hash(keys, Partitioning.NullKeys.GROUP));
+  }
+}

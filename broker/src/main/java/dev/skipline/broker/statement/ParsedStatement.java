@@ -1,0 +1,31 @@
+package dev.skipline.broker.statement;
+
+import dev.skipline.sql.SqlLimits;
+import dev.skipline.sql.SqlStatement;
+
+/**
+ * One parsed statement. It is immutable and may be executed any number of times.
+ *
+ * @param text the SQL, with any password redacted
+ * @param parameterCount the greatest parameter number in it
+ */
+public record ParsedStatement(
+    String text, SqlStatement statement, int parameterCount, boolean hasRepeatedParameter) {
+  /** The tokens and nodes that one space or punctuation mark stands for. */
+  private static final int BYTES_PER_SEPARATOR = 200;
+
+  /** Returns the approximate heap bytes that parsing {@code sql} needs, and its result retains. */
+  public static long estimateBytes(String sql) {
+    int separatorCount = 1;
+    for (int index = 0; index < sql.length(); index++) {
+      char character = sql.charAt(index);
+      boolean isSeparator =
+          character <= ' '
+              ? index > 0 && sql.charAt(index - 1) > ' '
+              : character < '0' || (character > '9' && character < 'A');
+      separatorCount += isSeparator ? 1 : 0;
+    }
+    return 4L * sql.length()
+        + (long) BYTES_PER_SEPARATOR * Math.min(separatorCount, SqlLimits.MAX_TOKENS / 2);
+  }
+}

@@ -1,0 +1,359 @@
+package dev.skipline.broker.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.broker.querylog.QueryRecord;
+import dev.skipline.broker.settings.Setting;
+import dev.skipline.broker.settings.Settings;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.memory.MemoryHolder;
+import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.schema.Authorization;
+import dev.skipline.core.schema.User;
+import dev.skipline.core.schema.WorkloadSettings;
+import dev.skipline.core.task.CpuScheduler;
+import dev.skipline.core.task.WorkloadGroup;
+import dev.skipline.core.type.TextFormat;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.planner.database.Database;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.Snapshot;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The resources of one statement, from its start to its entry in the query log. A canceled result
+ * releases them without waiting for the session's thread, which may be blocked on its client.
+ */
+public final class RunningStatement implements AutoCloseable, MemoryHolder {
+  private final StatementOwner owner;
+  private final Settings settings;
+  private final QueryContext context;
+
+  /** Held during each step, and to finish. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  private final ActivityClock activity = new ActivityClock();
+  private volatile String text;
+  private List<Constant> parameters;
+  private final Instant startTime = Instant.now();
+  private final long startNanos = System.nanoTime();
+  private final @Nullable Future<?> timeout;
+  private @Nullable SharedSnapshot snapshot;
+
+  /** Current even if the snapshot is that of an earlier statement. */
+  private @Nullable User user;
+
+  private @Nullable BatchCursor cursor;
+  private boolean logsSuccess = true;
+  private boolean finished;
+  private volatile boolean isSuspended;
+  private volatile long loadVersion;
+  private final AtomicLong rowCount = new AtomicLong();
+
+  /** {@code parseMillis} counts toward the statement timeout. */
+  public RunningStatement(
+      StatementOwner owner,
+      Settings settings,
+      String text,
+      List<Constant> parameters,
+      long parseMillis) {
+    WorkloadSettings workloads = owner.getDatabase().getWorkloadSettings();
+    long limitMillis =
+        limitTimeout(settings, workloads.getGroupProfile(owner.getLoginUser().name()));
+    long timeoutMillis = limitMillis == 0 ? 0 : Math.max(1, limitMillis - parseMillis);
+    this.owner = owner;
+    this.settings = settings;
+    this.text = text;
+    this.parameters = parameters;
+    WorkloadGroup group = owner.resolveGroup(workloads);
+    context =
+        new QueryContext(
+            settings.isEnabled(Setting.PRUNING),
+            settings.isEnabled(Setting.CACHE),
+            owner.createStatementBudget(group),
+            timeoutMillis,
+            group);
+    timeout =
+        timeoutMillis == 0
+            ? null
+            : owner.scheduleTask(() -> context.cancel(createTimeoutError()), timeoutMillis);
+    context.setUserName(owner.getLoginUser().name());
+    context.getMemory().setHolder(this);
+  }
+
+  public Instant getStartTime() {
+    return startTime;
+  }
+
+  public Settings getSettings() {
+    return settings;
+  }
+
+  public QueryContext getContext() {
+    return context;
+  }
+
+  /** Returns the shorter of the session's timeout and its group's maximum; 0 for none. */
+  private static long limitTimeout(Settings settings, WorkloadSettings.Profile group) {
+    long sessionMillis = settings.getTimeoutMillis();
+    long groupMillis = group.getLimit(WorkloadSettings.Limit.MAX_STATEMENT_TIMEOUT);
+    return sessionMillis == 0 || groupMillis == 0
+        ? Math.max(sessionMillis, groupMillis)
+        : Math.min(sessionMillis, groupMillis);
+  }
+
+  public static SqlException createTimeoutError() {
+    return new SqlException(
+        SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+  }
+
+  @Override
+  public boolean isIdle() {
+    return activity.isIdle();
+  }
+
+  @Override
+  public void revokeMemory(long bytes, SqlException reason) {
+    context.cancel(reason);
+  }
+
+  public Database getDatabase() {
+    return owner.getDatabase();
+  }
+
+  /** Returns the statement's snapshot, which the first call opens. */
+  public Snapshot getSnapshot() {
+    if (snapshot == null) {
+      long readNanos = System.nanoTime();
+      SharedSnapshot latest;
+      try {
+        latest = new SharedSnapshot(owner.getDatabase().openSnapshot(context));
+      } finally {
+        context
+            .getStatistics()
+            .addCount(QueryStatistics.Counter.CATALOG_READ_NANOS, System.nanoTime() - readNanos);
+      }
+      try {
+        user = owner.resolveUser(latest.snapshot.getUsers());
+        snapshot = owner.chooseSnapshot(latest);
+      } finally {
+        latest.releaseReference();
+      }
+      loadVersion = snapshot.snapshot.getLoadVersion();
+    }
+    return snapshot.snapshot;
+  }
+
+  /** Lets the snapshot's files be deleted while a long statement that reads none of them runs. */
+  public void releaseSnapshot() {
+    if (snapshot != null) {
+      snapshot.releaseReference();
+      snapshot = null;
+    }
+  }
+
+  /** Returns the session's user as of this statement, so that a revoked privilege ends at once. */
+  public User getUser() {
+    if (user == null) {
+      var _ = getSnapshot();
+    }
+    return requireNonNull(user);
+  }
+
+  /**
+   * Checks that the user exists and has {@code privilege}, if that is not null, and returns what
+   * the commit of its change must check again.
+   */
+  public Authorization authorizeChange(User.@Nullable Privilege privilege) {
+    if (privilege != null) {
+      getUser().checkPrivilege(privilege);
+    }
+    return Authorization.of(getUser(), privilege);
+  }
+
+  public long getLoadVersion() {
+    return loadVersion;
+  }
+
+  public void setLoadVersion(long version) {
+    loadVersion = version;
+  }
+
+  public void addRows(long count) {
+    rowCount.addAndGet(count);
+  }
+
+  public long getElapsedNanos() {
+    return System.nanoTime() - startNanos;
+  }
+
+  /** Keeps the statement out of the log unless it fails. */
+  public void logOnlyFailure() {
+    logsSuccess = false;
+  }
+
+  public void suspendResult() {
+    isSuspended = true;
+  }
+
+  public boolean isSuspended() {
+    return isSuspended;
+  }
+
+  /** Runs one step of the statement; a failure ends the statement. */
+  public <T> T runStep(Supplier<T> step) {
+    lock.lock();
+    activity.beginWork();
+    owner.getSessionClock().beginWork();
+    try {
+      context.checkCancellation();
+      return CpuScheduler.getShared()
+          .callScheduled(context.getAccount(), () -> context.callBound(step));
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
+      SqlException error =
+          failure instanceof StackOverflowError
+              ? new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded")
+              : SqlException.from(failure);
+      context.cancel(error);
+      finish(error.getState().getCode());
+      throw error;
+    } finally {
+      owner.getSessionClock().endWork();
+      activity.endWork();
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Returns a cursor over {@code rows} that ends the statement when it ends, fails or is closed.
+   */
+  public BatchCursor attachCursor(BatchCursor rows) {
+    MemoryReservation outputMemory = new MemoryReservation(owner.getSessionMemory());
+    cursor = new OutputCursor(rows, outputMemory);
+    context.getCancellation().addListener(_ -> Thread.startVirtualThread(this::abandon));
+    return new BatchCursor() {
+
+      @Override
+      public @Nullable Batch readBatch() {
+        isSuspended = false;
+        Batch batch =
+            runStep(() -> Optional.ofNullable(cursor == null ? null : cursor.readBatch()))
+                .orElse(null);
+        if (batch == null) {
+          RunningStatement.this.close();
+          outputMemory.close();
+        } else {
+          addRows(batch.rowCount());
+        }
+        return batch;
+      }
+
+      @Override
+      public void close() {
+        abandon();
+        outputMemory.close();
+      }
+    };
+  }
+
+  public QueryRecord createRecord(
+      @Nullable String sqlState, List<@Nullable String> parameterTexts) {
+    return new QueryRecord(
+        startTime,
+        getElapsedNanos(),
+        owner.getProcessId(),
+        owner.getLoginUser(),
+        owner.getClientHost(),
+        context.getAccount().getGroup().name(),
+        settings.getValue(Setting.APPLICATION_NAME),
+        text,
+        parameterTexts,
+        sqlState,
+        loadVersion,
+        rowCount.get(),
+        context.getStatistics());
+  }
+
+  @Override
+  public void close() {
+    finish(QueryRecord.SUCCESS);
+  }
+
+  /** Ends a statement before its last row; as a failure if it was canceled. */
+  public void abandon() {
+    try {
+      context.checkCancellation();
+    } catch (SqlException reason) {
+      finish(reason.getState().getCode());
+    }
+    close();
+  }
+
+  private void finish(String sqlState) {
+    lock.lock();
+    try {
+      if (!finished) {
+        finished = true;
+        logsSuccess &=
+            settings.isEnabled(Setting.LOG_SYSTEM_QUERIES)
+                || cursor == null
+                || context.getStatistics().getCount(QueryStatistics.Counter.ROWS_TOTAL) > 0;
+        releaseResources();
+        context
+            .getStatistics()
+            .addCount(
+                QueryStatistics.Counter.BROKER_QUEUE_NANOS,
+                context.getAccount().getCpuWait().getNanos());
+        recordOutcome(sqlState);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void releaseResources() {
+    if (cursor != null) {
+      cursor.close();
+      cursor = null;
+    }
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+    releaseSnapshot();
+    context.getMemory().close();
+    owner.removeStatement(this);
+  }
+
+  private void recordOutcome(String sqlState) {
+    if (owner.logsStatements() && (logsSuccess || !sqlState.equals(QueryRecord.SUCCESS))) {
+      owner.recordStatement(createRecord(sqlState, formatParameters()), parameters, settings);
+    }
+    // The session keeps its last statement for its figures.
+    text = "";
+    parameters = List.of();
+  }
+
+  private List<@Nullable String> formatParameters() {
+    List<@Nullable String> texts = new ArrayList<>();
+    for (Constant parameter : parameters) {
+      Object value = parameter.value();
+      texts.add(
+          value == null
+              ? null
+              : new TextFormat(settings.getTimeZone()).formatValue(parameter.type(), value));
+    }
+    return texts;
+  }
+}

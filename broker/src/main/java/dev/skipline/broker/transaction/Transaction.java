@@ -1,0 +1,407 @@
+package dev.skipline.broker.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.broker.settings.LoadSettings;
+import dev.skipline.broker.settings.Setting;
+import dev.skipline.broker.settings.SettingValues;
+import dev.skipline.broker.settings.Settings;
+import dev.skipline.broker.statement.SharedSnapshot;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.planner.database.Database;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.TableLoad;
+import dev.skipline.sql.SqlErrors;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactional state of a session: its settings, savepoints and one uncommitted load or
+ * definition.
+ */
+public final class Transaction {
+
+  /** The settings that remain after COMMIT, and those in effect, which include SET LOCAL. */
+  private record SettingState(
+      Settings lasting,
+      Settings effective,
+      LoadRetryGuard lastingGuard,
+      LoadRetryGuard effectiveGuard) {
+    SettingState discardLocalValues() {
+      return new SettingState(lasting, lasting, lastingGuard, lastingGuard);
+    }
+
+    SettingState recordFailedLoads(List<LoadSettings> attempts, LoadSettings retained) {
+      return new SettingState(
+          LoadSettings.clearValues(lasting, retained),
+          LoadSettings.clearValues(effective, retained),
+          lastingGuard.recordFailure(attempts, LoadSettings.of(lasting)),
+          effectiveGuard.recordFailure(attempts, LoadSettings.of(effective)));
+    }
+
+    /** Returns the state after the COMMIT of {@code load}. */
+    SettingState recordCommittedLoad(LoadSettings load) {
+      Settings remaining = lasting;
+      for (Setting setting : LoadSettings.SETTINGS) {
+        // Another value was set after the last COPY, for the next load.
+        if (lasting.getValue(setting).equals(load.values().get(setting))) {
+          remaining = remaining.withValue(setting, null);
+        }
+      }
+      LoadRetryGuard guard =
+          lastingGuard.recordCommit(load, effectiveGuard, LoadSettings.of(remaining));
+      return new SettingState(remaining, remaining, guard, guard);
+    }
+  }
+
+  private record Savepoint(SettingState settings, int inputCount, long cursorDeclarationCount) {}
+
+  private record PendingLoad(TableLoad load, TableSchema table, LoadSettings settings) {}
+
+  private final SessionCursors cursors;
+  private Settings defaults;
+  private final SavepointStack<Savepoint> savepoints = new SavepointStack<>();
+  private TransactionStatus status = TransactionStatus.IDLE;
+  private SettingState committed;
+  private SettingState settings;
+  private final Database database;
+  private @Nullable PendingLoad pending;
+
+  private @Nullable Consumer<QueryContext> pendingDefinition;
+  private int inputCount;
+
+  /** The settings of the latest COPY since the last load ended; null without one. */
+  private @Nullable LoadSettings attemptedLoad;
+
+  private @Nullable Instant startTime;
+
+  /** What every statement of a REPEATABLE READ transaction reads, from the first on. */
+  private @Nullable SharedSnapshot snapshot;
+
+  /** After a change, an implicit transaction reads the latest version, which includes it. */
+  private boolean hasImplicitChange;
+
+  public Transaction(Settings defaults, SessionCursors cursors, Database database) {
+    this.database = database;
+    this.cursors = cursors;
+    this.defaults = defaults;
+    committed = new SettingState(defaults, defaults, LoadRetryGuard.EMPTY, LoadRetryGuard.EMPTY);
+    settings = committed;
+  }
+
+  public TransactionStatus getStatus() {
+    return status;
+  }
+
+  /** Returns the settings in effect, with the isolation level at which statements read. */
+  public Settings getSettings() {
+    String level =
+        snapshot != null || isRepeatableRead()
+            ? SettingValues.REPEATABLE_READ
+            : Setting.TRANSACTION_ISOLATION.getDefaultValue();
+    return settings.effective.getValue(Setting.TRANSACTION_ISOLATION).equals(level)
+        ? settings.effective
+        : settings.effective.withValue(Setting.TRANSACTION_ISOLATION, level);
+  }
+
+  /** Returns the value of {@code now()}. */
+  public Instant getStartTime() {
+    if (startTime == null) {
+      startTime = Instant.now();
+    }
+    return startTime;
+  }
+
+  /** Returns a reference to what a statement reads, given the {@code latest} snapshot. */
+  public SharedSnapshot chooseSnapshot(SharedSnapshot latest) {
+    if (snapshot == null && isRepeatableRead()) {
+      snapshot = latest.addReference();
+    }
+    return (snapshot == null ? latest : snapshot).addReference();
+  }
+
+  public boolean hasSnapshot() {
+    return snapshot != null;
+  }
+
+  private boolean isRepeatableRead() {
+    return (status != TransactionStatus.IDLE || !hasImplicitChange)
+        && settings
+            .effective
+            .getValue(Setting.TRANSACTION_ISOLATION)
+            .equals(SettingValues.REPEATABLE_READ);
+  }
+
+  public boolean hasPendingChange() {
+    return pending != null || pendingDefinition != null;
+  }
+
+  public void checkAcceptsStatements() {
+    if (pendingDefinition != null) {
+      throw createDefinitionError();
+    }
+
+    if (status == TransactionStatus.FAILED) {
+      throw new SqlException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  /** Call before a statement that changes data or definitions chooses its snapshot. */
+  public void beginChange() {
+    if (status == TransactionStatus.IDLE) {
+      hasImplicitChange = true;
+      releaseSnapshot();
+    }
+  }
+
+  public void checkWritable() {
+    if (snapshot != null || isRepeatableRead()) {
+      throw SqlErrors.createUnsupportedError("a change in a REPEATABLE READ transaction");
+    }
+    if (getSettings().isEnabled(Setting.TRANSACTION_READ_ONLY)) {
+      throw new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot change data or definitions in a read-only transaction");
+    }
+  }
+
+  public void checkOutsideBlock() {
+    if (status != TransactionStatus.IDLE) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION, "this statement cannot run inside a transaction block");
+    }
+  }
+
+  /** Commits a definition at once, or in a block at COMMIT, because it cannot be undone. */
+  public void addDefinition(Consumer<QueryContext> commit, QueryContext context) {
+    if (pending != null) {
+      throw createDefinitionError();
+    }
+    if (status == TransactionStatus.IDLE) {
+      commit.accept(context);
+    } else {
+      pendingDefinition = commit;
+    }
+  }
+
+  private static SqlException createDefinitionError() {
+    return new SqlException(
+        SqlState.ACTIVE_SQL_TRANSACTION,
+        "a DDL statement must be the only change in its transaction and be followed by COMMIT; commit after each one or use autocommit");
+  }
+
+  /** Changes a setting; a null {@code value} restores its value at the start of the session. */
+  public void setValue(Setting setting, @Nullable String value, boolean local) {
+    String newValue = value == null ? defaults.getValue(setting) : value;
+    if (setting == Setting.TRANSACTION_ISOLATION
+        && snapshot != null
+        && !setting.parseValue(newValue).equals(SettingValues.REPEATABLE_READ)) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    }
+    boolean lasts =
+        !local
+            && setting != Setting.TRANSACTION_READ_ONLY
+            && setting != Setting.TRANSACTION_ISOLATION;
+    settings =
+        new SettingState(
+            lasts ? settings.lasting.withValue(setting, newValue) : settings.lasting,
+            settings.effective.withValue(setting, newValue),
+            lasts
+                ? settings.lastingGuard.recordAssignment(setting, newValue)
+                : settings.lastingGuard,
+            settings.effectiveGuard.recordAssignment(setting, newValue));
+  }
+
+  public void resetSettings() {
+    settings =
+        new SettingState(
+            defaults,
+            defaults
+                .withValue(
+                    Setting.TRANSACTION_READ_ONLY,
+                    getSettings().getValue(Setting.TRANSACTION_READ_ONLY))
+                .withValue(
+                    Setting.TRANSACTION_ISOLATION,
+                    status == TransactionStatus.IDLE
+                        ? null
+                        : getSettings().getValue(Setting.TRANSACTION_ISOLATION)),
+            LoadRetryGuard.EMPTY,
+            LoadRetryGuard.EMPTY);
+  }
+
+  public void beginBlock() {
+    if (snapshot == null) {
+      // A later change of the default applies to the next transaction.
+      setValue(
+          Setting.TRANSACTION_ISOLATION,
+          settings.effective.getValue(Setting.TRANSACTION_ISOLATION),
+          true);
+    }
+    startTime = getStartTime();
+    status = TransactionStatus.IN_BLOCK;
+  }
+
+  /** Makes a COPY use up the load settings, even if it fails before it reads any input. */
+  public void recordLoadAttempt() {
+    attemptedLoad = LoadSettings.of(getSettings());
+  }
+
+  /**
+   * Returns the load to which the next COPY adds its input, beginning it if necessary.
+   *
+   * @param columns the columns that the COPY fills
+   */
+  public TableLoad joinLoad(TableSchema table, List<Column> columns) {
+    LoadSettings loadSettings = LoadSettings.of(getSettings());
+    settings.effectiveGuard.checkLoad(loadSettings);
+    if (pending == null) {
+      pending =
+          new PendingLoad(
+              database.beginLoad(
+                  table, loadSettings.loadId(), List.copyOf(loadSettings.getReplacedLoadIds())),
+              table,
+              loadSettings);
+    } else if (pending.table.id() != table.id() || !pending.settings.hasSameIds(loadSettings)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the COPY statements of a transaction form one load and must have the same table and load ID");
+    } else if (!pending.table.columns().containsAll(columns)) {
+      throw SqlException.of(
+          SqlState.SERIALIZATION_FAILURE,
+          "a column of table \"%s\" was added after this transaction began to add rows; repeat the transaction",
+          table.name());
+    }
+    inputCount++;
+    return pending.load;
+  }
+
+  /** Commits the pending change. A load returns its load version. */
+  public OptionalLong commitChange(QueryContext context) {
+    if (pendingDefinition != null) {
+      pendingDefinition.accept(context);
+      return OptionalLong.empty();
+    }
+    return OptionalLong.of(requireNonNull(pending).load.commit(context));
+  }
+
+  /**
+   * Ends the transaction, aborting its load unless {@link #commitChange} succeeded. Only then may
+   * {@code keepsSettings} be true. A load uses up its load IDs either way.
+   */
+  public void end(boolean keepsSettings) {
+    if (keepsSettings && pending != null) {
+      defaults = LoadSettings.clearValues(defaults, LoadSettings.EMPTY);
+      committed = settings.recordCommittedLoad(pending.settings);
+      attemptedLoad = null;
+    } else if (keepsSettings) {
+      committed = settings.discardLocalValues();
+    }
+    settings = committed;
+    status = TransactionStatus.IDLE;
+    startTime = null;
+    savepoints.clear();
+    cursors.endTransaction(keepsSettings);
+    hasImplicitChange = false;
+    releaseSnapshot();
+    discardChanges();
+  }
+
+  private void releaseSnapshot() {
+    if (snapshot != null) {
+      snapshot.releaseReference();
+      snapshot = null;
+    }
+  }
+
+  public void fail() {
+    if (status == TransactionStatus.IDLE) {
+      end(false);
+      return;
+    }
+    status = TransactionStatus.FAILED;
+    if (savepoints.getCount() == 0 || pendingDefinition != null) {
+      discardChanges();
+    }
+  }
+
+  public int getSavepointCount() {
+    return savepoints.getCount();
+  }
+
+  private void checkAllowsSavepoints() {
+    if (status == TransactionStatus.IDLE) {
+      throw new SqlException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, "savepoints can only be used in transaction blocks");
+    }
+  }
+
+  public void createSavepoint(String name) {
+    checkAllowsSavepoints();
+    savepoints.addSavepoint(
+        name, new Savepoint(settings, inputCount, cursors.getDeclarationCount()));
+  }
+
+  public void releaseSavepoint(String name) {
+    checkAllowsSavepoints();
+    savepoints.releaseSavepoint(name);
+  }
+
+  public void rollBackToSavepoint(String name) {
+    checkAllowsSavepoints();
+    Savepoint savepoint = savepoints.getState(name);
+    if (savepoint.inputCount == 0) {
+      discardChanges();
+    } else if (savepoint.inputCount != inputCount) {
+      throw SqlErrors.createUnsupportedError("rolling back only some of a load's COPY statements");
+    } else if (pending != null
+        && attemptedLoad != null
+        && !attemptedLoad.hasSameIds(pending.settings)) {
+      // A COPY of another load has failed, and the pending load continues.
+      recordFailedLoads(List.of(attemptedLoad), pending.settings);
+      attemptedLoad = pending.settings;
+    }
+    savepoints.removeLaterSavepoints(name);
+    cursors.closeLaterCursors(savepoint.cursorDeclarationCount);
+    // Discarding a load clears its settings in the savepoints too.
+    settings = savepoints.getState(name).settings;
+    status = TransactionStatus.IN_BLOCK;
+  }
+
+  /** Clears the load settings in every state, except for the values of {@code retained}. */
+  private void recordFailedLoads(List<LoadSettings> attempts, LoadSettings retained) {
+    defaults = LoadSettings.clearValues(defaults, retained);
+    committed = committed.recordFailedLoads(attempts, retained);
+    settings = settings.recordFailedLoads(attempts, retained);
+    savepoints.updateStates(saved ->
+        new Savepoint(
+            saved.settings.recordFailedLoads(attempts, retained),
+            saved.inputCount,
+            saved.cursorDeclarationCount));
+  }
+
+  private void discardChanges() {
+    if (attemptedLoad != null) {
+      recordFailedLoads(
+          pending == null ? List.of(attemptedLoad) : List.of(pending.settings, attemptedLoad),
+          LoadSettings.EMPTY);
+      attemptedLoad = null;
+    }
+    PendingLoad closing = pending;
+    pending = null;
+    pendingDefinition = null;
+    inputCount = 0;
+    if (closing != null) {
+      closing.load.close();
+    }
+  }
+}

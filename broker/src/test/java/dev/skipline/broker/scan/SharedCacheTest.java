@@ -1,0 +1,142 @@
+package dev.skipline.broker.scan;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.skipline.broker.routing.ReadCluster;
+import dev.skipline.broker.routing.RoutedNode;
+import dev.skipline.engine.aggregate.PartialMerger;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.PartStorage;
+import dev.skipline.planner.access.PartSynopses;
+import dev.skipline.planner.access.ResultCache;
+import dev.skipline.planner.access.ScanStream;
+import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.access.SharedCache;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.storage.part.Part;
+import dev.skipline.worker.read.ReadProtocol;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs one aggregate through brokers with separate caches, against real read services. */
+class SharedCacheTest {
+  @TempDir Path directory;
+
+  private static QueryStatistics runOnNewBroker(ReadCluster cluster, PartStorage storage) {
+    QueryContext context = ReadCluster.createContext();
+    cluster.assertCountsByValue(
+        cluster.runQuery(storage, new ResultCache(1 << 30), ScanOutput.NO_LIMIT, context));
+    return context.getStatistics();
+  }
+
+  /** Waits for each store and lookup, so that a miss is a defect even on a busy machine. */
+  private record SynchronousCacheStorage(ReadCluster cluster) implements PartStorage, SharedCache {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    @Override
+    public List<PartSynopses> loadSynopses(
+        List<Part> parts, Set<Integer> columnIds, QueryContext context) {
+      return cluster.storage.loadSynopses(parts, columnIds, context);
+    }
+
+    @Override
+    public ScanStream startScan(List<ScanTask> tasks, ScanOutput output, QueryContext context) {
+      return cluster.storage.startScan(tasks, output, context);
+    }
+
+    @Override
+    public SharedCache getSharedCache() {
+      return this;
+    }
+
+    @Override
+    public Map<String, byte[]> fetchValues(
+        int partition, List<String> keys, Duration timeout, QueryContext context) {
+      waitUntil(() -> cluster.router.findCacheNode(partition) != null);
+      return cluster.storage.getSharedCache().fetchValues(partition, keys, TIMEOUT, context);
+    }
+
+    @Override
+    public void storeValues(int partition, Map<String, byte[]> values) {
+      waitUntil(() -> cluster.router.findCacheNode(partition) != null);
+      cluster.storage.getSharedCache().storeValues(partition, values);
+      List<String> keys = List.copyOf(values.keySet());
+      waitUntil(() ->
+          fetchValues(partition, keys, TIMEOUT, ReadCluster.createContext()).size() == keys.size());
+    }
+
+    private static void waitUntil(BooleanSupplier condition) {
+      for (long startNanos = System.nanoTime(); !condition.getAsBoolean(); ) {
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+      }
+    }
+  }
+
+  @Test
+  void secondBrokerReadsNoRowAndSurvivesLossOfCacheNode() throws Exception {
+    try (ReadCluster cluster =
+        new ReadCluster(directory, 6, 1, 300_000, 100, ReadProtocol.HELD_RESULT_TIMEOUT)) {
+      PartStorage storage = new SynchronousCacheStorage(cluster);
+      assertThat(runOnNewBroker(cluster, storage).getCount(QueryStatistics.Counter.ROWS_READ))
+          .isEqualTo(1_800_000);
+      QueryStatistics second = runOnNewBroker(cluster, storage);
+      assertThat(second.getCount(QueryStatistics.Counter.ROWS_READ)).isZero();
+      assertThat(second.getCount(QueryStatistics.Counter.SHARED_CACHE_HITS)).isEqualTo(6);
+      long rescannedRows = 0;
+      for (int nodeId = 0; nodeId < ReadCluster.SERVER_COUNT; nodeId++) {
+        try (var _ = cluster.silenceNode(nodeId)) {
+          rescannedRows +=
+              runOnNewBroker(cluster, cluster.storage).getCount(QueryStatistics.Counter.ROWS_READ);
+        }
+      }
+      assertThat(rescannedRows).isPositive();
+    }
+  }
+
+  @Test
+  void cacheNodeIsUsedAgainAfterFailedProbe() throws Exception {
+    try (ReadCluster cluster =
+        new ReadCluster(directory, 1, 10, ReadProtocol.HELD_RESULT_TIMEOUT)) {
+      for (int nodeId = 0; nodeId < ReadCluster.SERVER_COUNT; nodeId++) {
+        RoutedNode node = requireNonNull(cluster.router.findNode(nodeId));
+        cluster.pauseNode(nodeId);
+        node.startProbe().join();
+        cluster.resumeNode(nodeId);
+        assertThat(node.isReachable()).isFalse();
+      }
+      SynchronousCacheStorage.waitUntil(() -> cluster.router.findCacheNode(0) != null);
+    }
+  }
+
+  @Test
+  void combinesRepetitivePartialsOnStorageNodes() throws Exception {
+    try (ReadCluster cluster =
+        new ReadCluster(directory, 1, 12, 3_000_000, 3_000_000, ReadProtocol.HELD_RESULT_TIMEOUT)) {
+      // A node that got three segments would hold too large a partial for a tree exchange.
+      cluster.keepFirstReplicas();
+      QueryContext context = ReadCluster.createContext();
+      try (ScanStream scan = cluster.scanAllParts(ReadCluster.countByValue(), context);
+          PartialMerger merger =
+              new PartialMerger(ReadCluster.countByValue(), context.getMemory())) {
+        scan.allowRemoteMerge(ReadCluster.countByValue());
+        for (var partial = scan.readPartial(); partial != null; partial = scan.readPartial()) {
+          merger.addPartial(partial.batch());
+        }
+        assertThat(scan.hasRemotePartials()).isFalse();
+        assertThat(context.getStatistics().getCount(QueryStatistics.Counter.COMBINED_PARTIALS))
+            .isGreaterThan(1);
+        cluster.assertCountsByValue(merger.buildFinalBatches(() -> {}));
+      }
+    }
+  }
+}
