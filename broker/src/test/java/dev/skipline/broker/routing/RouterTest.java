@@ -3,32 +3,29 @@ package dev.skipline.broker.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.worker.read.ReadProtocol.NodeLoad;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.DoubleStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RouterTest {
-  private ReadCluster cluster;
+  private Router router;
   private List<RoutedNode> nodes;
   private long nowNanos;
 
   @BeforeEach
-  void startCluster(@TempDir Path directory) throws IOException {
-    cluster = new ReadCluster(directory, 1, 10, Duration.ofMinutes(1));
-    nodes = cluster.router.listHealthyNodeIds().stream().map(cluster.router::findNode).toList();
+  void createRouter(@TempDir Path directory) throws Exception {
+    // The cluster is closed at once, so that no reply to a probe overwrites the simulated loads.
+    try (ReadCluster cluster = new ReadCluster(directory, 1, 10, Duration.ofMinutes(1))) {
+      router = cluster.router;
+      nodes = router.listHealthyNodeIds().stream().map(router::findNode).toList();
+      nodes.forEach(node -> node.startProbe().join());
+    }
     nowNanos = System.nanoTime();
     reportLoads(60, 0.3, 0);
-  }
-
-  @AfterEach
-  void stopCluster() throws Exception {
-    cluster.close();
   }
 
   /** Reports these values for the first node once a second, and 30% CPU use for the others. */
@@ -40,7 +37,7 @@ class RouterTest {
         node.recordLoad(new NodeLoad(isFirst ? utilization : 0.3, 1, 1 << 30, 0, 0, 0, 1));
         node.recordSlowdown(isFirst ? logSlowdown : 0, nowNanos);
       }
-      cluster.router.updateExcessPenalties(nowNanos);
+      router.updateExcessPenalties(nowNanos);
     }
   }
 
