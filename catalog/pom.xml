@@ -10,6 +10,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.skipline</groupId>
+      <artifactId>skipline-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.skipline</groupId>
       <artifactId>skipline-rpc</artifactId>
       <version>${project.version}</version>
     </dependency>

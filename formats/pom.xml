@@ -10,7 +10,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.skipline</groupId>
-      <artifactId>skipline-engine</artifactId>
+      <artifactId>skipline-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

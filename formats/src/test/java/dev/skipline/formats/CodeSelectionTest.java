@@ -3,7 +3,6 @@ package dev.skipline.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.vector.LongVector;
-import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.ChunkValues;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
@@ -43,7 +42,7 @@ class CodeSelectionTest {
     for (int seed = 0; seed < 200; seed++) {
       Random random = new Random(seed);
       int rowCount = seed % 5 == 0 ? 64 + 64 * random.nextInt(4) : 1 + random.nextInt(3000);
-      int[] rows = IntArrays.shuffle(Vectors.createSequence(0, rowCount), random);
+      int[] rows = IntArrays.shuffle(IntStream.range(0, rowCount).toArray(), random);
       CodeSelection selection = new CodeSelection(rows);
       for (int columnIndex = 0; columnIndex < 20; columnIndex++) {
         int pattern = random.nextInt(VALUE_SHARES.length);
