@@ -1,6 +1,7 @@
 package dev.skipline.formats;
 
 import dev.hardwood.metadata.PhysicalType;
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.schema.Column;
 
 /**
@@ -23,18 +24,29 @@ public record ParquetField(
     boolean hasPaddedPages) {
   /** The meaning of the physical values. */
   public enum Kind {
+    @Tag(1)
     BOOLEAN,
     /** A signed integer or a decimal. */
+    @Tag(2)
     NUMBER,
+    @Tag(3)
     UNSIGNED_INTEGER,
+    @Tag(4)
     FLOATING_POINT,
     /** A float of two bytes. */
+    @Tag(5)
     HALF_FLOAT,
+    @Tag(6)
     DATE,
+    @Tag(7)
     TIME,
+    @Tag(8)
     LOCAL_TIMESTAMP,
+    @Tag(9)
     UTC_TIMESTAMP,
+    @Tag(10)
     TEXT,
+    @Tag(11)
     UUID
   }
 

@@ -1,6 +1,7 @@
 package dev.skipline.formats;
 
 import dev.hardwood.metadata.CompressionCodec;
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.Vector;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param firstRow the number in the file of the first row, counting from 1
  */
+@Tag(2)
 public record ParquetSplit(
     InputContext input, long firstRow, List<ParquetField> fields, List<RowGroup> rowGroups)
     implements InputSplit {

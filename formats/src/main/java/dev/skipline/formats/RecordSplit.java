@@ -1,5 +1,6 @@
 package dev.skipline.formats;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.type.TypeKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param dialect null for PostgreSQL's binary format
  * @param headerNames the fields of a detected header; empty if there is none
  */
+@Tag(1)
 public record RecordSplit(
     InputContext input,
     @Nullable TextDialect dialect,

@@ -1,5 +1,6 @@
 package dev.skipline.formats;
 
+import dev.skipline.core.codec.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,16 +20,23 @@ public record ValueOptions(
     @Nullable String nullText) {
   /** The field order of numeric dates. AUTO refuses a date that has two readings. */
   public enum DateOrder {
+    @Tag(1)
     AUTO,
+    @Tag(2)
     DMY,
+    @Tag(3)
     MDY
   }
 
   /** A unit of time. */
   public enum Unit {
+    @Tag(1)
     S,
+    @Tag(2)
     MS,
+    @Tag(3)
     US,
+    @Tag(4)
     NS;
 
     /** Returns the number of fraction digits of a second that this unit resolves. */

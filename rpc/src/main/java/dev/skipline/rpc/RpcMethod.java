@@ -23,8 +23,11 @@ public record RpcMethod<Q, R>(
     return new RpcMethod<>(name, requestType, responseType, newTrafficClass);
   }
 
-  /** Returns the non-negative frame type of this method's requests. */
-  int getFrameType() {
+  /**
+   * Returns the non-negative number of this method's requests. It depends only on {@code name},
+   * which thus never changes after a release.
+   */
+  public int getFrameType() {
     return name.hashCode() & Integer.MAX_VALUE;
   }
 }

@@ -2,6 +2,7 @@ package dev.skipline.broker.session;
 
 import com.google.common.collect.Lists;
 import dev.skipline.broker.pgcatalog.ComputedTable;
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
@@ -49,7 +50,9 @@ final class ClusterSessions {
   }
 
   public enum Signal {
+    @Tag(1)
     CANCEL,
+    @Tag(2)
     TERMINATE
   }
 

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.raft;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
@@ -32,10 +33,13 @@ public record MemberStatus(
     Set<Long> fenceTokens) {
   /** How many members may have lost entries, as far as the caller knows. */
   enum Restarts {
+    @Tag(1)
     NONE,
     /** A follower must then verify its log against the commit markers before it leads. */
+    @Tag(2)
     ONE,
     /** The leader must then do so too. */
+    @Tag(3)
     SEVERAL
   }
 

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.SchemaChange;
@@ -40,6 +41,7 @@ public sealed interface CatalogCommand
         CatalogCommand.AbortProjection,
         CatalogCommand.Authorized {
   /** Names a new cluster and creates its first user. It has no effect on an initialized one. */
+  @Tag(2)
   record Initialize(String clusterId, User administrator, int replicaCount, int featureLevel)
       implements CatalogCommand {
     public Initialize(String clusterId, User administrator, int replicaCount) {
@@ -47,15 +49,19 @@ public sealed interface CatalogCommand
     }
   }
 
+  @Tag(3)
   record ChangeSchema(SchemaChange change) implements CatalogCommand {}
 
   /** Opens a write. The result's value is its ID. */
+  @Tag(4)
   record BeginWrite(long tableId) implements CatalogCommand {}
 
   /** Closes a write for good, unless it is closed already. */
+  @Tag(5)
   record AbortWrite(long writeId) implements CatalogCommand {}
 
   /** Announces the loads that an open write will remove; see {@link PendingWrite}. */
+  @Tag(6)
   record ReserveLoads(long writeId, List<Long> loadNumbers, boolean isReady)
       implements CatalogCommand {}
 
@@ -65,14 +71,17 @@ public sealed interface CatalogCommand
    *
    * @param errorState null if {@code loadVersion} holds their rows
    */
+  @Tag(22)
   record SetOutcomes(
       List<Long> writeIds, long loadVersion, @Nullable SqlState errorState, String errorMessage)
       implements CatalogCommand {}
 
   /** Drops a projection unless it is ready. The result's value is 1 if it is ready, else 0. */
+  @Tag(23)
   record AbortProjection(long tableId, int projectionId) implements CatalogCommand {}
 
   /** Stores some parts of an open write's commit. The piece with index 0 discards earlier ones. */
+  @Tag(7)
   record StageParts(
       long writeId,
       int index,
@@ -82,6 +91,7 @@ public sealed interface CatalogCommand
       implements CatalogCommand {}
 
   /** Applies {@code commit} with the parts of its write's staged pieces. */
+  @Tag(8)
   record PublishCommit(Commit commit, int pieceCount) implements CatalogCommand {}
 
   /**
@@ -89,14 +99,18 @@ public sealed interface CatalogCommand
    *
    * @param endRemovalId the removals with lower IDs existed when the measurement began
    */
+  @Tag(9)
   record AgeRemovals(long endRemovalId, long elapsedMillis) implements CatalogCommand {}
 
   /** Is rejected if the record has changed since {@code recovery.position()}. */
+  @Tag(10)
   record SetRecoveryInfo(RecoveryInfo recovery) implements CatalogCommand {}
 
+  @Tag(11)
   record SetReplicaCount(int replicaCount) implements CatalogCommand {}
 
   /** Records that every node speaks this {@link ProtocolVersion}. The level never decreases. */
+  @Tag(12)
   record RaiseFeatureLevel(int featureLevel) implements CatalogCommand {}
 
   /**
@@ -106,6 +120,7 @@ public sealed interface CatalogCommand
    *     address}, or a new one
    * @param hasNewDisk whether the directory began empty and has not been accepted since
    */
+  @Tag(13)
   record RegisterNode(
       @Nullable Integer nodeId,
       NodeAddress address,
@@ -122,11 +137,14 @@ public sealed interface CatalogCommand
    * Lets nodes with a new disk take new files, unless they registered after {@code
    * plannedPosition}.
    */
+  @Tag(16)
   record AcceptDisks(List<Integer> nodeIds, long plannedPosition) implements CatalogCommand {}
 
   /** Records that files with rows of these loads are lost; see {@link LoadRecord#incomplete}. */
+  @Tag(17)
   record MarkIncomplete(long tableId, Set<Long> loadNumbers) implements CatalogCommand {}
 
+  @Tag(14)
   record SetNodeHealth(
       Map<Integer, NodeHealth> healthByNode, @Nullable Map<Integer, Long> capacityByNode)
       implements CatalogCommand {
@@ -135,9 +153,11 @@ public sealed interface CatalogCommand
     }
   }
 
+  @Tag(15)
   record SetDraining(int nodeId, boolean draining) implements CatalogCommand {}
 
   /** Forgets a drained node. */
+  @Tag(18)
   record RemoveNode(int nodeId) implements CatalogCommand {}
 
   /**
@@ -146,6 +166,7 @@ public sealed interface CatalogCommand
    *
    * @param plannedPosition a position read before any of the copies began
    */
+  @Tag(19)
   record ChangeReplicas(long plannedPosition, List<ReplicaChange> changes)
       implements CatalogCommand {}
 
@@ -153,13 +174,16 @@ public sealed interface CatalogCommand
    * Tombstones files of closed writes that were on the node, but not assigned to it, at {@code
    * plannedPosition}.
    */
+  @Tag(20)
   record TombstoneOrphans(long plannedPosition, int nodeId, List<FileId> files)
       implements CatalogCommand {}
 
   /** Forgets each node's tombstones up to the position that it has confirmed. */
+  @Tag(21)
   record ClearTombstones(Map<Integer, Long> positionsByNode) implements CatalogCommand {}
 
   /** Applies {@code command} only if each of its users exists and has the privilege. */
+  @Tag(24)
   record Authorized(List<Authorization> authorizations, CatalogCommand command)
       implements CatalogCommand {}
 }

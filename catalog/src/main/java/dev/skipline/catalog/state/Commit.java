@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
@@ -48,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  * @param confirmedPosition every replica of a new file had its copy at some time after this
  *     position; null in the entries of earlier releases
  */
+@Tag(1)
 public record Commit(
     long writeId,
     long tableId,

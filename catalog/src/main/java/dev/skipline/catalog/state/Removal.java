@@ -1,5 +1,6 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.schema.TableSchema;
 import java.util.List;
 import java.util.Set;
@@ -26,9 +27,13 @@ public record Removal(
     long remainingMillis) {
   /** The cause of a removal. */
   public enum Kind {
+    @Tag(1)
     DROP_TABLE,
+    @Tag(2)
     DROP_LOAD,
+    @Tag(3)
     REPLACEMENT,
+    @Tag(4)
     RETENTION
   }
 

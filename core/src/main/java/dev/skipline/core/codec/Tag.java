@@ -6,10 +6,10 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Sets the number that identifies a record component, an enum constant or a permitted subclass in
- * messages. Without it, the number is that of the previous member plus one, starting at 1. A
- * released number keeps its meaning for good: add members last, and after removing or moving one,
- * annotate its successor.
+ * Sets the number that identifies an enum constant, a permitted subclass or a record component in
+ * messages. Constants and subclasses must have one. A component without it has the number of its
+ * predecessor plus one, starting at 1: add components last, and after removing or moving one,
+ * annotate its successor. A released number never changes its meaning.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target({ElementType.RECORD_COMPONENT, ElementType.FIELD, ElementType.TYPE})

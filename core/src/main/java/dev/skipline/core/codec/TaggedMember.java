@@ -6,15 +6,15 @@ import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /** A record component, an enum constant's field or a permitted subclass, with its {@link Tag}. */
 public record TaggedMember(int number, AnnotatedElement declaration) {
   /**
-   * Returns the members of a record, enum or sealed type in class file order. The JDK does not
-   * promise that order for constants and subclasses, so {@code WireSchemaTest} pins the result.
+   * Returns the members of a record, enum or sealed type in class file order. Throws if a constant
+   * or subclass has no {@link Tag}, or if two members have the same number.
    */
   public static List<TaggedMember> listMembers(Class<?> type) {
     AnnotatedElement[] declarations =
@@ -26,13 +26,15 @@ public record TaggedMember(int number, AnnotatedElement declaration) {
                     .toArray(Field[]::new)
                 : type.getPermittedSubclasses();
     List<TaggedMember> members = new ArrayList<>();
-    Set<Integer> numbers = new HashSet<>();
+    Map<Integer, AnnotatedElement> declarationsByNumber = new HashMap<>();
     int number = 0;
     for (AnnotatedElement declaration : declarations) {
       Tag tag = declaration.getAnnotation(Tag.class);
+      checkArgument(tag != null || type.isRecord(), "%s has no @Tag", declaration);
       number = tag == null ? number + 1 : tag.value();
-      checkArgument(
-          number > 0 && numbers.add(number), "%s has the invalid tag %s", declaration, number);
+      checkArgument(number > 0, "%s has the non-positive number %s", declaration, number);
+      AnnotatedElement other = declarationsByNumber.put(number, declaration);
+      checkArgument(other == null, "%s and %s both have the number %s", other, declaration, number);
       members.add(new TaggedMember(number, declaration));
     }
     return members;

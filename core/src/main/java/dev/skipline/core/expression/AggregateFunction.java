@@ -1,5 +1,6 @@
 package dev.skipline.core.expression;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.type.DataType;
@@ -16,45 +17,77 @@ import org.jspecify.annotations.Nullable;
 /** The aggregate functions and their signatures, which are PostgreSQL's where it has them. */
 public enum AggregateFunction {
   /** With no argument, {@code count(*)}. */
+  @Tag(1)
   COUNT,
+  @Tag(2)
   SUM,
+  @Tag(3)
   AVG,
+  @Tag(4)
   MIN,
+  @Tag(5)
   MAX,
+  @Tag(6)
   BOOL_AND,
+  @Tag(7)
   BOOL_OR,
+  @Tag(8)
   VAR_SAMP,
+  @Tag(9)
   VAR_POP,
+  @Tag(10)
   STDDEV_SAMP,
+  @Tag(11)
   STDDEV_POP,
   /** Arguments: value, constant fraction or array of fractions, constant descending flag. */
+  @Tag(12)
   PERCENTILE_CONT,
   /** Arguments: as for {@link #PERCENTILE_CONT}. */
+  @Tag(13)
   PERCENTILE_DISC,
   /** Arguments: value, constant separator, optional constant descending flag. */
+  @Tag(14)
   STRING_AGG,
   /** Arguments: value, optional constant descending flag. */
+  @Tag(15)
   ARRAY_AGG,
+  @Tag(16)
   APPROX_COUNT_DISTINCT,
   /** Arguments: value, constant fraction. */
+  @Tag(17)
   APPROX_PERCENTILE,
   /** Arguments: value, constant descending flag. */
+  @Tag(18)
   MODE,
   /** Arguments: value, key. Returns the value of the row with the least key. */
+  @Tag(19)
   ARG_MIN,
+  @Tag(20)
   ARG_MAX,
   /** This and the following functions take the arguments y and x. */
+  @Tag(21)
   CORR,
+  @Tag(22)
   COVAR_POP,
+  @Tag(23)
   COVAR_SAMP,
+  @Tag(24)
   REGR_AVGX,
+  @Tag(25)
   REGR_AVGY,
+  @Tag(26)
   REGR_COUNT,
+  @Tag(27)
   REGR_INTERCEPT,
+  @Tag(28)
   REGR_R2,
+  @Tag(29)
   REGR_SLOPE,
+  @Tag(30)
   REGR_SXX,
+  @Tag(31)
   REGR_SXY,
+  @Tag(32)
   REGR_SYY;
 
   private static final Set<AggregateFunction> REGRESSIONS = EnumSet.range(CORR, REGR_SYY);

@@ -1,5 +1,6 @@
 package dev.skipline.core.filter;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,14 +13,18 @@ public sealed interface Filter {
   Filter ALL = new And(List.of());
   Filter NONE = new Or(List.of());
 
+  @Tag(1)
   record And(List<Filter> operands) implements Filter {}
 
+  @Tag(2)
   record Or(List<Filter> operands) implements Filter {}
 
   /** Rows whose value in {@code column} is in {@code domain}; evaluated on encoded data. */
+  @Tag(3)
   record InDomain(Expression.ColumnReference column, Domain domain) implements Filter {}
 
   /** Rows for which {@code predicate} is TRUE; synopses say nothing about it. */
+  @Tag(4)
   record Residual(Expression predicate) implements Filter {}
 
   /** Returns the flattened conjunction. */

@@ -1,6 +1,7 @@
 package dev.skipline.core.filter;
 
 import com.google.common.math.LongMath;
+import dev.skipline.core.codec.Tag;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
@@ -10,6 +11,7 @@ import java.util.Arrays;
  *
  * @param bounds range {@code i} is {@code bounds[2i]} to {@code bounds[2i + 1]}, both inclusive
  */
+@Tag(1)
 public record LongDomain(long[] bounds, boolean includesNull) implements Domain {
   public static final LongDomain EMPTY = new LongDomain(new long[0], false);
   public static final LongDomain NOT_NULL = ofRange(Long.MIN_VALUE, Long.MAX_VALUE);

@@ -2,6 +2,7 @@ package dev.skipline.core.filter;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skipline.core.codec.Tag;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param bounds strictly ascending; range {@code i} is {@code bounds[2i]} inclusive to {@code
  *     bounds[2i + 1]} exclusive, and with an odd length the last range has no upper bound
  */
+@Tag(2)
 public record TextDomain(byte[][] bounds, boolean includesNull) implements Domain {
 
   /**

@@ -1,5 +1,6 @@
 package dev.skipline.core.schema;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import java.util.List;
@@ -41,6 +42,7 @@ public sealed interface Projection {
    * A thin copy sorted by {@code keyColumnIds}, then time. It stores the keys, the time column, the
    * cluster columns, the included columns and the load number under their table column IDs.
    */
+  @Tag(1)
   record Index(
       int id,
       String name,
@@ -59,6 +61,7 @@ public sealed interface Projection {
    * @param semanticsFingerprint that of the {@link RollupSemantics} under which the rows were
    *     computed
    */
+  @Tag(2)
   record Rollup(
       int id,
       String name,

@@ -1,5 +1,6 @@
 package dev.skipline.core.schema;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.util.Set;
@@ -14,8 +15,11 @@ import java.util.Set;
 public record User(String name, long id, String verifier, Set<Privilege> privileges) {
   /** A cluster-wide right. ADMIN implies the others. */
   public enum Privilege {
+    @Tag(1)
     READ,
+    @Tag(2)
     LOAD,
+    @Tag(3)
     ADMIN
   }
 

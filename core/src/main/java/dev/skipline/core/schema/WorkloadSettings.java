@@ -1,5 +1,6 @@
 package dev.skipline.core.schema;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.task.WorkloadGroup;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,17 +24,24 @@ public record WorkloadSettings(
 
   /** A numeric option. Users have only a connection limit. */
   public enum Limit {
+    @Tag(1)
     WEIGHT,
+    @Tag(2)
     MEMORY_PERCENT,
+    @Tag(3)
     CONNECTION_LIMIT,
     /** In milliseconds; 0 for none. */
+    @Tag(4)
     MAX_STATEMENT_TIMEOUT
   }
 
   /** What a profile belongs to. */
   public enum Owner {
+    @Tag(1)
     GROUP,
+    @Tag(2)
     USER,
+    @Tag(3)
     ALL_USERS
   }
 

@@ -1,8 +1,10 @@
 package dev.skipline.core.vector;
 
+import dev.skipline.core.codec.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** REAL and DOUBLE PRECISION values. */
+@Tag(2)
 public record DoubleVector(int size, double[] values, boolean @Nullable [] nulls)
     implements Vector {
   @Override

@@ -1,8 +1,10 @@
 package dev.skipline.core.vector;
 
+import dev.skipline.core.codec.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** Booleans, integers, unscaled decimals, dates and timestamps. */
+@Tag(1)
 public record LongVector(int size, long[] values, boolean @Nullable [] nulls) implements Vector {
   public static LongVector of(long... values) {
     return new LongVector(values.length, values, null);

@@ -2,6 +2,7 @@ package dev.skipline.core.vector;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.type.Interval;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Unconstrained numerics, intervals and arrays. The values are boxed, {@link UnboxedValues unboxed}
  * or both.
  */
+@Tag(4)
 public final class ObjectVector implements Vector {
   private final int size;
   private final boolean @Nullable [] nulls;

@@ -2,6 +2,7 @@ package dev.skipline.core.vector;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.skipline.core.codec.Tag;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * UTF-8 strings: row {@code i} is {@code bytes[starts[i]..ends[i])}. Ranges may overlap and be in
  * any order, so dictionary decoding, selection and substrings copy no bytes.
  */
+@Tag(3)
 public record TextVector(
     int size, byte[] bytes, int[] starts, int[] ends, boolean @Nullable [] nulls)
     implements Vector {

@@ -1,5 +1,6 @@
 package dev.skipline.engine.exchange;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.partition.PackedRows;
@@ -12,9 +13,11 @@ public sealed interface Partitioning {
   int BUCKET_COUNT = PackedRows.PARTITION_COUNT;
 
   /** All rows go to bucket 0, in their order. */
+  @Tag(1)
   record Single() implements Partitioning {}
 
   /** Rows go to the buckets in turn, so that each bucket is a sample of all. */
+  @Tag(2)
   record RoundRobin() implements Partitioning {}
 
   /**
@@ -23,6 +26,7 @@ public sealed interface Partitioning {
    * @param followsIndex whether the first key alone selects the bucket, by the hash of an index's
    *     buckets
    */
+  @Tag(3)
   record Hash(
       List<Expression> keys, NullKeys nullKeys, @Nullable RowFilter filter, boolean followsIndex)
       implements Partitioning {
@@ -38,6 +42,7 @@ public sealed interface Partitioning {
   /**
    * Divides the rows of a bucket of {@link Hash} by the next {@code bitCount} bits of their hash.
    */
+  @Tag(4)
   record SubBuckets(List<Expression> keys, int bitCount) implements Partitioning {}
 
   /**
@@ -45,13 +50,17 @@ public sealed interface Partitioning {
    *
    * @param order indexes into the task's batches, whose columns the splitters have too
    */
+  @Tag(5)
   record Range(List<SortKey> order, Batch splitters) implements Partitioning {}
 
   /** What becomes of a row with a NULL key. In a join it matches nothing. */
   enum NullKeys {
+    @Tag(1)
     GROUP,
+    @Tag(2)
     DROP,
     /** The row goes to the bucket of all its values, so that NULLs make no large bucket. */
+    @Tag(3)
     SPREAD
   }
 }

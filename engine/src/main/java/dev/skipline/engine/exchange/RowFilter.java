@@ -1,6 +1,7 @@
 package dev.skipline.engine.exchange;
 
 import com.google.common.math.IntMath;
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.group.KeyHashes;
@@ -15,6 +16,7 @@ public sealed interface RowFilter {
   /**
    * A Bloom filter of the key hashes of a join's other input, with three bits of one word per key.
    */
+  @Tag(1)
   record JoinKeys(long[] words) implements RowFilter {
     /** At least 8 bits for each key let about 4% of the other keys pass. */
     public static int countWords(long keyCount) {
@@ -58,5 +60,6 @@ public sealed interface RowFilter {
    * Only the first {@code limit} rows of each key are needed, in an order that starts with {@code
    * orderKey}, which is of a fixed-width type. {@code order} gives its direction.
    */
+  @Tag(2)
   record FirstRows(Expression orderKey, SortKey order, int limit) implements RowFilter {}
 }

@@ -1,18 +1,27 @@
 package dev.skipline.engine.plan;
 
+import dev.skipline.core.codec.Tag;
 import java.util.List;
 
 /** Which rows a join returns. A row matches if it forms a pair that satisfies all conditions. */
 public enum JoinKind {
+  @Tag(1)
   INNER,
+  @Tag(2)
   LEFT,
+  @Tag(3)
   RIGHT,
+  @Tag(4)
   FULL,
   /** The left rows that match. */
+  @Tag(5)
   SEMI,
   /** The left rows that do not match. */
+  @Tag(6)
   ANTI,
+  @Tag(7)
   RIGHT_SEMI,
+  @Tag(8)
   RIGHT_ANTI;
 
   /** Whether the left rows that do not match are returned. */

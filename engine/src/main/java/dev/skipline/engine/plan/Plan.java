@@ -1,5 +1,6 @@
 package dev.skipline.engine.plan;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
 import dev.skipline.core.type.DataType;
@@ -66,6 +67,7 @@ public sealed interface Plan {
   }
 
   /** An operator with one input, whose columns it returns unless it overrides {@code outputs}. */
+  @Tag(1)
   sealed interface Unary extends Plan {
     Plan input();
 
@@ -76,6 +78,7 @@ public sealed interface Plan {
   }
 
   /** A join, whose {@code conditions} may read the columns of both inputs. */
+  @Tag(2)
   sealed interface Binary extends Plan {
     JoinKind kind();
 
@@ -92,6 +95,7 @@ public sealed interface Plan {
   }
 
   /** A stored table; a column's ID in the plan is its table column ID plus {@code idOffset}. */
+  @Tag(3)
   record Scan(String table, int idOffset, List<ColumnReference> outputs) implements Plan {}
 
   /**
@@ -100,6 +104,7 @@ public sealed interface Plan {
    * @param output {@code Rows} or {@code Groups}
    * @param groupSelection applies to {@code Groups}, and has conjuncts only if they have keys
    */
+  @Tag(4)
   record RemoteScan(
       String table,
       Expression predicate,
@@ -115,9 +120,11 @@ public sealed interface Plan {
   /**
    * Rows that the caller of the executor supplies for {@code id}, such as those of a system table.
    */
+  @Tag(5)
   record Source(int id, String name, List<ColumnReference> outputs) implements Plan {}
 
   /** The result of an earlier stage of the statement. */
+  @Tag(6)
   record Rows(int stageId, Batch rows, List<ColumnReference> outputs) implements Plan {
     /** Returns the values of {@code column}, which must be one of the outputs. */
     public Vector getColumn(Expression column) {
@@ -125,14 +132,17 @@ public sealed interface Plan {
     }
   }
 
+  @Tag(7)
   record Values(List<List<Expression>> rows, List<ColumnReference> outputs) implements Plan {
     /** One row without columns. */
     public static final Values SINGLE_ROW = new Values(List.of(List.of()), List.of());
   }
 
   /** The rows for which every conjunct is true. */
+  @Tag(1)
   record Selection(Plan input, List<Expression> conjuncts) implements Unary {}
 
+  @Tag(2)
   record Project(Plan input, List<Expression> expressions, List<ColumnReference> outputs)
       implements Unary {
     /** Returns a plan whose outputs are exactly {@code columns}. */
@@ -153,6 +163,7 @@ public sealed interface Plan {
   }
 
   /** Repeats each row for the longest of its arrays, padding the shorter ones with NULL. */
+  @Tag(3)
   record Unnest(Plan input, List<Expression> arrays, List<ColumnReference> elements)
       implements Unary {
     @Override
@@ -162,6 +173,7 @@ public sealed interface Plan {
   }
 
   /** Outputs the keys, then the aggregates. */
+  @Tag(4)
   record Aggregate(Plan input, ScanOutput.Groups groups, List<ColumnReference> outputs)
       implements Unary {
     public static Plan removeDuplicates(Plan input) {
@@ -175,6 +187,7 @@ public sealed interface Plan {
   }
 
   /** Outputs the keys, then the state columns of the aggregates. A key may be in several rows. */
+  @Tag(5)
   record PartialAggregate(Plan input, ScanOutput.Groups groups, List<ColumnReference> outputs)
       implements Unary {}
 
@@ -182,17 +195,22 @@ public sealed interface Plan {
    * Merges the rows of a {@link PartialAggregate} of {@code groups}, and outputs as an {@link
    * Aggregate}.
    */
+  @Tag(6)
   record FinalAggregate(Plan input, ScanOutput.Groups groups, List<ColumnReference> outputs)
       implements Unary {}
 
   /** The first {@code limit} rows in {@code order}. */
+  @Tag(7)
   record Sort(Plan input, List<SortKey> order, long limit) implements Unary {}
 
+  @Tag(8)
   record Limit(Plan input, long offset, long count) implements Unary {}
 
   /** The first row of each distinct combination of {@code keys}. */
+  @Tag(9)
   record DistinctOn(Plan input, List<ColumnReference> keys) implements Unary {}
 
+  @Tag(10)
   record Window(Plan input, WindowCall call, ColumnReference result) implements Unary {
     @Override
     public List<ColumnReference> outputs() {
@@ -219,6 +237,7 @@ public sealed interface Plan {
     }
   }
 
+  @Tag(1)
   record Join(JoinKind kind, Plan left, Plan right, List<Expression> conditions)
       implements Binary {}
 
@@ -226,6 +245,7 @@ public sealed interface Plan {
    * A join that holds the right input in a hash table and probes it with the left. A pair matches
    * if its keys are equal and not NULL, and it satisfies {@code conditions}. There may be no keys.
    */
+  @Tag(2)
   record HashJoin(
       JoinKind kind,
       Plan left,
@@ -243,6 +263,7 @@ public sealed interface Plan {
    * An {@code input} that evaluates expressions for more rows than the query does, all before its
    * first batch. If one of them fails, {@code fallback} runs instead and decides the outcome.
    */
+  @Tag(8)
   record Speculation(Plan input, Plan fallback) implements Plan {
     @Override
     public List<ColumnReference> outputs() {
@@ -251,6 +272,7 @@ public sealed interface Plan {
   }
 
   /** The rows of all branches, whose outputs correspond by index. */
+  @Tag(9)
   record Union(List<Plan> branches, List<ColumnReference> outputs) implements Plan {}
 
   default boolean containsJoin() {

@@ -1,5 +1,6 @@
 package dev.skipline.engine.plan;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.LongVector;
@@ -58,6 +59,7 @@ public sealed interface ScanOutput {
    *
    * @param order indexes into {@code columns}; empty when there is no limit
    */
+  @Tag(1)
   record Rows(List<Expression> columns, List<SortKey> order, long limit) implements ScanOutput {
     @Override
     public Stream<Expression> streamExpressions() {
@@ -99,6 +101,7 @@ public sealed interface ScanOutput {
    * Groups. A partial batch holds the keys, then each aggregate's state columns. A final batch
    * holds the keys, then one result per aggregate.
    */
+  @Tag(2)
   record Groups(List<Expression> keys, List<AggregateCall> aggregates) implements ScanOutput {
     @Override
     public Stream<Expression> streamExpressions() {
@@ -118,6 +121,7 @@ public sealed interface ScanOutput {
    * Groups merged from the states that a rollup stores. Its partial batches have the layout of a
    * {@link Groups} with the same key types and aggregates, so the two can be merged.
    */
+  @Tag(3)
   record MergedGroups(List<Expression> keys, List<StoredState> states) implements ScanOutput {
     @Override
     public Stream<Expression> streamExpressions() {
@@ -152,6 +156,7 @@ public sealed interface ScanOutput {
    * Above {@link #MAX_GROUP_COUNT} groups, the scan may stop with {@link
    * ScanResult#exceedsGroupLimit}.
    */
+  @Tag(4)
   record LeadingGroups(ScanOutput groups, GroupRanking ranking) implements ScanOutput {
     public static final int MAX_GROUP_COUNT = 80_000;
 
@@ -176,6 +181,7 @@ public sealed interface ScanOutput {
    *
    * @param nullsFirst whether a NULL weight counts as infinite instead of 0
    */
+  @Tag(5)
   record GroupBounds(List<Expression> keys, Expression weight, boolean nullsFirst, int bucketCount)
       implements ScanOutput {
     @Override
@@ -194,6 +200,7 @@ public sealed interface ScanOutput {
   }
 
   /** The {@code groups} whose keys are in the hash buckets that {@code BucketBounds} selected. */
+  @Tag(6)
   record CandidateGroups(Groups groups, LongVector bucketGaps, int bucketCount)
       implements ScanOutput {
     @Override

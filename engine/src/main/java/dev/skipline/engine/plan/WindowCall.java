@@ -1,5 +1,6 @@
 package dev.skipline.engine.plan;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import java.util.List;
@@ -24,33 +25,53 @@ public record WindowCall(
     Bound end) {
   /** The functions under their SQL names. LAG and LEAD always have three arguments. */
   public enum Kind {
+    @Tag(1)
     ROW_NUMBER,
+    @Tag(2)
     RANK,
+    @Tag(3)
     DENSE_RANK,
+    @Tag(4)
     PERCENT_RANK,
+    @Tag(5)
     CUME_DIST,
+    @Tag(6)
     NTILE,
+    @Tag(7)
     LAG,
+    @Tag(8)
     LEAD,
+    @Tag(9)
     FIRST_VALUE,
+    @Tag(10)
     LAST_VALUE,
+    @Tag(11)
     NTH_VALUE,
+    @Tag(12)
     AGGREGATE
   }
 
   /** What a frame's offsets count. */
   public enum FrameUnit {
+    @Tag(1)
     ROWS,
+    @Tag(2)
     RANGE,
+    @Tag(3)
     GROUPS
   }
 
   /** In the order of the rows that they denote. */
   public enum BoundKind {
+    @Tag(1)
     UNBOUNDED_PRECEDING,
+    @Tag(2)
     PRECEDING,
+    @Tag(3)
     CURRENT_ROW,
+    @Tag(4)
     FOLLOWING,
+    @Tag(5)
     UNBOUNDED_FOLLOWING
   }
 

@@ -1,6 +1,7 @@
 package dev.skipline.ingest.worker;
 
 import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.TableSchema;
@@ -97,6 +98,7 @@ public final class WriteProtocol {
   public sealed interface RowSource {}
 
   /** Uploaded input. */
+  @Tag(1)
   public record InputRows(InputSplit split, long byteCount) implements RowSource {}
 
   /**
@@ -106,6 +108,7 @@ public final class WriteProtocol {
    *     these times are kept
    * @param loadNumbers the loads whose rows to keep; null for all
    */
+  @Tag(2)
   public record SegmentRows(
       int projectionId,
       StoredFile file,
@@ -115,6 +118,7 @@ public final class WriteProtocol {
       implements RowSource {}
 
   /** The groups of some rollups over segments on the node, which have one projection and day. */
+  @Tag(3)
   public record AggregatedRows(List<SegmentRows> segments, List<Derivation> derivations)
       implements RowSource {}
 

@@ -1,5 +1,6 @@
 package dev.skipline.worker.read;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.join.SharedArrays;
@@ -171,15 +172,18 @@ public final class ReadProtocol {
   /** The outcome of a request. */
   public sealed interface Body {}
 
+  @Tag(1)
   public record Scanned(ScanResult result) implements Body {}
 
   /** One entry per requested manifest, in request order. */
+  @Tag(2)
   public record Manifests(List<ManifestBlocks> manifests) implements Body {}
 
   /** Verified bytes of a manifest; a column that the part lacks has no entry. */
   public record ManifestBlocks(byte[] header, Map<Integer, byte[]> columns) {}
 
   /** The request yielded nothing, because {@code file} is missing or damaged on the node. */
+  @Tag(3)
   public record Unreadable(FileId file, String reason) implements Body {}
 
   /**
@@ -188,6 +192,7 @@ public final class ReadProtocol {
    * @param partialBytes the size of each result group's partials
    * @param bucketBytes set if it is the output of a task, which only other tasks can pull
    */
+  @Tag(4)
   public record RetainedResult(
       UUID resultId,
       long[] partialBytes,
@@ -211,11 +216,14 @@ public final class ReadProtocol {
    *
    * @param isIsolated whether its node tried several other nodes and reached none
    */
+  @Tag(5)
   public record SourceLost(UUID resultId, boolean isIsolated) implements Body {}
 
   /** The node scanned nothing, because it lacks these arrays and the request did not carry them. */
+  @Tag(6)
   public record MissingArrays(List<String> digests) implements Body {}
 
   /** A held result was not fetched in time; the scan must be repeated. */
+  @Tag(7)
   public record Expired() implements Body {}
 }
