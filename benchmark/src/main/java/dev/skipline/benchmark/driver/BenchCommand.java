@@ -238,7 +238,8 @@ public final class BenchCommand implements Callable<Integer> {
                     clientCount,
                     Duration.ofSeconds(loadIntervalSeconds),
                     answerSampleCount)));
-        printReport(records.getLast());
+        printReport(
+            records.getLast(), StatementCosts.fetchCosts(monitorConnection, records.getLast()));
       }
       if (timelineFile != null) {
         RunReport.writeTimeline(records, timelineFile);
@@ -267,14 +268,13 @@ public final class BenchCommand implements Callable<Integer> {
     return wrongAnswers.isEmpty();
   }
 
-  private void printReport(RunRecord record) {
+  private void printReport(RunRecord record, StatementCosts costs) {
     RunReport report = new RunReport(record, System.out);
     report.printLatencies(
-        reportsTemplates
-            ? RunRecord.Execution::label
-            : execution -> execution.queryClass().toString());
+        reportsTemplates ? RunRecord.Execution::label : RunRecord.Execution::classLabel, costs);
     report.printSummary();
     report.printCpuBalance();
+    costs.printCostliestQueries(System.out);
     report.printErrors();
   }
 

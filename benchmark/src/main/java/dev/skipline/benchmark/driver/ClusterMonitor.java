@@ -1,6 +1,7 @@
 package dev.skipline.benchmark.driver;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.data.DimensionTable;
@@ -23,9 +24,12 @@ final class ClusterMonitor {
   private final String table;
   private final AtomicInteger knownLoadCount = new AtomicInteger();
 
-  /** The cluster's state at some instant after {@code startNanos}. */
+  /** The cluster's state at some instant after {@code startNanos} and {@code serverTime}. */
   record Observation(
-      long startNanos, int loadCount, Map<String, Map<String, Double>> cpuSecondsByRole) {
+      long startNanos,
+      String serverTime,
+      int loadCount,
+      Map<String, Map<String, Double>> cpuSecondsByRole) {
     /** Returns the CPU seconds that each node of {@code role} has used, unless it restarted. */
     double[] getCpuSecondsSince(Observation earlier, String role) {
       Map<String, Double> before = earlier.cpuSecondsByRole.getOrDefault(role, Map.of());
@@ -75,6 +79,8 @@ final class ClusterMonitor {
 
   Observation observeCluster() throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
+    String serverTime =
+        requireNonNull(connections.executeSql("SELECT now()").getFirst().getFirst());
     Map<String, Map<String, Double>> cpuSecondsByRole = new TreeMap<>();
     for (List<@Nullable String> node :
         connections.executeSql(
@@ -98,6 +104,6 @@ final class ClusterMonitor {
         rowCount,
         dataset);
     recordLoadCount(loadCount);
-    return new Observation(startNanos, loadCount, cpuSecondsByRole);
+    return new Observation(startNanos, serverTime, loadCount, cpuSecondsByRole);
   }
 }

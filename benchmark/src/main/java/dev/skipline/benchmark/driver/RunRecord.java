@@ -26,10 +26,13 @@ record RunRecord(
         new ConcurrentLinkedQueue<>());
   }
 
+  /** {@code statementKey} is the {@link StatementCosts#hashStatement} of the text as sent. */
   record Execution(
       QueryClass queryClass,
+      String classLabel,
       String label,
       long sqlHash,
+      long statementKey,
       long scheduledNanos,
       long endNanos,
       @Nullable String error,

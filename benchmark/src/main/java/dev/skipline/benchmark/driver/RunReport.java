@@ -37,9 +37,9 @@ final class RunReport {
   }
 
   /** Prints a row for each group of queries. The scan figures are means over the explained ones. */
-  void printLatencies(Function<Execution, String> grouping) {
+  void printLatencies(Function<Execution, String> grouping, StatementCosts costs) {
     output.printf(
-        "%-34s %7s %6s %8s %8s %8s %6s %8s %8s %9s %6s %7s%n",
+        "%-34s %7s %6s %8s %8s %8s %6s %8s %8s %9s %6s %7s %11s%n",
         "",
         "queries",
         "errors",
@@ -51,13 +51,14 @@ final class RunReport {
         "rows %",
         "MB read",
         "nodes",
-        "plan ms");
+        "plan ms",
+        "storage ms");
     record.executions().stream()
         .sorted(Comparator.comparing(Execution::queryClass).thenComparing(Execution::label))
         .collect(Collectors.groupingBy(grouping, LinkedHashMap::new, Collectors.toList()))
         .forEach((name, executions) ->
             output.printf(
-                "%-34s %7d %6d %8.1f %8.1f %8.1f %6s %8.3f %8.3f %9.2f %6.1f %7.2f%n",
+                "%-34s %7d %6d %8.1f %8.1f %8.1f %6s %8.3f %8.3f %9.2f %6.1f %7.2f %11.2f%n",
                 name,
                 executions.size(),
                 executions.stream().filter(execution -> execution.error() != null).count(),
@@ -72,7 +73,8 @@ final class RunReport {
                 getMean(executions, ScanFigures::getRowPercent),
                 getMean(executions, figures -> figures.bytesRead() / 1e6),
                 getMean(executions, ScanFigures::nodesContacted),
-                getMean(executions, ScanFigures::planningMillis)));
+                getMean(executions, ScanFigures::planningMillis),
+                costs.getMeanMillis(grouping, name)));
   }
 
   void printSummary() {
@@ -133,9 +135,10 @@ final class RunReport {
 
   void printCpuBalance() {
     output.printf(
-        "%-8s %6s %11s %14s %13s %17s %16s%n",
+        "%-8s %6s %9s %11s %14s %13s %17s %16s%n",
         "role",
         "nodes",
+        "ms/query",
         "mean cores",
         "busiest cores",
         "busiest/mean",
@@ -153,9 +156,10 @@ final class RunReport {
               .sorted()
               .toArray();
       output.printf(
-          "%-8s %6d %11.3f %14.3f %13.2f %17.2f %16.2f%n",
+          "%-8s %6d %9.2f %11.3f %14.3f %13.2f %17.2f %16.2f%n",
           role,
           run.getCount(),
+          1000 * run.getSum() / (double) record.countSuccesses(),
           run.getAverage() / seconds,
           run.getMax() / seconds,
           run.getMax() / run.getAverage(),

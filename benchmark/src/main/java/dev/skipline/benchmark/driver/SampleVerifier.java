@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Checks the sampled answers of a run against the reference evaluator, or else against DuckDB. */
 final class SampleVerifier {
@@ -32,32 +34,43 @@ final class SampleVerifier {
    */
   static List<String> findWrongAnswers(Dataset dataset, RunRecord record)
       throws IOException, SQLException, InterruptedException {
-    if (record.answerSamples().stream().allMatch(sample -> sample.query().structure() != null)) {
-      return compareSamples(
-          record,
-          (sample, loadCount) -> {
-            StructuredQuery query = requireNonNull(sample.query().structure());
-            return Answers.findDifference(
-                query,
-                ReferenceEvaluator.evaluateQuery(dataset, query, loadCount),
-                Answers.parseRows(query, sample.rows()));
-          });
+    Map<Boolean, List<AnswerSample>> samplesByHasStructure =
+        record.answerSamples().stream()
+            .collect(Collectors.partitioningBy(sample -> sample.query().structure() != null));
+    List<String> wrongAnswers =
+        compareSamples(
+            record,
+            requireNonNull(samplesByHasStructure.get(true)),
+            (sample, loadCount) -> {
+              StructuredQuery query = requireNonNull(sample.query().structure());
+              return Answers.findDifference(
+                  query,
+                  ReferenceEvaluator.evaluateQuery(dataset, query, loadCount),
+                  Answers.parseRows(query, sample.rows()));
+            });
+    List<AnswerSample> templateSamples = requireNonNull(samplesByHasStructure.get(false));
+    if (!templateSamples.isEmpty()) {
+      try (var duckDb = new DuckDbOracle(dataset)) {
+        wrongAnswers.addAll(
+            compareSamples(
+                record,
+                templateSamples,
+                (sample, loadCount) ->
+                    TextAnswers.findDifference(
+                        duckDb.evaluateQuery(
+                            sample.query().sql(), sample.query().inputRows(), loadCount),
+                        sample.rows(),
+                        sample.query().sql().isOrdered())));
+      }
     }
-    try (var duckDb = new DuckDbOracle(dataset)) {
-      return compareSamples(
-          record,
-          (sample, loadCount) ->
-              TextAnswers.findDifference(
-                  duckDb.evaluateQuery(sample.query().sql(), sample.query().inputRows(), loadCount),
-                  sample.rows(),
-                  sample.query().sql().isOrdered()));
-    }
+    return wrongAnswers;
   }
 
-  private static List<String> compareSamples(RunRecord record, Oracle oracle)
+  private static List<String> compareSamples(
+      RunRecord record, List<AnswerSample> samples, Oracle oracle)
       throws IOException, SQLException, InterruptedException {
     List<String> wrongAnswers = new ArrayList<>();
-    for (AnswerSample sample : record.answerSamples()) {
+    for (AnswerSample sample : samples) {
       int maximumLoadCount =
           record.observations().stream()
               .filter(observation -> observation.startNanos() > sample.endNanos())

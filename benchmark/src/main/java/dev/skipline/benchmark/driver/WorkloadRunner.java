@@ -22,12 +22,18 @@ final class WorkloadRunner {
   /** One query in this many is sent as EXPLAIN ANALYZE, in place of its plain form. */
   private static final int EXPLAIN_PERIOD = 20;
 
+  /**
+   * Each interval has its own range of query indexes. Its queries thus repeat no earlier interval,
+   * and do not depend on how many queries a closed loop before it completed.
+   */
+  private static final long INDEXES_PER_INTERVAL = 1L << 32;
+
   private final ConnectionPool connections;
   private final ClusterMonitor monitor;
   private final DatasetLoader loader;
 
-  /** Never reset, so that no interval repeats the queries of an earlier one. */
   private final AtomicLong nextQueryIndex = new AtomicLong();
+  private int intervalCount;
 
   /**
    * The settings of one interval.
@@ -51,6 +57,7 @@ final class WorkloadRunner {
 
   /** Returns once every query scheduled within the plan's duration has ended. */
   RunRecord runPlan(Plan plan) throws IOException, SQLException, InterruptedException {
+    nextQueryIndex.set(INDEXES_PER_INTERVAL * intervalCount++);
     ClusterMonitor.Observation initial = monitor.observeCluster();
     long startNanos = System.nanoTime();
     RunRecord record = new RunRecord(startNanos, startNanos + plan.duration().toNanos());
@@ -74,7 +81,7 @@ final class WorkloadRunner {
           plan.clientCount(),
           _ -> {
             for (long now = System.nanoTime(); now < record.endNanos(); now = System.nanoTime()) {
-              executeQuery(plan, record, now, sampleCount);
+              executeQuery(plan, record, nextQueryIndex.getAndIncrement(), now, sampleCount);
             }
           });
       return;
@@ -85,15 +92,19 @@ final class WorkloadRunner {
           next < record.endNanos();
           next += (long) (random.nextExponential() * 1e9 / plan.rate())) {
         long scheduledNanos = next;
+        long queryIndex = nextQueryIndex.getAndIncrement();
         sleepUntil(scheduledNanos);
-        executor.execute(() -> executeQuery(plan, record, scheduledNanos, sampleCount));
+        executor.execute(() -> executeQuery(plan, record, queryIndex, scheduledNanos, sampleCount));
       }
     }
   }
 
   private void executeQuery(
-      Plan plan, RunRecord record, long scheduledNanos, AtomicInteger sampleCount) {
-    long queryIndex = nextQueryIndex.getAndIncrement();
+      Plan plan,
+      RunRecord record,
+      long queryIndex,
+      long scheduledNanos,
+      AtomicInteger sampleCount) {
     int loadCount = monitor.getKnownLoadCount();
     MixQuery query = plan.workload().createMixQuery(queryIndex, loadCount);
     String sql = query.sql().renderForTable(loader.table());
@@ -107,10 +118,11 @@ final class WorkloadRunner {
         !isExplained
             && sampleCount.getAndUpdate(count -> count < dueSampleCount ? count + 1 : count)
                 < dueSampleCount;
+    String statement = isExplained ? ScanFigures.EXPLAIN_PREFIX + sql : sql;
     String error = null;
     ScanFigures figures = null;
     try {
-      var rows = connections.executeSql(isExplained ? ScanFigures.EXPLAIN_PREFIX + sql : sql);
+      var rows = connections.executeSql(statement);
       if (isExplained) {
         figures = ScanFigures.parse(rows);
       } else if (isSampled) {
@@ -129,8 +141,10 @@ final class WorkloadRunner {
         .add(
             new RunRecord.Execution(
                 query.queryClass(),
+                query.getClassLabel(),
                 query.getLabel(),
                 sqlHash,
+                StatementCosts.hashStatement(statement),
                 scheduledNanos,
                 System.nanoTime(),
                 error,

@@ -1,7 +1,5 @@
 package dev.skipline.benchmark.mix;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import dev.skipline.benchmark.data.Dataset;
 import dev.skipline.benchmark.workload.Mix;
 import dev.skipline.benchmark.workload.Workload;
@@ -29,7 +27,8 @@ public final class MixOptions {
       names = "--class",
       paramLabel = "LABEL",
       defaultValue = "",
-      description = "Selects one class or template, such as ad_hoc, ad_hoc.like or short.")
+      description =
+          "Selects one class or template, such as ad_hoc, ad_hoc.like, short or, in the blend, bi.long.")
   private String labelPrefix;
 
   public MixKind getKind() {
@@ -38,10 +37,6 @@ public final class MixOptions {
 
   /** {@code incidentLoad} is as in {@link Workload}. */
   public Mix createMix(Dataset dataset, long seed, OptionalInt incidentLoad) {
-    if (kind == MixKind.REFERENCE) {
-      return new Workload(dataset, seed, incidentLoad, labelPrefix);
-    }
-    checkArgument(incidentLoad.isEmpty(), "--incident requires --mix reference, not %s", kind);
-    return TemplateMix.create(kind, templateSet, dataset, seed).selectLabel(labelPrefix);
+    return kind.createMix(templateSet, dataset, seed, incidentLoad).selectLabel(labelPrefix);
   }
 }

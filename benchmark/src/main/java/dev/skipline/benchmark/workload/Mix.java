@@ -21,11 +21,11 @@ public interface Mix {
   default List<String> listLabels(int loadCount, boolean listsTemplates) {
     return IntStream.range(0, labelPrefix().isEmpty() ? 5000 : 300)
         .mapToObj(index -> createMixQuery(index, loadCount))
-        .sorted(Comparator.comparing(MixQuery::queryClass).thenComparing(MixQuery::shape))
+        .sorted(Comparator.comparing(MixQuery::queryClass).thenComparing(MixQuery::getLabel))
         .map(query ->
             listsTemplates || labelPrefix().contains(".")
                 ? query.getLabel()
-                : query.queryClass().toString())
+                : query.getClassLabel())
         .distinct()
         .toList();
   }

@@ -55,8 +55,8 @@ class SampleVerifierTest {
                 3,
                 50,
                 List.of(List.of(Long.toString(rowCount)))));
-    record.observations().add(new ClusterMonitor.Observation(60, 4, Map.of()));
-    record.observations().add(new ClusterMonitor.Observation(100, 5, Map.of()));
+    record.observations().add(new ClusterMonitor.Observation(60, "", 4, Map.of()));
+    record.observations().add(new ClusterMonitor.Observation(100, "", 5, Map.of()));
     return SampleVerifier.findWrongAnswers(DATASET, record);
   }
 }
