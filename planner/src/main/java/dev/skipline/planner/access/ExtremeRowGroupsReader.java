@@ -52,7 +52,7 @@ record ExtremeRowGroupsReader(
 
   private static final int MIN_SAMPLE_GROUPS = SAMPLE_ROWS * 9 / 10;
 
-  /** Exceeds the relative rounding error of an average or an interpolation. */
+  /** Exceeds the relative rounding error of a floating-point average. */
   private static final double ROUNDING_MARGIN = 1e-9;
 
   /** The shapes for which this plan did not help. It only selects the plan. */
@@ -105,11 +105,18 @@ record ExtremeRowGroupsReader(
     AggregateCall call = query.groups().aggregates().get(order.getFirst().column() - keys.size());
     boolean isBounded =
         switch (call.function()) {
-          case MIN, MAX, MODE, PERCENTILE_DISC -> call.type().kind() != TypeKind.ARRAY;
-          case AVG, PERCENTILE_CONT -> call.type().kind().isNumeric();
+          case MIN, MAX, MODE -> true;
+          case AVG -> call.type().kind().isNumeric();
+          // A NULL fraction gives NULL, whatever the values.
+          case PERCENTILE_CONT, PERCENTILE_DISC ->
+              call.arguments().get(1) instanceof Expression.Constant(Double _, _);
           default -> false;
         };
-    return isBounded && call.filter().equals(Expression.TRUE) ? call : null;
+    return isBounded
+            && call.type().kind() != TypeKind.ARRAY
+            && call.filter().equals(Expression.TRUE)
+        ? call
+        : null;
   }
 
   /**
@@ -166,8 +173,7 @@ record ExtremeRowGroupsReader(
     Batch lastRow = rows.selectRows(new int[] {rowLimit - 1}, 1);
     Vector bound = lastRow.getColumn(keys.size());
     if (isRounded) {
-      bound =
-          widenBound(convertToDoubles(bound, columns.getLast().type()), leadingKey.descending());
+      bound = convertBound(call, bound, leadingKey.descending(), memory);
       if (bound == null) {
         return Optional.empty();
       }
@@ -181,7 +187,6 @@ record ExtremeRowGroupsReader(
     long precedingCount = 0;
     for (Batch batch : groups) {
       Vector results = batch.getColumn(leadingKey.column());
-      results = isRounded ? convertToDoubles(results, call.type()) : results;
       for (int row = 0; row < batch.rowCount(); row++) {
         int comparison = RowComparator.compareValues(results, row, bound, 0, leadingKey);
         for (int i = 1; comparison == 0 && i < rowOrder.size(); i++) {
@@ -196,20 +201,48 @@ record ExtremeRowGroupsReader(
     return precedingCount >= query.selection().limit() ? Optional.of(groups) : Optional.empty();
   }
 
-  private static DoubleVector convertToDoubles(Vector values, DataType type) {
-    Expression conversion =
-        new ExpressionFactory(ZoneOffset.UTC, 0)
-            .createCast(new Expression.ColumnReference(0, type), DataType.DOUBLE);
-    return (DoubleVector) ExpressionEvaluator.evaluate(conversion, _ -> values, values.size());
-  }
-
-  /** Moves a one-row bound toward the first groups. Returns null unless it is a finite number. */
-  private static @Nullable Vector widenBound(DoubleVector bound, boolean descending) {
-    double value = bound.values()[0];
-    if (bound.isNull(0) || !Double.isFinite(value)) {
+  /**
+   * Returns a result of {@code call}, an average or an interpolation, that no group precedes unless
+   * one of its values precedes {@code lastValue}; null if there is no such bound.
+   */
+  private @Nullable Vector convertBound(
+      AggregateCall call, Vector lastValue, boolean descending, MemoryReservation memory) {
+    if (lastValue.isNull(0)) {
       return null;
     }
-    double margin = Math.abs(value) * ROUNDING_MARGIN;
-    return new DoubleVector(1, new double[] {descending ? value + margin : value - margin}, null);
+    Expression argument = call.arguments().getFirst();
+    Expression conversion =
+        new ExpressionFactory(ZoneOffset.UTC, 0)
+            .createCast(new Expression.ColumnReference(0, argument.type()), call.type());
+    Vector bound = ExpressionEvaluator.evaluate(conversion, _ -> lastValue, 1);
+    if (!(bound instanceof DoubleVector doubles)) {
+      return bound;
+    }
+    double value = doubles.values()[0];
+    if (!Double.isFinite(value)) {
+      return null;
+    }
+    if (call.function() == AggregateFunction.AVG) {
+      double margin = Math.abs(value) * ROUNDING_MARGIN;
+      return new DoubleVector(1, new double[] {descending ? value + margin : value - margin}, null);
+    }
+    // An interpolation lies between its two values only if their difference is finite. One from
+    // Infinity gives Infinity or NaN, which are last in ascending order.
+    double farthestValue = descending ? findLowerBound(argument, memory) : Double.MAX_VALUE;
+    return Double.isFinite(value - farthestValue) ? bound : null;
+  }
+
+  /** Returns a lower bound on {@code argument}, which is not NULL in every row. */
+  private double findLowerBound(Expression argument, MemoryReservation memory) {
+    DataType sourceType =
+        argument instanceof Expression.Call cast && cast.function().equals("cast")
+            ? cast.arguments().getFirst().type()
+            : argument.type();
+    if (sourceType.kind().isNumeric() && !sourceType.kind().isFloatingPoint()) {
+      return -Double.MAX_VALUE;
+    }
+    ScanOutput.Rows leastRow =
+        new ScanOutput.Rows(List.of(argument), List.of(new SortKey(0, false, false)), 1);
+    return ((DoubleVector) readRows(pruner, reads, leastRow, memory).getColumn(0)).values()[0];
   }
 }
