@@ -8,6 +8,7 @@ import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Decimals;
+import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import java.math.BigDecimal;
@@ -16,8 +17,9 @@ import java.math.RoundingMode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code floor(dividend / divisor)} for a fixed-point dividend and a positive whole constant, as in
- * Grafana's time buckets. The quotient is a NUMERIC, but its floor can be computed in longs.
+ * {@code floor(dividend / divisor)} for a dividend that is held as a long and a positive whole
+ * constant, as in Grafana's time buckets. The quotient is a NUMERIC, but its floor can be computed
+ * in longs.
  *
  * @param unscaledDivisor the divisor at the dividend's scale
  */
@@ -32,10 +34,32 @@ public record FloorQuotient(Expression dividend, BigDecimal divisor, long unscal
 
   /** Returns the parts of {@code call}, or null if it has another form. */
   public static @Nullable FloorQuotient matchCall(Call call) {
-    return call.function().equals("floor") ? matchQuotient(call.arguments().getFirst()) : null;
+    FloorQuotient quotient =
+        call.function().equals("floor") ? matchQuotient(call.arguments().getFirst()) : null;
+    return quotient != null && quotient.dividend.type().getRepresentation() == Representation.LONG
+        ? quotient
+        : null;
   }
 
-  static @Nullable FloorQuotient matchQuotient(Expression expression) {
+  /**
+   * Returns the type of the floor of the NUMERIC {@code operand}. It is a DECIMAL for a quotient of
+   * few integer digits, also if the dividend is a WIDE_DECIMAL, which {@link #matchCall} rejects.
+   */
+  static DataType findFloorType(Expression operand) {
+    FloorQuotient quotient = matchQuotient(operand);
+    return quotient == null
+        ? DataType.NUMERIC
+        : Decimals.selectType(quotient.dividend.type().getIntegerDigits() + 1, 0);
+  }
+
+  /** Whether {@code call} has this form in all but the representation of its dividend. */
+  public static boolean hasWideDividend(Call call) {
+    return call.function().equals("floor")
+        && matchQuotient(call.arguments().getFirst()) != null
+        && matchCall(call) == null;
+  }
+
+  private static @Nullable FloorQuotient matchQuotient(Expression expression) {
     if (expression instanceof Call quotient
         && quotient.function().equals("/")
         && quotient.arguments().get(1) instanceof Constant(BigDecimal divisor, _)
@@ -50,10 +74,6 @@ public record FloorQuotient(Expression dividend, BigDecimal divisor, long unscal
       }
     }
     return null;
-  }
-
-  DataType getResultType() {
-    return Decimals.selectType(dividend.type().getIntegerDigits() + 1, 0);
   }
 
   /** Returns the result for each value of the dividend. */

@@ -17,6 +17,7 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Decimals;
 import dev.skipline.core.type.Integers;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.function.Function;
@@ -107,11 +108,10 @@ final class NumericFunctions {
         .asKernelFactory(call -> createDecimalRounding(call, mode));
     registry
         .define(name, NUMERIC)
-        .withResult(arguments -> {
-          FloorQuotient quotient =
-              mode == RoundingMode.FLOOR ? FloorQuotient.matchQuotient(arguments.getFirst()) : null;
-          return quotient == null ? DataType.NUMERIC : quotient.getResultType();
-        })
+        .withResult(arguments ->
+            mode == RoundingMode.FLOOR
+                ? FloorQuotient.findFloorType(arguments.getFirst())
+                : DataType.NUMERIC)
         .asKernelFactory(call ->
             mapRows(
                 call.type(),
@@ -163,8 +163,10 @@ final class NumericFunctions {
   private static BigDecimal computeSquareRoot(BigDecimal value) {
     MathFunctions.checkSquareRootArgument(value.signum());
     int exponent = 2 * Math.floorDiv(getExponent(value), 4) + 1;
-    return computeRounded(
-        exponent, Decimals.selectResultScale(exponent, value.scale()), value::sqrt);
+    int scale = Decimals.selectResultScale(exponent, value.scale());
+    // One truncated digit decides the rounding; rounded guard digits could turn into a false tie.
+    BigInteger truncated = value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt();
+    return new BigDecimal(truncated, scale + 1).setScale(scale, RoundingMode.HALF_UP);
   }
 
   private static BigDecimal computeExponential(BigDecimal value) {

@@ -6,6 +6,7 @@ import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.function.FloorQuotient;
 import dev.skipline.core.function.FunctionRegistry;
 import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.type.DataType;
@@ -50,6 +51,7 @@ public final class RollupSemantics {
 
   private final Set<ZoneOffsets> zones = new LinkedHashSet<>();
   private boolean usesRevisedFunction;
+  private boolean usesCorrectedCall;
 
   /** Whether rows can name any zone or abbreviation. */
   private boolean usesAnyZone;
@@ -67,6 +69,18 @@ public final class RollupSemantics {
    * if no release has changed them, which is also the value in a rollup that was stored without it.
    */
   public long computeFingerprint() {
+    long fingerprint = computeUncorrectedFingerprint();
+    return usesCorrectedCall
+        ? 31 * fingerprint + SemanticsVersion.CORRECTION_REVISION
+        : fingerprint;
+  }
+
+  /** Whether a node of an earlier release, which can be in the cluster, computes wrong values. */
+  public boolean usesCorrectedCall() {
+    return usesCorrectedCall;
+  }
+
+  private long computeUncorrectedFingerprint() {
     if (usesAnyZone) {
       return SemanticsVersion.CURRENT;
     }
@@ -90,6 +104,7 @@ public final class RollupSemantics {
     List<Expression> arguments = call.arguments();
     arguments.forEach(this::visitExpression);
     usesRevisedFunction |= !STABLE_FUNCTIONS.contains(call.function());
+    usesCorrectedCall |= isCorrected(call);
     if (call.function().equals("cast")) {
       boolean parsesText = getScalarKind(arguments.getFirst().type()) == TypeKind.TEXT;
       usesRevisedFunction |= parsesText || call.type().kind() == TypeKind.TEXT;
@@ -107,6 +122,12 @@ public final class RollupSemantics {
         zones.add(zone.getRegion());
       }
     }
+  }
+
+  /** Whether {@link SemanticsVersion#CORRECTION_REVISION} has changed results of {@code call}. */
+  private static boolean isCorrected(Call call) {
+    return FloorQuotient.hasWideDividend(call)
+        || (call.function().equals("sqrt") && call.type().kind() == TypeKind.NUMERIC);
   }
 
   /** Returns the index of the argument that names a time zone, or -1. */

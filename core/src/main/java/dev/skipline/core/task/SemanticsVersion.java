@@ -18,5 +18,14 @@ public final class SemanticsVersion {
       (long) FUNCTION_REVISION << Integer.SIZE
           | Integer.toUnsignedLong((int) ZoneDatabase.computeFingerprint());
 
+  /**
+   * Increment it in a release that corrects a wrong result of a rare expression, and name that
+   * expression in {@code RollupSemantics}. Nodes of different corrections still communicate.
+   */
+  public static final int CORRECTION_REVISION = 1;
+
+  /** {@link #CURRENT} with the correction revision above it, for the keys of shared results. */
+  public static final long CACHE_VERSION = (long) CORRECTION_REVISION << 48 | CURRENT;
+
   private SemanticsVersion() {}
 }

@@ -4,8 +4,10 @@ import dev.skipline.catalog.CatalogClient;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.RollupSemantics;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.rpc.ProtocolVersion;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,10 +27,18 @@ public final class OutdatedRollups {
   public static void replaceRollups(CatalogClient catalog, TableSchema table) {
 
     for (Projection projection : table.projections()) {
-      if (projection instanceof Projection.Rollup rollup && rollup.isOutdated()) {
+      if (projection instanceof Projection.Rollup rollup
+          && rollup.isOutdated()
+          && canRebuild(catalog, rollup)) {
         replaceRollup(catalog, table.id(), rollup);
       }
     }
+  }
+
+  /** Until an upgrade is final, an old storage node could repeat the error that it corrects. */
+  private static boolean canRebuild(CatalogClient catalog, Projection.Rollup rollup) {
+    return !new RollupSemantics(rollup.keys(), rollup.aggregates()).usesCorrectedCall()
+        || catalog.getCachedState().featureLevel() >= ProtocolVersion.SUPPORTED.latest();
   }
 
   private static void replaceRollup(CatalogClient catalog, long tableId, Projection.Rollup rollup) {

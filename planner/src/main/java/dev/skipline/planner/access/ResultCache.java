@@ -147,7 +147,7 @@ public final class ResultCache {
     SharedArrays arrays = SharedArrays.createNamer();
     var definition =
         new PlanDefinition(
-            SemanticsVersion.CURRENT,
+            SemanticsVersion.CACHE_VERSION,
             arrays.rewriteFilter(filter),
             output.mapExpressions(arrays::rewriteExpression),
             isPartial,
