@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,7 +22,7 @@ final class StorageFormTable {
     POSITIVE;
 
     String getTableName() {
-      return "forms_" + ordinal();
+      return "forms_" + name().toLowerCase(Locale.ROOT);
     }
   }
 
