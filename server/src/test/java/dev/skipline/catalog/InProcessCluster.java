@@ -30,8 +30,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -41,6 +41,11 @@ public final class InProcessCluster implements AutoCloseable {
       new ClusterSecret("the secret of an in-process cluster");
   private static final int FIRST_PORT = 15_000;
   private static final int PORT_COUNT = 5_000;
+
+  /**
+   * Shared, because the clusters of concurrent tests bind a port only after they have picked it.
+   */
+  private static final AtomicInteger NEXT_PORT_INDEX = new AtomicInteger();
 
   /** A loopback address per process, because parallel test JVMs may pick the same free port. */
   private static final InetAddress HOST =
@@ -78,11 +83,9 @@ public final class InProcessCluster implements AutoCloseable {
     while (!addresses.containsKey(name)) {
       NodeAddress address =
           new NodeAddress(
-              HOST.getHostAddress(), FIRST_PORT + ThreadLocalRandom.current().nextInt(PORT_COUNT));
+              HOST.getHostAddress(), FIRST_PORT + NEXT_PORT_INDEX.getAndIncrement() % PORT_COUNT);
       try (var _ = new ServerSocket(address.port(), 1, HOST)) {
-        if (!addresses.containsValue(address)) {
-          addresses.put(name, address);
-        }
+        addresses.put(name, address);
       } catch (IOException _) {
         // The port is in use.
       }
@@ -168,6 +171,7 @@ public final class InProcessCluster implements AutoCloseable {
       membership.close();
       server.close();
       scrubber.close();
+      store.getDrive().close();
     };
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.io.MoreFiles;
 import dev.skipline.storage.io.DurableFiles;
 import dev.skipline.storage.io.PageCache;
+import dev.skipline.storage.io.WriteGate;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps markers in {@code markers}. The file {@code markers.reserve} holds space for them, so that
  * a cluster whose disks are full can still mark the commits that free space.
  */
-final class DiskMarkerDirectory implements MarkerDirectory {
+final class DiskMarkerDirectory implements MarkerDirectory, AutoCloseable {
   private static final int RESERVE_BYTES = 2 << 20;
   private static final int MIN_USABLE_BYTES_FOR_RESERVE = 8 * RESERVE_BYTES;
 
@@ -27,11 +28,13 @@ final class DiskMarkerDirectory implements MarkerDirectory {
   private final @Nullable Object dataDirectoryKey;
   private final Path directory;
   private final Path reserve;
+  private final WriteGate writeGate;
   private volatile BooleanSupplier hasOwnIdentity = () -> false;
 
   DiskMarkerDirectory(Path dataDirectory) throws IOException {
     directory = dataDirectory.resolve("markers");
     reserve = dataDirectory.resolve("markers.reserve");
+    writeGate = new WriteGate(directory);
     DurableFiles.createDirectories(directory);
     this.dataDirectory = dataDirectory;
     dataDirectoryKey = readFileKey(dataDirectory);
@@ -51,7 +54,9 @@ final class DiskMarkerDirectory implements MarkerDirectory {
   /** Recreates the reserve once the disk has room for it. */
   void restoreReserve() throws IOException {
     if (!Files.exists(reserve) && getUsableBytes() > MIN_USABLE_BYTES_FOR_RESERVE) {
-      Files.write(reserve, new byte[RESERVE_BYTES]);
+      try (var _ = writeGate.acquirePermit()) {
+        Files.write(reserve, new byte[RESERVE_BYTES]);
+      }
     }
   }
 
@@ -80,7 +85,9 @@ final class DiskMarkerDirectory implements MarkerDirectory {
   @Override
   public List<String> listNames() throws IOException {
     if (!Files.isDirectory(directory) && isVolumePresent()) {
-      DurableFiles.createDirectories(directory);
+      try (var _ = writeGate.acquirePermit()) {
+        DurableFiles.createDirectories(directory);
+      }
     }
     return MoreFiles.listFiles(directory).stream()
         .map(path -> path.getFileName().toString())
@@ -94,6 +101,12 @@ final class DiskMarkerDirectory implements MarkerDirectory {
 
   @Override
   public void writeFile(String name, byte[] content) throws IOException {
+    try (var _ = writeGate.acquirePermit()) {
+      writeUsingReserve(name, content);
+    }
+  }
+
+  private void writeUsingReserve(String name, byte[] content) throws IOException {
     try {
       DurableFiles.writeFile(directory.resolve(name), content);
     } catch (IOException failure) {
@@ -106,6 +119,13 @@ final class DiskMarkerDirectory implements MarkerDirectory {
 
   @Override
   public void deleteFile(String name) throws IOException {
-    Files.deleteIfExists(directory.resolve(name));
+    try (var _ = writeGate.acquirePermit()) {
+      Files.deleteIfExists(directory.resolve(name));
+    }
+  }
+
+  @Override
+  public void close() {
+    writeGate.close();
   }
 }

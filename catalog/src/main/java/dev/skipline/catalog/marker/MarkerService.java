@@ -1,6 +1,5 @@
 package dev.skipline.catalog.marker;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.catalog.CatalogConnection;
 import dev.skipline.catalog.marker.MarkerProtocol.Announcement;
 import dev.skipline.catalog.state.Lineage;
@@ -33,7 +32,6 @@ public final class MarkerService implements AutoCloseable {
   private static final Duration MIN_VERIFICATION_INTERVAL = Duration.ofSeconds(10);
   private static final long VERIFIED_BYTES_PER_SECOND = 256 << 10;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
   private static final long MAX_HEARTBEAT_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   private final Path dataDirectory;
@@ -176,14 +174,11 @@ public final class MarkerService implements AutoCloseable {
     }
   }
 
-  /** Waits for the background tasks, which write to the data directory, unless the disk hangs. */
+  /** Ends all writes to the markers, including those of RPC handlers that are still running. */
   @Override
   public void close() {
     announcer.shutdownNow();
     verifier.shutdown();
-    if (!Uninterruptibles.awaitTerminationUninterruptibly(announcer, CLOSE_TIMEOUT)
-        || !Uninterruptibles.awaitTerminationUninterruptibly(verifier, CLOSE_TIMEOUT)) {
-      LOGGER.warn("A commit marker task has not ended in {} s", CLOSE_TIMEOUT.toSeconds());
-    }
+    directory.close();
   }
 }

@@ -7,6 +7,7 @@ import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.storage.io.DurableFiles;
+import dev.skipline.storage.io.WriteGate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -42,6 +43,7 @@ final class CatalogStateMachine extends BaseStateMachine {
   private volatile AppliedLog applied = AppliedLog.of(CatalogState.EMPTY);
   private volatile @Nullable DirectorySync directorySync;
   private volatile @Nullable ConfigurationFile configurationFile;
+  private volatile @Nullable WriteGate snapshotGate;
 
   private volatile boolean logFailed;
 
@@ -102,6 +104,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     super.initialize(server, groupId, storage);
     directorySync = new DirectorySync(storage.getStorageDir());
     configurationFile = new ConfigurationFile(storage.getStorageDir().getCurrentDir().toPath());
+    snapshotGate = new WriteGate(storage.getStorageDir().getStateMachineDir().toPath());
     snapshots.init(storage);
     reinitialize();
   }
@@ -201,7 +204,7 @@ final class CatalogStateMachine extends BaseStateMachine {
 
   private long writeSnapshot(CatalogState state, TermIndex lastApplied) {
     Path path = snapshots.getSnapshotFile(lastApplied.getTerm(), lastApplied.getIndex()).toPath();
-    try {
+    try (var _ = requireNonNull(snapshotGate).acquirePermit()) {
       byte[] content = CatalogCodec.encodeRecord(CatalogSnapshot.of(state));
       MD5Hash digest = MD5Hash.newInstance(MD5FileUtil.newMD5().digest(content));
       getDirectorySync().restoreSnapshotDirectory();
@@ -213,6 +216,15 @@ final class CatalogStateMachine extends BaseStateMachine {
     } catch (IOException | IllegalStateException failure) {
       LOGGER.warn("Cannot write snapshot {}", path, failure);
       return RaftLog.INVALID_LOG_INDEX;
+    }
+  }
+
+  /** Waits for a running snapshot, because the log's directory may be moved or reopened next. */
+  @Override
+  public void close() {
+    WriteGate gate = snapshotGate;
+    if (gate != null) {
+      gate.close();
     }
   }
 }

@@ -118,15 +118,17 @@ public final class LoadWorker implements AutoCloseable {
             FatalErrors.guardPeriodicTask(this::closeExpiredSessions), 5, 5, TimeUnit.SECONDS);
   }
 
-  private Capacity renewSession(WriteProtocol.Session request) {
+  private Capacity renewSession(WriteProtocol.Session request) throws IOException {
     long writeId = request.writeId();
 
     if (isStopping && !sessions.containsKey(writeId)) {
       throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the node is shutting down");
     }
-    sessions
-        .computeIfAbsent(writeId, _ -> new WorkerSession(store.getTemporaryDirectory(), writeId))
-        .renew();
+    try (var _ = store.getDrive().getWriteGate().acquirePermit()) {
+      sessions
+          .computeIfAbsent(writeId, _ -> new WorkerSession(store.getTemporaryDirectory(), writeId))
+          .renew();
+    }
     return new Capacity(THREAD_COUNT, MEMORY_BYTES, store.getUsableBytes());
   }
 
@@ -141,7 +143,7 @@ public final class LoadWorker implements AutoCloseable {
   private Empty closeSession(long writeId) {
     WorkerSession session = sessions.remove(writeId);
     if (session != null) {
-      session.close();
+      store.getDrive().getWriteGate().runIfOpen(session::close);
     }
     return Empty.INSTANCE;
   }

@@ -48,6 +48,9 @@ public final class ServerCommand implements Callable<Integer> {
   /** Closed on shutdown, the most recently started first. */
   private final Deque<AutoCloseable> services = new ConcurrentLinkedDeque<>();
 
+  /** Never closed: the lock must last as long as any thread of this process can write. */
+  private @Nullable FileChannel lockFile;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig config = options.createNodeConfig();
@@ -169,12 +172,11 @@ public final class ServerCommand implements Callable<Integer> {
   /** Waits briefly, because a killed predecessor holds the lock until the kernel has removed it. */
   private void lockDataDirectory() throws IOException, InterruptedException {
     createDataDirectory();
-    FileChannel lockFile =
+    lockFile =
         FileChannel.open(
             options.dataDirectory.resolve("process.lock"),
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE);
-    services.push(lockFile);
     long deadline = System.nanoTime() + LOCK_TIMEOUT.toNanos();
     while (lockFile.tryLock() == null) {
       if (System.nanoTime() - deadline > 0) {

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.storage.io.DurableFiles;
+import dev.skipline.storage.io.WriteGate;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
@@ -44,6 +45,7 @@ public final class WarmUp<T> implements AutoCloseable {
   private final Path file;
   private final Duration timeLimit;
   private final Object saveLock = new Object();
+  private final WriteGate writeGate;
   private volatile long nextSampleNanos = System.nanoTime();
   private volatile boolean isReplaying;
 
@@ -57,6 +59,7 @@ public final class WarmUp<T> implements AutoCloseable {
   public WarmUp(Class<T> type, Path file, Duration timeLimit) {
     this.type = type;
     this.file = file;
+    writeGate = new WriteGate(file);
     this.timeLimit = timeLimit;
     try {
       if (timeLimit.isZero()) {
@@ -95,7 +98,7 @@ public final class WarmUp<T> implements AutoCloseable {
       isSaved = false;
       if (System.nanoTime() - saveNanos > WarmUpPolicy.SAVE_INTERVAL.toNanos()) {
         saveNanos = System.nanoTime();
-        Thread.startVirtualThread(this::saveSamples);
+        Thread.startVirtualThread(() -> writeGate.runIfOpen(this::saveSamples));
       }
     }
   }
@@ -212,6 +215,7 @@ public final class WarmUp<T> implements AutoCloseable {
 
   @Override
   public void close() {
+    writeGate.close();
     saveSamples();
   }
 }

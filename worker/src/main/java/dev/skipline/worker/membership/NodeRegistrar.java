@@ -142,7 +142,9 @@ final class NodeRegistrar {
     if (markers.isReplacedBy(lineage) && store.listFiles().isEmpty()) {
       LOGGER.warn("A restore has replaced the empty cluster that this node had joined");
       markers.deleteMarkers();
-      NodeIdentity.deleteFrom(config.dataDirectory());
+      try (var _ = store.getDrive().getWriteGate().acquirePermit()) {
+        NodeIdentity.deleteFrom(config.dataDirectory());
+      }
       setIdentity(null);
     }
     markers.joinIncarnation(lineage);
@@ -175,8 +177,10 @@ final class NodeRegistrar {
             node.lacksVolume() ? "is not on" : "may lack",
             registered.nodeId());
       }
-      NodeIdentity.setNewDisk(directory, isRetained);
-      registered.writeTo(directory);
+      try (var _ = store.getDrive().getWriteGate().acquirePermit()) {
+        NodeIdentity.setNewDisk(directory, isRetained);
+        registered.writeTo(directory);
+      }
     }
     setIdentity(registered);
     markers.setIdentity(registered.clusterId(), registered.nodeId());

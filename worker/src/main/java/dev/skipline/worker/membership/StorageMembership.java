@@ -202,7 +202,9 @@ public final class StorageMembership implements AutoCloseable {
         seenPosition = response.position();
         tombstones.set(response.tombstones());
         if (!response.hasNewDisk()) {
-          NodeIdentity.setNewDisk(config.dataDirectory(), false);
+          try (var _ = store.getDrive().getWriteGate().acquirePermit()) {
+            NodeIdentity.setNewDisk(config.dataDirectory(), false);
+          }
         }
       }
     } catch (SqlException failure) {

@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.skipline.core.error.FatalErrors;
 import dev.skipline.storage.io.DurableFiles;
+import dev.skipline.storage.io.WriteGate;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -71,6 +72,7 @@ public final class Drive implements AutoCloseable {
   final Path fileDirectory;
   final Path temporaryDirectory;
   private final Listener listener;
+  private final WriteGate writeGate;
   private final AtomicInteger changeCount = new AtomicInteger();
   private volatile VolumeCheck volumeCheck = () -> {};
   private volatile Health health = new Health(State.FAILED, "");
@@ -95,6 +97,7 @@ public final class Drive implements AutoCloseable {
   Drive(Path directory, Listener listener) {
     this.directory = directory;
     this.listener = listener;
+    writeGate = new WriteGate(directory);
     fileDirectory = directory.resolve("files");
     temporaryDirectory = directory.resolve("temporary");
   }
@@ -102,6 +105,11 @@ public final class Drive implements AutoCloseable {
   /** A failed drive returns to service only if it passes {@code check}. */
   public void setVolumeCheck(VolumeCheck check) {
     volumeCheck = check;
+  }
+
+  /** Every write to the data directory needs a permit of this gate, which closes with the drive. */
+  public WriteGate getWriteGate() {
+    return writeGate;
   }
 
   public void startProbes() {
@@ -136,6 +144,10 @@ public final class Drive implements AutoCloseable {
 
   /** Updates the state, and opens the drive if it has become readable. */
   void probeDrive() {
+    writeGate.runIfOpen(this::runProbe);
+  }
+
+  private void runProbe() {
     probeStartNanos = System.nanoTime();
     try {
       if (health.state == State.FAILED) {
@@ -286,6 +298,7 @@ public final class Drive implements AutoCloseable {
   @Override
   public void close() {
     executor.shutdown();
+    writeGate.close();
   }
 
   private synchronized void setHealth(Health updated) {

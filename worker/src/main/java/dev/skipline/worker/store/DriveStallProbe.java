@@ -1,5 +1,6 @@
 package dev.skipline.worker.store;
 
+import dev.skipline.storage.io.WriteGate;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ final class DriveStallProbe {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
 
   private final Path probeFile;
+  private final WriteGate writeGate;
 
   // Guarded by this.
   private @Nullable Thread writer;
@@ -22,7 +24,8 @@ final class DriveStallProbe {
   /** When {@link #writer} started, or a file last became durable. */
   private long progressNanos = System.nanoTime();
 
-  DriveStallProbe(Path probeFile) {
+  DriveStallProbe(Path probeFile, WriteGate writeGate) {
+    this.writeGate = writeGate;
     this.probeFile = probeFile;
   }
 
@@ -47,7 +50,8 @@ final class DriveStallProbe {
   }
 
   private void syncProbeFile() {
-    try (FileOutputStream output = new FileOutputStream(probeFile.toFile())) {
+    try (var _ = writeGate.acquirePermit();
+        FileOutputStream output = new FileOutputStream(probeFile.toFile())) {
       output.write(1);
       output.getFD().sync();
     } catch (IOException _) {

@@ -17,6 +17,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.RpcServer;
 import dev.skipline.storage.disk.DiskScheduler;
+import dev.skipline.storage.io.WriteGate;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -34,17 +35,21 @@ public final class FileService {
   private final DriveStallProbe stallProbe;
 
   /** The temporary files of uploads in progress; those of dead senders expire. */
-  private final Cache<UUID, Path> uploads =
-      Caffeine.newBuilder()
-          .expireAfterAccess(UPLOAD_IDLE_TIMEOUT)
-          .scheduler(Scheduler.systemScheduler())
-          .<UUID, Path>removalListener((_, path, _) -> requireNonNull(path).toFile().delete())
-          .build();
+  private final Cache<UUID, Path> uploads;
 
   private FileService(FileStore store, Scrubber scrubber) {
     this.store = store;
     this.scrubber = scrubber;
-    stallProbe = new DriveStallProbe(store.getTemporaryDirectory().resolveSibling("write-probe"));
+    WriteGate writeGate = store.getDrive().getWriteGate();
+    stallProbe =
+        new DriveStallProbe(store.getTemporaryDirectory().resolveSibling("write-probe"), writeGate);
+    uploads =
+        Caffeine.newBuilder()
+            .expireAfterAccess(UPLOAD_IDLE_TIMEOUT)
+            .scheduler(Scheduler.systemScheduler())
+            .<UUID, Path>removalListener(
+                (_, path, _) -> writeGate.runIfOpen(requireNonNull(path).toFile()::delete))
+            .build();
   }
 
   public static void registerHandlers(
@@ -70,6 +75,13 @@ public final class FileService {
 
   private Empty writePiece(WriteRequest request) throws IOException {
     store.checkNodeId(request.nodeId());
+    try (var _ = store.getDrive().getWriteGate().acquirePermit()) {
+      appendToUpload(request);
+    }
+    return Empty.INSTANCE;
+  }
+
+  private void appendToUpload(WriteRequest request) throws IOException {
     LocalFile file = request.file();
     Path path =
         uploads.get(
@@ -99,7 +111,6 @@ public final class FileService {
         store.publishFile(path, file);
         stallProbe.recordDurableWrite();
       }
-      return Empty.INSTANCE;
     } finally {
       if (!morePiecesExpected) {
         uploads.invalidate(request.uploadId());

@@ -209,7 +209,7 @@ public final class FileStore {
     WrittenFiles.writeBackInTurns(source, 0, file.byteCount(), DiskScheduler.SHARED);
     Lock lock = fileLocks.get(file.id());
     lock.lock();
-    try {
+    try (var _ = drive.getWriteGate().acquirePermit()) {
       if (!drive.acceptsWrites()) {
         throw new IOException("the drive of " + target + " takes no new files");
       }
@@ -264,7 +264,9 @@ public final class FileStore {
 
   private void deleteCopy(LocalFile file) throws IOException {
     if (drive.acceptsWrites()) {
-      Files.deleteIfExists(getPath(file));
+      try (var _ = drive.getWriteGate().acquirePermit()) {
+        Files.deleteIfExists(getPath(file));
+      }
     } else {
       deferredDeletions.add(file);
     }
@@ -488,7 +490,7 @@ public final class FileStore {
     files.put(id, entry);
     unconfirmedFiles.remove(id);
     blockedFiles.remove(id);
-    try {
+    try (var _ = drive.getWriteGate().acquirePermit()) {
       identities.appendEntry(entry);
       identities.compactEntries(files.keySet());
     } catch (IOException failure) {
