@@ -1,5 +1,6 @@
 package dev.skipline.broker;
 
+import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.RemotePartStorage;
 import dev.skipline.broker.session.BrokerPeers;
@@ -15,8 +16,8 @@ import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.ingest.coordinator.LoadCoordinator;
-import dev.skipline.planner.access.JoinInputCache;
-import dev.skipline.planner.access.ResultCache;
+import dev.skipline.broker.cache.JoinInputCache;
+import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.Snapshot;
@@ -45,6 +46,7 @@ public final class Broker implements Database, AutoCloseable {
   private final LoadCoordinator loads;
   private final RemotePartStorage storage;
   private final ResultCache resultCache;
+  private final TopGroupsHistory topGroupsHistory = new TopGroupsHistory();
   private final JoinInputCache joinInputs;
 
   private Broker(NodeConfig config, SpillSpace spillSpace) throws IOException {
@@ -104,7 +106,7 @@ public final class Broker implements Database, AutoCloseable {
   @Override
   public Snapshot openSnapshot(QueryContext context) {
     CatalogLease lease = Cancellation.awaitBlockingRead(catalog::readState, CatalogLease::close);
-    return new BrokerSnapshot(lease, storage, resultCache, joinInputs);
+    return new BrokerSnapshot(lease, storage, resultCache, joinInputs, topGroupsHistory);
   }
 
   @Override

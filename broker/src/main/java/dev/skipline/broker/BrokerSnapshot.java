@@ -1,5 +1,6 @@
 package dev.skipline.broker;
 
+import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.broker.scan.RemotePartStorage;
 import dev.skipline.broker.stage.StageBuilder;
 import dev.skipline.catalog.CatalogLease;
@@ -7,11 +8,11 @@ import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.Plan;
-import dev.skipline.planner.access.JoinInputCache;
-import dev.skipline.planner.access.PlanResults;
-import dev.skipline.planner.access.ResultCache;
-import dev.skipline.planner.access.SynopsisStatistics;
-import dev.skipline.planner.access.TableReader;
+import dev.skipline.broker.cache.JoinInputCache;
+import dev.skipline.broker.cache.PlanResults;
+import dev.skipline.broker.cache.ResultCache;
+import dev.skipline.broker.table.SynopsisStatistics;
+import dev.skipline.broker.table.TableReader;
 import dev.skipline.planner.database.BrokerPlans;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.Snapshot;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leased catalog state, and the means to query its tables. */
 record BrokerSnapshot(
-    CatalogLease lease, RemotePartStorage storage, ResultCache cache, JoinInputCache joinInputs)
+    CatalogLease lease, RemotePartStorage storage, ResultCache cache, JoinInputCache joinInputs, TopGroupsHistory history)
     implements Snapshot {
   @Override
   public long getLoadVersion() {
@@ -50,7 +51,7 @@ record BrokerSnapshot(
   }
 
   private TableReader createReader(TableQuery query, QueryContext context) {
-    return new TableReader(query, storage, cache, context);
+    return new TableReader(query, storage, cache, history, context);
   }
 
   @Override
@@ -83,7 +84,7 @@ record BrokerSnapshot(
 
   @Override
   public List<String> explainQuery(TableQuery query, QueryContext context) {
-    return new TableReader(query, storage, cache, context).explainQuery();
+    return createReader(query, context).explainQuery();
   }
 
   @Override

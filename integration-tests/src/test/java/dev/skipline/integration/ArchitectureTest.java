@@ -59,20 +59,34 @@ class ArchitectureTest {
 
   /** Without operators, cursors or a snapshot, they can only return data. */
   @Test
-  void binderAndOptimizerExecuteNothing() {
+  void plannersExecuteNothing() {
     noClasses()
         .that()
         .resideInAnyPackage(
             "..planner.binder..",
             "..planner.optimizer..",
             "..planner.plan..",
-            "..planner.fragment..")
+            "..planner.fragment..",
+            "..planner.access..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("..engine.operator..", "..engine.scan..", "..planner.access..")
+        .resideInAnyPackage("..engine.operator..", "..engine.scan..")
         .orShould()
         .dependOnClassesThat()
         .belongToAnyOf(BatchCursor.class, Snapshot.class, Database.class)
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyTheBrokerChoosesAccessPlans() {
+    noClasses()
+        .that()
+        .resideInAPackage("..planner..")
+        .and()
+        .resideOutsideOfPackage("..planner.access..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("..planner.access..")
         .check(CLASSES);
   }
 

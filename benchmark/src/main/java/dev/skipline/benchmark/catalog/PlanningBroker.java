@@ -1,5 +1,6 @@
 package dev.skipline.benchmark.catalog;
 
+import dev.skipline.broker.topgroups.TopGroupsHistory;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.skipline.broker.routing.Router;
@@ -13,12 +14,12 @@ import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.planner.access.PartStorage;
+import dev.skipline.broker.read.PartStorage;
 import dev.skipline.planner.access.PartSynopses;
-import dev.skipline.planner.access.ResultCache;
-import dev.skipline.planner.access.ScanStream;
+import dev.skipline.broker.cache.ResultCache;
+import dev.skipline.broker.read.ScanStream;
 import dev.skipline.planner.access.ScanTask;
-import dev.skipline.planner.access.TableReader;
+import dev.skipline.broker.table.TableReader;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.rpc.RpcClient;
@@ -43,6 +44,7 @@ final class PlanningBroker implements PartStorage, AutoCloseable {
   private final CatalogClient catalog;
   private final PartStorage manifests;
   private final ResultCache resultCache = new ResultCache(CACHE_BYTES);
+  private final TopGroupsHistory topGroupsHistory = new TopGroupsHistory();
   private final ExpressionFactory expressions = new ExpressionFactory(ZoneOffset.UTC, 0);
   private final SplittableRandom random = new SplittableRandom(1);
   private long plannedChunkCount;
@@ -80,7 +82,7 @@ final class PlanningBroker implements PartStorage, AutoCloseable {
           new TableQuery(lease.getState().tables().firstEntry().getValue(), predicate, output);
       plannedChunkCount = 0;
       try (BatchCursor cursor =
-          new TableReader(query, this, resultCache, new QueryContext(true, false, memory))
+          new TableReader(query, this, resultCache, topGroupsHistory, new QueryContext(true, false, memory))
               .executeQuery()) {
         cursor.readBatch();
       }

@@ -9,7 +9,7 @@ import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.spill.SpillSpace;
-import dev.skipline.planner.access.GroupQuery;
+import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.Part;

@@ -10,7 +10,7 @@ import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.exchange.PageRange;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.planner.access.ScanStream;
+import dev.skipline.broker.read.ScanStream;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;

@@ -5,7 +5,7 @@ import dev.skipline.broker.routing.Router;
 import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskContext;
 import dev.skipline.core.task.WorkloadGroup;
-import dev.skipline.planner.access.SharedCache;
+import dev.skipline.broker.read.SharedCache;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.TaskRequest;
 import dev.skipline.worker.read.ReadProtocol;

@@ -23,7 +23,7 @@ import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.planner.access.GroupQuery;
+import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.fragment.ExchangePolicy;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package dev.skipline.broker.routing;
 
+import dev.skipline.broker.topgroups.TopGroupsHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ConcurrentHashMultiset;
@@ -25,11 +26,11 @@ import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.spill.SpillSpace;
-import dev.skipline.planner.access.PartStorage;
-import dev.skipline.planner.access.ResultCache;
-import dev.skipline.planner.access.ScanStream;
+import dev.skipline.broker.read.PartStorage;
+import dev.skipline.broker.cache.ResultCache;
+import dev.skipline.broker.read.ScanStream;
 import dev.skipline.planner.access.ScanTask;
-import dev.skipline.planner.access.TableReader;
+import dev.skipline.broker.table.TableReader;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.rpc.ClusterSecret;
@@ -83,6 +84,7 @@ public final class ReadCluster implements AutoCloseable {
   public final RpcClient client = new RpcClient(SECRET);
   public final Router router;
   private final List<StorageNodeInfo> nodes = new ArrayList<>();
+  private final TopGroupsHistory topGroupsHistory = new TopGroupsHistory();
   private final List<Column> columns;
   private int valueCount;
   private final List<RpcServer> servers = new ArrayList<>();
@@ -279,13 +281,13 @@ public final class ReadCluster implements AutoCloseable {
             Expression.TRUE,
             countByValue(),
             new GroupSelection(List.of(), List.of(new SortKey(0, false, false)), groupLimit));
-    return runQuery(query, partStorage, cache, context);
+    return runQuery(query, partStorage, cache, topGroupsHistory, context);
   }
 
   public static List<Batch> runQuery(
       TableQuery query, PartStorage partStorage, ResultCache cache, QueryContext context) {
     List<Batch> batches = new ArrayList<>();
-    try (BatchCursor cursor = new TableReader(query, partStorage, cache, context).executeQuery()) {
+    try (BatchCursor cursor = new TableReader(query, partStorage, cache, topGroupsHistory, context).executeQuery()) {
       for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
         batches.add(batch);
       }

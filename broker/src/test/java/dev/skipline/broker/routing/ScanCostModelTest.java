@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
-import dev.skipline.planner.access.ScanStream;
+import dev.skipline.broker.read.ScanStream;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.worker.read.ReadProtocol;
 import java.io.IOException;

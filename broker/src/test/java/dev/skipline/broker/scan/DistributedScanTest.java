@@ -22,7 +22,7 @@ import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.planner.access.ScanStream;
+import dev.skipline.broker.read.ScanStream;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;

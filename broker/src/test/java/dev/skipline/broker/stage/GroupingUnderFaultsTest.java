@@ -18,7 +18,7 @@ import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
-import dev.skipline.planner.access.ResultCache;
+import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;

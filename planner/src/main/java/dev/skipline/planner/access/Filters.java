@@ -12,10 +12,10 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Structural operations on filters. */
-final class Filters {
+public final class Filters {
   private Filters() {}
 
-  static List<Filter> splitConjuncts(Filter filter) {
+  public static List<Filter> splitConjuncts(Filter filter) {
     return filter instanceof Filter.And and ? and.operands() : List.of(filter);
   }
 
@@ -46,7 +46,7 @@ final class Filters {
   }
 
   /** Returns a superset of the column's values in matching rows, or null if it is unconstrained. */
-  static @Nullable Domain findDomain(Filter filter, int columnId) {
+  public static @Nullable Domain findDomain(Filter filter, int columnId) {
     Domain result = null;
     switch (filter) {
       case Filter.InDomain leaf ->
@@ -88,7 +88,7 @@ final class Filters {
   }
 
   /** Returns {@code filter} with each leaf replaced, and simplified. */
-  static Filter replaceLeaves(Filter filter, UnaryOperator<Filter> replacement) {
+  public static Filter replaceLeaves(Filter filter, UnaryOperator<Filter> replacement) {
     return switch (filter) {
       case Filter.InDomain _, Filter.Residual _ -> replacement.apply(filter);
       case Filter.And and -> Filter.allOf(replaceLeaves(and.operands(), replacement));

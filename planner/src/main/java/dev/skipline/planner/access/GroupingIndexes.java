@@ -31,7 +31,7 @@ public final class GroupingIndexes {
               .schema()
               .collectStoredColumnIds(index)
               .containsAll(
-                  IndexReader.collectColumnIds(
+                  AccessPlanner.collectColumnIds(
                       new Filter.Residual(query.predicate()), query.output()))) {
         return index;
       }
@@ -40,7 +40,7 @@ public final class GroupingIndexes {
   }
 
   /** Returns reads of {@code index} in place of {@code reads}, unless these are far fewer rows. */
-  static List<PartRead> selectReads(
+  public static List<PartRead> selectReads(
       PartPruner pruner, Projection.@Nullable Index index, Filter filter, List<PartRead> reads) {
     if (index == null
         || !pruner.context().isPruningEnabled()

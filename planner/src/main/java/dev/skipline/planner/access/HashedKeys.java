@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The values that a filter allows for an index's key, by {@link KeyHash}. It selects the segments
  * that can hold them, and gives each a filter with only its own keys. Not thread-safe.
  */
-final class HashedKeys {
+public final class HashedKeys {
   /** Ranges of numbers are listed if they have at most this many keys beyond their first ones. */
   private static final int MAX_RANGE_KEYS = 1024;
 
@@ -71,7 +71,7 @@ final class HashedKeys {
   }
 
   /** Returns the size of a domain that is a list of values without NULL, and otherwise -1. */
-  static int countKeys(Domain domain) {
+  public static int countKeys(Domain domain) {
     if (domain.includesNull()) {
       return -1;
     }

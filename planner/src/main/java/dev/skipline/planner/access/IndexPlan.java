@@ -15,14 +15,14 @@ import java.util.List;
  * @param isCovering whether the indexes store every column of the query, and replace the base
  *     layout
  */
-record IndexPlan(List<Probe> probes, Filter clusterFilter, boolean isCovering) {
+public record IndexPlan(List<Probe> probes, Filter clusterFilter, boolean isCovering) {
   /** The rows of {@code index} that match {@code filter}. */
-  record Probe(Projection.Index index, Filter filter) {
-    int getKeyColumnId() {
+  public record Probe(Projection.Index index, Filter filter) {
+    public int getKeyColumnId() {
       return index.keyColumnIds().getFirst();
     }
 
-    Domain getKeys() {
+    public Domain getKeys() {
       return requireNonNull(Filters.findDomain(filter, getKeyColumnId()));
     }
   }

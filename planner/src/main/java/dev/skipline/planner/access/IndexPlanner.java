@@ -43,7 +43,7 @@ final class IndexPlanner {
 
   /** Returns null if the base layout is the better path. */
   @Nullable IndexPlan choosePlan(Filter filter) {
-    IndexPlan plan = baseReads.isEmpty() || indexes.isEmpty() ? null : findPlan(filter, List.of());
+    IndexPlan plan = baseReads.isEmpty() ? null : findPlan(filter, List.of());
     return plan == null || plan.probes().isEmpty() || prefersBase(filter, plan) ? null : plan;
   }
 

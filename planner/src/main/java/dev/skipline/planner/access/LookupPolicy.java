@@ -6,29 +6,29 @@ import java.time.Duration;
 public final class LookupPolicy {
 
   /** A hit costs about one page, so more hits than base pages gain nothing. */
-  static final int ROWS_PER_HIT = 512;
+  public static final int ROWS_PER_HIT = 512;
 
-  static final int MIN_HIT_LIMIT = 64;
-  static final int MAX_HIT_LIMIT = 500_000;
+  public static final int MIN_HIT_LIMIT = 64;
+  public static final int MAX_HIT_LIMIT = 500_000;
 
   /** An index is used for this many keys without an estimate of the base scan. */
   static final int MAX_UNESTIMATED_KEYS = 16;
 
   /** A LIMIT fetches this many more hits, so that equal times seldom need a second probe. */
-  static final int SPARE_HIT_COUNT = 16;
+  public static final int SPARE_HIT_COUNT = 16;
 
   /** The bounds on the index parts that the first round of a LIMIT reads. */
-  static final int MIN_FIRST_ROUND_PARTS = 16;
+  public static final int MIN_FIRST_ROUND_PARTS = 16;
 
-  static final int MAX_FIRST_ROUND_PARTS = 512;
+  public static final int MAX_FIRST_ROUND_PARTS = 512;
 
   /** A key is hot from this many lookups on one broker, none this long after the previous. */
-  static final int MIN_HOT_LOOKUPS = 16;
+  public static final int MIN_HOT_LOOKUPS = 16;
 
-  static final Duration MAX_HOT_LOOKUP_GAP = Duration.ofSeconds(2);
+  public static final Duration MAX_HOT_LOOKUP_GAP = Duration.ofSeconds(2);
 
   /** Filtering more rows on the broker would cost more than a scan that prunes them. */
-  static final int MAX_HOT_KEY_ROWS = 1 << 15;
+  public static final int MAX_HOT_KEY_ROWS = 1 << 15;
 
   private LookupPolicy() {}
 }

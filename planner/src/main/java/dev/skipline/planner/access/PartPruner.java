@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rules out parts by the catalog's time bounds, then parts, segments and chunks by their manifests.
  */
-record PartPruner(Table table, PartStorage storage, QueryContext context) {
+public record PartPruner(Table table, SynopsisSource synopsisSource, QueryContext context) {
   /** Pruning a part is mostly cache misses, so long ranges are pruned on several cores. */
   private static final int PARTS_PER_SLICE = 1024;
 
   /** Returns the parts of a projection whose time bounds admit {@code filter}, oldest day first. */
-  List<PartRead> selectParts(int projectionId, Filter filter) {
+  public List<PartRead> selectParts(int projectionId, Filter filter) {
     List<PartRead> reads = new ArrayList<>();
     Integer timeColumnId = table.schema().timeColumnId();
     LongDomain times =
@@ -57,7 +57,7 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
   }
 
   /** Returns the parts of a projection that overlap {@code times}; all of them if it is null. */
-  List<Part> listParts(int projectionId, @Nullable LongDomain times) {
+  public List<Part> listParts(int projectionId, @Nullable LongDomain times) {
     List<Part> parts = new ArrayList<>();
     for (List<Part> day : listDays(table.getParts(projectionId), times)) {
       for (Part part : day) {
@@ -89,7 +89,7 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
   /**
    * Returns {@code filter} without the predicates that the times and loads of {@code part} decide.
    */
-  Filter applyTimeBounds(Filter filter, Part part) {
+  public Filter applyTimeBounds(Filter filter, Part part) {
     return Filters.replaceLeaves(
         filter,
         leaf -> leaf instanceof Filter.InDomain inDomain ? decideLeaf(inDomain, part) : leaf);
@@ -135,9 +135,8 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
    *
    * @param resultGroups gives the ascending result group for the index of each read
    */
-  List<ScanTask> planTasks(List<PartRead> reads, IntUnaryOperator resultGroups) {
-    List<ScanTask> tasks = pruneParts(reads, resultGroups, context.getStatistics());
-    return tasks;
+  public List<ScanTask> planTasks(List<PartRead> reads, IntUnaryOperator resultGroups) {
+    return pruneParts(reads, resultGroups, context.getStatistics());
   }
 
   /** Returns the rows in the chunks of {@code reads} that may match. */
@@ -145,7 +144,7 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
     return ScanTask.sumRows(pruneParts(reads, _ -> 0, new QueryStatistics()));
   }
 
-  List<ScanTask> pruneParts(
+  public List<ScanTask> pruneParts(
       List<PartRead> reads, IntUnaryOperator resultGroups, QueryStatistics statistics) {
     long startNanos = System.nanoTime();
     Set<Integer> columnIds = new HashSet<>();
@@ -156,7 +155,7 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
       resolver.collectColumns(read.filter(), columnIds);
       parts.add(read.part());
     }
-    List<PartSynopses> synopses = storage.loadSynopses(parts, columnIds, context);
+    List<PartSynopses> synopses = synopsisSource.loadSynopses(parts, columnIds, context);
     List<ScanTask> tasks = new ArrayList<>();
     if (reads.size() <= PARTS_PER_SLICE) {
       tasks = pruneSlice(reads, synopses, 0, resultGroups, statistics);
@@ -186,12 +185,4 @@ record PartPruner(Table table, PartStorage storage, QueryContext context) {
     return pruner.finishTasks(statistics);
   }
 
-  /** Prunes and scans {@code reads} as one result group. */
-  ScanStream startScan(List<PartRead> reads, ScanOutput output) {
-    return storage.startScan(planTasks(reads, _ -> 0), output, context);
-  }
-
-  boolean expectsRemoteMerge(ScanOutput.Groups groups, long rowCount) {
-    return storage.expectsRemoteMerge(table.schema().id(), groups, rowCount);
-  }
 }

@@ -13,18 +13,18 @@ import java.util.List;
  * @param isLookup whether an index has planned it, so that it costs less than caching its partial
  *     aggregate. The other reads of a list are all of one projection.
  */
-record PartRead(Part part, Filter filter, long expectedRowCount, boolean isLookup) {
-  PartRead(Part part, Filter filter) {
+public record PartRead(Part part, Filter filter, long expectedRowCount, boolean isLookup) {
+  public PartRead(Part part, Filter filter) {
     this(part, filter, part.rowCount(), false);
   }
 
-  static List<FileId> listIds(List<PartRead> reads) {
+  public static List<FileId> listIds(List<PartRead> reads) {
     FileId[] ids = new FileId[reads.size()];
     Arrays.setAll(ids, index -> reads.get(index).part.getId());
     return List.of(ids);
   }
 
-  static long sumRows(List<PartRead> reads) {
+  public static long sumRows(List<PartRead> reads) {
     long rowCount = 0;
     for (PartRead read : reads) {
       rowCount += read.part.rowCount();

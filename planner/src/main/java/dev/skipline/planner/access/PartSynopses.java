@@ -9,7 +9,7 @@ import java.util.Map;
 /** A part's manifest header, and the synopses of some of its columns by column ID. */
 public record PartSynopses(Manifest manifest, Map<Integer, ColumnSynopses> columns) {
 
-  ColumnSynopses getColumn(int columnId) {
+  public ColumnSynopses getColumn(int columnId) {
     return requireNonNull(columns.get(columnId));
   }
 }

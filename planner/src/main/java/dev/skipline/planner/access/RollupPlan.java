@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param remainingFilter the matching rows outside stray parts that no step covers
  */
-record RollupPlan(List<Step> steps, Filter remainingFilter) {
-  record Step(Projection.Rollup rollup, List<PartRead> reads, ScanOutput.MergedGroups output) {}
+public record RollupPlan(List<Step> steps, Filter remainingFilter) {
+  public record Step(Projection.Rollup rollup, List<PartRead> reads, ScanOutput.MergedGroups output) {}
 
   /** The stored rows that match {@code filter} hold exactly the base rows with {@code times}. */
   private record Coverage(LongDomain times, Filter filter) {}
@@ -88,21 +88,6 @@ record RollupPlan(List<Step> steps, Filter remainingFilter) {
                 List.of(
                     unanswered.createFilter(),
                     WindowedPredicate.translatePredicate(table, window.remainder()))));
-  }
-
-  /**
-   * Returns {@code remainingReads}, which were selected by {@link #remainingFilter}, with all
-   * matching rows of stray parts. No rollup covers those, at whatever times they are.
-   *
-   * @param baseReads the base parts under the query's whole filter
-   */
-  List<PartRead> addStrayReads(List<PartRead> remainingReads, List<PartRead> baseReads) {
-    return steps.isEmpty()
-        ? remainingReads
-        : Stream.concat(
-                baseReads.stream().filter(read -> read.part().isStray()),
-                remainingReads.stream().filter(read -> !read.part().isStray()))
-            .toList();
   }
 
   /** Rules out most rollups at a fraction of the cost of matching them. */

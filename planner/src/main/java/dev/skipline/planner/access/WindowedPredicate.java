@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeColumn null if the table has none
  */
-record WindowedPredicate(
+public record WindowedPredicate(
     Expression.@Nullable ColumnReference timeColumn, LongDomain times, Expression remainder) {
-  static WindowedPredicate of(Table table, Expression predicate) {
+  public static WindowedPredicate of(Table table, Expression predicate) {
     TableSchema schema = table.schema();
     Integer timeColumnId = schema.timeColumnId();
     Expression.ColumnReference time =

@@ -1,2 +1,2 @@
-/** Chooses projections for a table query, prunes their parts and caches partial aggregates. */
+/** Chooses the projections that answer a table query, and prunes their parts. It reads no rows. */
 package dev.skipline.planner.access;

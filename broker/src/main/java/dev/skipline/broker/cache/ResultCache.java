@@ -1,0 +1,263 @@
+package dev.skipline.broker.cache;
+
+import dev.skipline.broker.read.RemotePartials;
+import dev.skipline.broker.read.GroupQuery;
+import dev.skipline.planner.access.LookupPolicy;
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import dev.skipline.core.codec.RecordCodec;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.join.SharedArrays;
+import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.task.SemanticsVersion;
+import dev.skipline.core.task.TaskMemory;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.core.vector.ChargedCursor;
+import dev.skipline.engine.plan.GroupSelection;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.TableQuery;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Complete results of plans over immutable parts, which therefore need no invalidation. An entry
+ * that is still being computed lets identical concurrent requests share one execution. Thread-safe.
+ */
+public final class ResultCache {
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+  private static final long MIN_LARGE_PARTIAL_BYTES = 48 << 10;
+
+  /** Smaller partials are large too if one from each segment would add up to this. */
+  private static final long MIN_LARGE_TOTAL_BYTES = 16 << 20;
+
+  /** What earlier queries have shown about the partials of a grouping. */
+  enum PartialSize {
+    UNKNOWN,
+    SMALL,
+    LARGE
+  }
+
+  private record PlanDefinition(
+      long semanticsVersion,
+      Filter filter,
+      ScanOutput output,
+      boolean partial,
+      GroupSelection groupSelection) {}
+
+  /** The SHA-256 digest of a serialized plan. */
+  record Plan(HashCode digest) {}
+
+  /** What decides the size of a plan's partials. Expressions can be large, so it has their hash. */
+  record Grouping(long tableId, int valueCount, int valuesHash, boolean truncated) {
+    static Grouping of(Table table, ScanOutput.Groups groups, ScanOutput output) {
+      List<Expression> values = GroupQuery.listGroupingValues(groups);
+      return new Grouping(
+          table.schema().id(),
+          values.size(),
+          values.hashCode(),
+          output instanceof ScanOutput.LeadingGroups);
+    }
+  }
+
+  public record Key(Plan plan, List<FileId> partIds) {}
+
+  private final AsyncCache<Key, Optional<List<Batch>>> entries;
+  private final long maxEntryBytes;
+
+  private final Cache<Grouping, Long> largestPartialBytes =
+      Caffeine.newBuilder().maximumSize(10_000).executor(Runnable::run).build();
+
+  private final Cache<Integer, AtomicLong> lookupCounts =
+      Caffeine.newBuilder()
+          .maximumSize(10_000)
+          .expireAfterAccess(LookupPolicy.MAX_HOT_LOOKUP_GAP)
+          .executor(Runnable::run)
+          .build();
+
+  public ResultCache(long capacityBytes) {
+    maxEntryBytes = Math.min(capacityBytes / 32, 16 << 20);
+    entries =
+        Caffeine.newBuilder()
+            .maximumWeight(capacityBytes)
+            .executor(Runnable::run)
+            .weigher(ResultCache::weighEntry)
+            .buildAsync();
+  }
+
+  private static int weighEntry(Key key, Optional<List<Batch>> result) {
+    long byteCount = ENTRY_OVERHEAD_BYTES + 8L * key.partIds.size();
+    for (Batch batch : result.orElse(List.of())) {
+      byteCount += batch.estimateBytes();
+    }
+    return Math.clamp(byteCount, 0, Integer.MAX_VALUE);
+  }
+
+  PartialSize getPartialSize(Grouping grouping, long segmentCount) {
+    Long byteCount = largestPartialBytes.getIfPresent(grouping);
+    if (byteCount == null) {
+      return grouping.valueCount == 0 ? PartialSize.SMALL : PartialSize.UNKNOWN;
+    }
+    return byteCount >= MIN_LARGE_PARTIAL_BYTES || byteCount * segmentCount >= MIN_LARGE_TOTAL_BYTES
+        ? PartialSize.LARGE
+        : PartialSize.SMALL;
+  }
+
+  /** A selective filter makes any grouping small, so one large partial outweighs all small ones. */
+  void recordPartialBytes(Grouping grouping, long byteCount) {
+    if (grouping.valueCount > 0) {
+      largestPartialBytes.asMap().merge(grouping, byteCount, Math::max);
+    }
+  }
+
+  /** Counts a lookup of a key, and returns how many have come in close succession. */
+  public long countLookup(int keyHash) {
+    return lookupCounts.get(keyHash, _ -> new AtomicLong()).incrementAndGet();
+  }
+
+  boolean hasEntry(Key key) {
+    return entries.asMap().containsKey(key);
+  }
+
+  public long getMaxEntryBytes() {
+    return maxEntryBytes;
+  }
+
+  public Plan createPartialPlan(Filter filter, ScanOutput output) {
+    return digestPlan(filter, output, true, GroupSelection.ALL);
+  }
+
+  public static Plan createFinalPlan(Filter filter, TableQuery query) {
+    return digestPlan(filter, query.output(), false, query.groupSelection());
+  }
+
+  private static Plan digestPlan(
+      Filter filter, ScanOutput output, boolean isPartial, GroupSelection selection) {
+    SharedArrays arrays = SharedArrays.createNamer();
+    var definition =
+        new PlanDefinition(
+            SemanticsVersion.CACHE_VERSION,
+            arrays.rewriteFilter(filter),
+            output.mapExpressions(arrays::rewriteExpression),
+            isPartial,
+            selection);
+    return new Plan(
+        TaskMemory.callScoped(() ->
+            Hashing.sha256().hashBytes(RecordCodec.encode(PlanDefinition.class, definition))));
+  }
+
+  /** Returns the entry of {@code key}. The caller becomes its owner if there was none. */
+  Entry acquireEntry(Key key) {
+    CompletableFuture<Optional<List<Batch>>> created = new CompletableFuture<>();
+    CompletableFuture<Optional<List<Batch>>> existing = entries.asMap().putIfAbsent(key, created);
+    return new Entry(key, existing == null ? created : existing, existing == null);
+  }
+
+  /** An owner must publish or abandon all of its entries before it waits for another's. */
+  final class Entry {
+    private final Key key;
+    private final CompletableFuture<Optional<List<Batch>>> result;
+    private final boolean owned;
+
+    private Entry(Key key, CompletableFuture<Optional<List<Batch>>> result, boolean owned) {
+      this.key = key;
+      this.result = result;
+      this.owned = owned;
+    }
+
+    boolean isOwned() {
+      return owned;
+    }
+
+    /** Waits for the owner. Returns null if it failed, was cancelled or had too large a result. */
+    @Nullable List<Batch> awaitResult(QueryContext context) {
+      List<Batch> batches = context.awaitResult(result).orElse(null);
+      if (batches != null) {
+        context.getStatistics().addCount(QueryStatistics.Counter.CACHE_HITS, 1);
+      }
+      return batches;
+    }
+
+    void publishResult(List<Batch> batches) {
+      result.complete(Optional.of(batches));
+    }
+
+    /** Removes the entry, unless another caller owns it or it has been published. */
+    void abandon() {
+      if (owned && !result.isDone()) {
+        entries.asMap().remove(key, result);
+        result.complete(Optional.empty());
+      }
+    }
+  }
+
+  /**
+   * Returns the cached result of {@code key}, or that of {@code source}, caching it if it is small.
+   */
+  public BatchCursor readThrough(Key key, Supplier<BatchCursor> source, QueryContext context) {
+    Entry entry = acquireEntry(key);
+    if (!entry.isOwned()) {
+      List<Batch> batches = entry.awaitResult(context);
+      return batches == null ? source.get() : new ChargedCursor(batches, context.getMemory());
+    }
+    try {
+      BatchCursor cursor = source.get();
+      return cursor instanceof RemotePartials ? cursor : bufferResult(cursor, entry, context);
+    } finally {
+      entry.abandon();
+    }
+  }
+
+  private BatchCursor bufferResult(BatchCursor cursor, Entry entry, QueryContext context) {
+    Deque<Batch> buffered = new ArrayDeque<>();
+    MemoryReservation memory = new MemoryReservation(context.getMemory());
+    try {
+      for (long byteCount = 0;
+          byteCount <= maxEntryBytes;
+          byteCount += buffered.getLast().estimateBytes()) {
+        Batch batch = cursor.readBatch();
+        if (batch == null) {
+          cursor.close();
+          List<Batch> batches = List.copyOf(buffered);
+          entry.publishResult(batches);
+          return new ChargedCursor(batches, context.getMemory());
+        }
+        buffered.add(batch);
+      }
+      memory.setBytes(Batch.sumBytes(List.copyOf(buffered)));
+    } catch (RuntimeException | Error failure) {
+      cursor.close();
+      throw failure;
+    }
+    return new BatchCursor() {
+      @Override
+      public @Nullable Batch readBatch() {
+        if (!buffered.isEmpty()) {
+          return buffered.removeFirst();
+        }
+        memory.close();
+        return cursor.readBatch();
+      }
+
+      @Override
+      public void close() {
+        memory.close();
+        cursor.close();
+      }
+    };
+  }
+}

@@ -1,0 +1,111 @@
+package dev.skipline.broker.cache;
+
+import dev.skipline.broker.read.PartScanner;
+import dev.skipline.broker.read.SharedCache;
+import dev.skipline.planner.access.PartRead;
+import dev.skipline.planner.access.ScanTask;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import dev.skipline.core.codec.RecordCodec;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exchanges one scan's partial aggregates with the other brokers, so that a cluster scans a part
+ * once per plan instead of once per plan and broker.
+ */
+final class SharedPartials {
+  /** Fewer rows cost little more to scan than to look up. */
+  private static final long MIN_ROWS = 1 << 20;
+
+  /** A result is stored if computing it cost this many times as much as sending it. */
+  private static final int MIN_COST_RATIO = 4;
+
+  private static final Duration MIN_TIMEOUT = Duration.ofMillis(150);
+  private static final long MAX_EXTRA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private record Value(List<Batch> partials) {}
+
+  private final SharedCache cache;
+  private final int partition;
+  private final Map<ResultCache.Key, String> digests = new HashMap<>();
+  private final Map<String, byte[]> fetchedValues;
+  private final Map<String, byte[]> computedValues = new HashMap<>();
+  private final QueryContext context;
+
+  private SharedPartials(
+      SharedCache cache,
+      int partition,
+      List<CacheUnit> units,
+      long rowCount,
+      QueryContext context) {
+    this.cache = cache;
+    this.context = context;
+    this.partition = partition;
+    units.forEach(unit -> digests.put(unit.key(), computeDigest(unit.key())));
+    // A miss costs a scan, so the wait grows by a nanosecond per row.
+    fetchedValues =
+        cache.fetchValues(
+            partition,
+            List.copyOf(digests.values()),
+            MIN_TIMEOUT.plusNanos(Math.min(rowCount, MAX_EXTRA_TIMEOUT_NANOS)),
+            context);
+  }
+
+  /** Looks up {@code units}. Returns null if they are not worth sharing. */
+  static @Nullable SharedPartials fetchUnits(
+      PartScanner scanner, int partition, List<CacheUnit> units, QueryContext context) {
+    SharedCache cache = scanner.storage().getSharedCache();
+    long rowCount = units.stream().mapToLong(unit -> PartRead.sumRows(unit.reads())).sum();
+    // An index serves lookups, which read few of its rows.
+    boolean readsIndex =
+        units.stream().anyMatch(unit -> unit.reads().getFirst().part().buckets() != null);
+    return cache == null || rowCount < MIN_ROWS || readsIndex
+        ? null
+        : new SharedPartials(cache, partition, units, rowCount, context);
+  }
+
+  private static String computeDigest(ResultCache.Key key) {
+    Hasher hasher = Hashing.sha256().newHasher().putBytes(key.plan().digest().asBytes());
+    key.partIds().forEach(id -> hasher.putLong(id.writeId()).putInt(id.index()));
+    return Base64.getEncoder().encodeToString(hasher.hash().asBytes());
+  }
+
+  @Nullable List<Batch> findPartials(CacheUnit unit) {
+    String digest = digests.get(unit.key());
+    byte[] value = digest == null ? null : fetchedValues.get(digest);
+    if (value == null) {
+      return null;
+    }
+    context.getStatistics().addCount(QueryStatistics.Counter.SHARED_CACHE_HITS, 1);
+    return RecordCodec.decode(Value.class, ByteBuffer.wrap(value)).partials();
+  }
+
+  /** Offers the complete result of {@code unit}, which was merged from {@code receivedBytes}. */
+  void offerPartials(CacheUnit unit, List<Batch> partials, long receivedBytes) {
+    String digest = digests.get(unit.key());
+    if (digest != null
+        && PartRead.sumRows(unit.reads()) / ScanTask.ROWS_PER_PARTIAL_BYTE + receivedBytes
+            >= MIN_COST_RATIO * Batch.sumBytes(partials)) {
+      ByteBuffer encoded = RecordCodec.encode(Value.class, new Value(partials));
+      byte[] value = new byte[encoded.remaining()];
+      encoded.get(value);
+      computedValues.put(digest, value);
+    }
+  }
+
+  void storeOffers() {
+    if (!computedValues.isEmpty()) {
+      cache.storeValues(partition, computedValues);
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package dev.skipline.broker.read;
+
+import dev.skipline.planner.access.IndexPlan;
+import dev.skipline.planner.access.PartRead;
+import dev.skipline.planner.access.LookupPolicy;
+import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.access.HashedKeys;
+import dev.skipline.planner.access.AccessPlan;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.LongMath;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.filter.Domain;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.SortKey;
+import dev.skipline.planner.access.IndexPlan.Probe;
+import dev.skipline.planner.database.QueryStatistics.Counter;
+import dev.skipline.storage.part.Table;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the base reads of one query by reads through indexes. An index that stores every column
+ * of the query replaces the base layout, and any other narrows its scan to the hits.
+ */
+public final class IndexReader {
+  private final PartScanner scanner;
+  private final Table table;
+  private final ScanOutput output;
+
+  /** {@link AccessPlan#indexFilter}. */
+  private final Filter filter;
+
+  private IndexReader(PartScanner scanner, Filter filter, ScanOutput output) {
+    this.scanner = scanner;
+    table = scanner.table();
+    this.output = output;
+    this.filter = filter;
+  }
+
+  /** Returns the reads of every matching row that the rollups of {@code plan} leave. */
+  public static List<PartRead> selectReads(PartScanner scanner, AccessPlan plan, ScanOutput output) {
+    IndexPlan indexPlan = plan.indexPlan();
+    if (indexPlan == null) {
+      return plan.addStrayReads(plan.remainingReads());
+    }
+    IndexReader reader = new IndexReader(scanner, plan.indexFilter(), output);
+    return plan.addStrayReads(
+        indexPlan.isCovering()
+            ? reader.selectCoveringReads(indexPlan)
+            : reader.locateHits(indexPlan, plan.remainingReads()));
+  }
+
+  /**
+   * Each index returns the matching rows that have one of its keys and none of an earlier index.
+   */
+  private List<PartRead> selectCoveringReads(IndexPlan plan) {
+    List<PartRead> reads = new ArrayList<>();
+    List<Filter> conjuncts = new ArrayList<>(List.of(filter));
+    for (Probe probe : plan.probes()) {
+      Expression.ColumnReference key =
+          table.schema().getColumn(probe.getKeyColumnId()).toReference();
+      Domain keys = probe.getKeys();
+      Filter restricted =
+          plan.probes().size() == 1
+              ? filter
+              : Filter.allOf(List.of(new Filter.InDomain(key, keys), Filter.allOf(conjuncts)));
+      conjuncts.add(new Filter.InDomain(key, keys.complement()));
+      List<PartRead> indexReads = scanner.pruner().selectParts(probe.index().id(), restricted);
+      reads.addAll(
+          HashedKeys.countKeys(keys) < 0 && plan.probes().size() == 1
+              ? indexReads
+              : markLookups(indexReads, keys));
+    }
+    recordPlan(plan);
+    return reads;
+  }
+
+  /** The expected rows make the first round of a LIMIT read about as many parts as it needs. */
+  private List<PartRead> markLookups(List<PartRead> reads, Domain keys) {
+    long limit = output.getRowLimit();
+    long rowCount =
+        RowCursor.FIRST_ROUND_ROWS
+            / Math.clamp(
+                LongMath.saturatedMultiply(2, limit),
+                LookupPolicy.MIN_FIRST_ROUND_PARTS,
+                LookupPolicy.MAX_FIRST_ROUND_PARTS);
+    int keyCount = HashedKeys.countKeys(keys);
+    List<PartRead> marked = new ArrayList<>(reads.size());
+    for (PartRead read : reads) {
+      marked.add(
+          new PartRead(
+              read.part(),
+              read.filter(),
+              keyCount < 0
+                  ? read.expectedRowCount()
+                  : Math.min(read.expectedRowCount(), keyCount * rowCount),
+              true));
+    }
+    return marked;
+  }
+
+  /** Runs the probes and narrows {@code baseReads} to their hits, unless these are too many. */
+  private List<PartRead> locateHits(IndexPlan plan, List<PartRead> baseReads) {
+    IntOpenHashSet days = new IntOpenHashSet();
+    baseReads.forEach(read -> days.add(read.part().day()));
+    List<PartRead> indexReads = new ArrayList<>();
+    for (Probe probe : plan.probes()) {
+      indexReads.addAll(
+          markLookups(scanner.pruner().selectParts(probe.index().id(), probe.filter()), probe.getKeys()));
+    }
+    indexReads.removeIf(read -> !days.contains(read.part().day()));
+    int hitLimit =
+        Math.clamp(
+            PartRead.sumRows(baseReads) / LookupPolicy.ROWS_PER_HIT,
+            LookupPolicy.MIN_HIT_LIMIT,
+            LookupPolicy.MAX_HIT_LIMIT);
+    Batch hits = collectLeadingHits(plan, indexReads, hitLimit);
+    hits = hits != null ? hits : collectAllHits(indexReads, hitLimit);
+    if (hits == null) {
+      return baseReads;
+    }
+    recordPlan(plan);
+    try (MemoryReservation memory = new MemoryReservation(scanner.context().getMemory())) {
+      // The filters hold each value twice, as the bounds of a range. A scan charges them once it
+      // starts.
+      memory.setBytes(3 * hits.estimateBytes());
+      scanner.context().checkCancellation();
+      return new HitLocator(table.schema(), hits).narrowReads(baseReads, plan.clusterFilter());
+    }
+  }
+
+  private void recordPlan(IndexPlan plan) {
+    plan.probes()
+        .forEach(probe -> scanner.context().getStatistics().addProjection(probe.index().name()));
+  }
+
+  /**
+   * Returns the hits that a LIMIT in time order can return, or null if the index does not tell.
+   * Every hit must be a matching row for that, so the index must store the whole filter.
+   */
+  private @Nullable Batch collectLeadingHits(
+      IndexPlan plan, List<PartRead> indexReads, int hitLimit) {
+    if (!(output instanceof ScanOutput.Rows rows)
+        || rows.limit() == 0
+        || rows.limit() > hitLimit
+        || !RowCursor.isOrderedByTime(rows, table.schema())
+        || plan.probes().size() > 1
+        || !plan.probes().getFirst().filter().equals(filter)) {
+      return null;
+    }
+    SortKey key = rows.order().getFirst();
+    int fetchedCount = (int) rows.limit() + LookupPolicy.SPARE_HIT_COUNT;
+    Batch hits =
+        concatenateHits(
+            RowCursor.open(
+                scanner,
+                indexReads,
+                new ScanOutput.Rows(
+                    HitLocator.listColumns(table.schema()),
+                    List.of(new SortKey(0, key.descending(), key.nullsFirst())),
+                    fetchedCount)),
+            fetchedCount);
+    Vector times = requireNonNull(hits).getColumn(0);
+    int count = (int) Math.min(rows.limit(), hits.rowCount());
+    while (count < hits.rowCount()
+        && Objects.equals(times.getValue(count), times.getValue(count - 1))) {
+      count++;
+    }
+    return count < fetchedCount ? hits.sliceRows(0, count) : null;
+  }
+
+  /** Returns null if there are more than {@code hitLimit}. */
+  private @Nullable Batch collectAllHits(List<PartRead> indexReads, int hitLimit) {
+    List<ScanTask> tasks = scanner.pruner().planTasks(indexReads, _ -> 0);
+    if (ScanTask.sumRows(tasks.stream().filter(task -> task.filter().equals(Filter.ALL)).toList())
+        > hitLimit) {
+      return null;
+    }
+    try (ScanStream stream =
+        scanner
+            .storage()
+            .startScan(
+                tasks,
+                new ScanOutput.Rows(
+                    HitLocator.listColumns(table.schema()), List.of(), hitLimit + 1L),
+                scanner.context())) {
+      return concatenateHits(
+          () -> {
+            ScanStream.Partial partial = stream.readPartial();
+            return partial == null ? null : partial.batch();
+          },
+          hitLimit);
+    }
+  }
+
+  /** Closes {@code cursor}, and returns null if it has more than {@code hitLimit} rows. */
+  private @Nullable Batch concatenateHits(BatchCursor cursor, int hitLimit) {
+    List<VectorBuilder> builders =
+        HitLocator.listColumns(table.schema()).stream()
+            .map(column -> new VectorBuilder(column.type(), 16))
+            .toList();
+    int hitCount = 0;
+    try (cursor) {
+      for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
+        hitCount += batch.rowCount();
+        if (hitCount > hitLimit) {
+          return null;
+        }
+        for (int i = 0; i < builders.size(); i++) {
+          builders.get(i).appendVector(batch.getColumn(i));
+        }
+      }
+    }
+    return new Batch(hitCount, builders.stream().map(VectorBuilder::build).toList());
+  }
+}

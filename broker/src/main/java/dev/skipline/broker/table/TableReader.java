@@ -1,0 +1,201 @@
+package dev.skipline.broker.table;
+
+import dev.skipline.broker.topgroups.TopGroupsQuery;
+import dev.skipline.broker.topgroups.TopGroupsHistory;
+import dev.skipline.broker.topgroups.ExtremeRowGroupsReader;
+import dev.skipline.broker.topgroups.TopGroupsReader;
+import dev.skipline.broker.cache.GroupCollector;
+import dev.skipline.broker.cache.ResultCache;
+import dev.skipline.broker.read.RowCursor;
+import dev.skipline.broker.read.PartScanner;
+import dev.skipline.broker.read.IndexReader;
+import dev.skipline.broker.read.RemotePartials;
+import dev.skipline.broker.read.PartStorage;
+import dev.skipline.broker.read.GroupQuery;
+import dev.skipline.planner.access.AccessPlanner;
+import dev.skipline.planner.access.RollupPlan;
+import dev.skipline.planner.access.PartPruner;
+import dev.skipline.planner.access.GroupingIndexes;
+import dev.skipline.planner.access.PartRead;
+import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.access.AccessPlan;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.filter.Filter;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.core.vector.ChargedCursor;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics.Counter;
+import dev.skipline.planner.database.TableQuery;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one table query from the cache, or else by executing its {@link AccessPlan}. */
+public final class TableReader {
+  private static final int COLLECTED_MEMORY_DIVISOR = 8;
+
+  private final TableQuery query;
+  private final QueryContext context;
+  private final ResultCache cache;
+  private final TopGroupsHistory history;
+  private final PartScanner scanner;
+  private final AccessPlanner planner;
+
+  private boolean keepsPartials;
+
+  /** Larger groups are streamed, as {@link #keptPartials}. */
+  private long maxCollectedBytes;
+
+  private @Nullable BatchCursor keptPartials;
+
+  public TableReader(
+      TableQuery query,
+      PartStorage storage,
+      ResultCache cache,
+      TopGroupsHistory history,
+      QueryContext context) {
+    this.query = query;
+    this.context = context;
+    this.cache = cache;
+    this.history = history;
+    maxCollectedBytes = context.getMemory().getLimitBytes() / COLLECTED_MEMORY_DIVISOR;
+    scanner = new PartScanner(query.table(), storage, context);
+    planner = new AccessPlanner(query, scanner.pruner());
+  }
+
+  /** Returns a line per projection that the query would read. */
+  public List<String> explainQuery() {
+    return planner.describePlan(planner.planAccess(planner.selectMatchingReads()));
+  }
+
+  /**
+   * Like {@link #executeQuery}, but returns {@link RemotePartials} if the groups are too many for a
+   * broker.
+   */
+  public BatchCursor executeKeepingPartials() {
+    keepsPartials = true;
+    return executeQuery();
+  }
+
+  /**
+   * Returns the chunks to scan for a query of all matching rows.
+   *
+   * @param groupingKeys the keys, if any, by whose index the scan should find the rows
+   */
+  public List<ScanTask> planRowScan(List<Expression> groupingKeys) {
+    scanner.storage().checkAdmission(context);
+    AccessPlanner.recordTableSize(query.table(), context);
+    AccessPlan plan = planner.planWithoutRollups(planner.selectMatchingReads());
+    PartPruner pruner = scanner.pruner();
+    return pruner.planTasks(
+        GroupingIndexes.selectReads(
+            pruner,
+            GroupingIndexes.findIndex(query, groupingKeys),
+            planner.getFilter(),
+            IndexReader.selectReads(scanner, plan, query.output())),
+        _ -> 0);
+  }
+
+  public BatchCursor executeQuery() {
+    AccessPlanner.recordTableSize(query.table(), context);
+    List<PartRead> baseReads = planner.selectMatchingReads();
+    if (!context.isCacheEnabled()) {
+      return computeResult(baseReads);
+    }
+    // The result is a function of the base parts in its time range, whichever projection gives it.
+    ResultCache.Key key =
+        planner.timePlanning(() ->
+            new ResultCache.Key(
+                ResultCache.createFinalPlan(planner.getFilter(), query), PartRead.listIds(baseReads)));
+    return cache.readThrough(key, () -> computeResult(baseReads), context);
+  }
+
+  private BatchCursor computeResult(List<PartRead> baseReads) {
+    List<Batch> hotRows =
+        context.isCacheEnabled()
+            ? new HotKeyReader(scanner, cache, query, planner).readResult(baseReads)
+            : null;
+    if (hotRows != null) {
+      return new ChargedCursor(hotRows, context.getMemory());
+    }
+    scanner.storage().checkAdmission(context);
+    AccessPlan plan = planner.planAccess(baseReads);
+    if (query.output() instanceof ScanOutput.Rows rows) {
+      return RowCursor.open(scanner, IndexReader.selectReads(scanner, plan, rows), rows);
+    }
+    List<Batch> batches = readGroups(plan, context.isPruningEnabled());
+    return keptPartials != null ? keptPartials : new ChargedCursor(batches, context.getMemory());
+  }
+
+  private List<Batch> readGroups(AccessPlan plan, boolean prunesGroups) {
+    ScanOutput.Groups groups = (ScanOutput.Groups) query.output();
+    RollupPlan rollups = plan.rollups();
+    rollups.steps().forEach(step -> context.getStatistics().addProjection(step.rollup().name()));
+    GroupQuery groupQuery = new GroupQuery(groups, query.groupSelection());
+    List<PartRead> reads = IndexReader.selectReads(scanner, plan, groups);
+    Optional<List<Batch>> topGroups =
+        prunesGroups ? readTopGroups(groupQuery, rollups, reads) : Optional.empty();
+    if (topGroups.isPresent()) {
+      return topGroups.get();
+    }
+    try (GroupCollector collector = new GroupCollector(scanner, cache, groups, false)) {
+      for (RollupPlan.Step step : rollups.steps()) {
+        collector.addReads(step.reads(), step.output());
+      }
+      collector.addReads(reads, groups);
+      RemotePartials remote = collector.takeRemotePartials(groupQuery);
+      if (remote == null) {
+        keptPartials = collector.openLargeResult(groupQuery, maxCollectedBytes);
+        return keptPartials == null ? collector.buildFinalBatches(groupQuery) : List.of();
+      }
+      Optional<List<Batch>> merged =
+          keepsPartials ? Optional.empty() : remote.collectGroups(maxCollectedBytes);
+      keptPartials = merged.isPresent() ? null : remote;
+      return merged.orElse(List.of());
+    }
+  }
+
+  /** Returns final batches that include the first groups, if a plan finds them without the rest. */
+  private Optional<List<Batch>> readTopGroups(
+      GroupQuery groupQuery, RollupPlan rollups, List<PartRead> reads) {
+    TopGroupsQuery top = TopGroupsQuery.matchQuery(groupQuery);
+    if (top != null) {
+      return new TopGroupsReader(
+              scanner, cache, history, rollups, reads, top, this::readOtherGroups, this::readRestrictedGroups)
+          .readGroups();
+    }
+    return rollups.steps().isEmpty()
+        ? new ExtremeRowGroupsReader(
+                scanner, history, reads, query.predicate(), groupQuery, this::readRestrictedGroups)
+            .readGroups()
+        : Optional.empty();
+  }
+
+  private List<Batch> readOtherGroups(GroupQuery other) {
+    return collectGroups(
+        new TableQuery(query.table(), query.predicate(), other.groups(), other.selection()),
+        context.isPruningEnabled());
+  }
+
+  private List<Batch> readRestrictedGroups(Expression restriction) {
+    Expression predicate = Expressions.combineConjuncts(List.of(query.predicate(), restriction));
+    return collectGroups(
+        new TableQuery(query.table(), predicate, query.output(), query.groupSelection()), false);
+  }
+
+  /** Returns the final batches of an auxiliary query, whatever their size. */
+  private List<Batch> collectGroups(TableQuery other, boolean prunesGroups) {
+    TableReader reader = new TableReader(other, scanner.storage(), cache, history, context);
+    reader.maxCollectedBytes = Long.MAX_VALUE;
+    return reader.readGroups(
+        reader.planner.planAccess(reader.planner.selectMatchingReads()), prunesGroups);
+  }
+}

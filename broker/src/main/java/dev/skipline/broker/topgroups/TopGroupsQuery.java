@@ -1,0 +1,102 @@
+package dev.skipline.broker.topgroups;
+
+import dev.skipline.broker.read.GroupQuery;
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.AggregateFunction;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Representation;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.aggregate.AggregateStates;
+import dev.skipline.engine.plan.GroupRanking;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.SortKey;
+import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.part.Table;
+import java.math.BigDecimal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query for the few groups with the greatest count or exact sum.
+ *
+ * @param call the aggregate that is the first sort key
+ */
+public record TopGroupsQuery(GroupQuery query, AggregateCall call) {
+  static final int MAX_LIMIT = 1000;
+
+  /** Returns null unless {@code query} has this form. */
+  public static @Nullable TopGroupsQuery matchQuery(GroupQuery query) {
+    List<Expression> keys = query.groups().keys();
+    if (keys.isEmpty()
+        || query.selection().order().isEmpty()
+        || query.selection().limit() < 1
+        || query.selection().limit() > MAX_LIMIT) {
+      return null;
+    }
+    SortKey sortKey = query.selection().order().getFirst();
+    if (sortKey.column() < keys.size() || !sortKey.descending()) {
+      return null;
+    }
+    AggregateCall call = query.groups().aggregates().get(sortKey.column() - keys.size());
+    boolean isExactSum =
+        call.function() == AggregateFunction.SUM
+            && call.arguments().getFirst().type().getRepresentation() == Representation.LONG;
+    return isExactSum || call.function() == AggregateFunction.COUNT
+        ? new TopGroupsQuery(query, call)
+        : null;
+  }
+
+  /** Identifies the queries that probably suit the same plan. */
+  List<Object> createPlanKey(Table table) {
+    return List.of(table.schema().id(), query.groups().keys().hashCode());
+  }
+
+  GroupRanking createRanking() {
+    ScanOutput.Groups groups = query.groups();
+    List<AggregateCall> preceding =
+        groups.aggregates().subList(0, groups.aggregates().indexOf(call));
+    return new GroupRanking(
+        AggregateStates.getPartialTypes(new ScanOutput.Groups(groups.keys(), preceding)).size(),
+        call.function() == AggregateFunction.SUM,
+        query.selection().order().getFirst().nullsFirst(),
+        (int) query.selection().limit());
+  }
+
+  /** Returns a LONG expression whose positive values add up to a bound on the aggregate. */
+  Expression createWeight() {
+    boolean isCount = call.function() == AggregateFunction.COUNT;
+    Expression value =
+        isCount ? new Expression.Constant(1L, DataType.BIGINT) : call.arguments().getFirst();
+    // A sum is NULL in a group whose rows all fail its filter.
+    Expression otherwise = new Expression.Constant(isCount ? 0L : null, value.type());
+    return call.filter().equals(Expression.TRUE)
+        ? value
+        : new Expression.Call("case", List.of(call.filter(), value, otherwise), value.type());
+  }
+
+  /**
+   * Returns a lower bound on the unscaled aggregate of the N-th of the final {@code groups}. NULL
+   * is an infinity, and too few groups give the negative one.
+   */
+  double findLastWeight(List<Batch> groups) {
+    SortKey sortKey = query.selection().order().getFirst();
+    int scale = createWeight().type().scale();
+    double[] weights =
+        groups.stream()
+            .flatMap(batch -> Vectors.boxValues(batch.getColumn(sortKey.column())).stream())
+            .mapToDouble(value ->
+                switch (value) {
+                  case null ->
+                      sortKey.nullsFirst() ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY;
+                  case BigDecimal number ->
+                      Math.nextDown(number.movePointRight(scale).doubleValue());
+                  default -> Math.nextDown(((Long) value).doubleValue());
+                })
+            .sorted()
+            .toArray();
+    return weights.length < query.selection().limit()
+        ? Double.NEGATIVE_INFINITY
+        : weights[weights.length - (int) query.selection().limit()];
+  }
+}
