@@ -1,10 +1,12 @@
 package dev.skipline.broker;
 
-import dev.skipline.broker.topgroups.TopGroupsHistory;
+import dev.skipline.broker.cache.JoinInputCache;
+import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.RemotePartStorage;
 import dev.skipline.broker.session.BrokerPeers;
 import dev.skipline.broker.stage.GroupExchange;
+import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.files.FileClient;
@@ -16,8 +18,6 @@ import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.ingest.coordinator.LoadCoordinator;
-import dev.skipline.broker.cache.JoinInputCache;
-import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.Snapshot;

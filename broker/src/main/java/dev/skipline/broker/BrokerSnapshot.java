@@ -1,18 +1,18 @@
 package dev.skipline.broker;
 
-import dev.skipline.broker.topgroups.TopGroupsHistory;
+import dev.skipline.broker.cache.JoinInputCache;
+import dev.skipline.broker.cache.PlanResults;
+import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.scan.RemotePartStorage;
 import dev.skipline.broker.stage.StageBuilder;
+import dev.skipline.broker.table.SynopsisStatistics;
+import dev.skipline.broker.table.TableReader;
+import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.Plan;
-import dev.skipline.broker.cache.JoinInputCache;
-import dev.skipline.broker.cache.PlanResults;
-import dev.skipline.broker.cache.ResultCache;
-import dev.skipline.broker.table.SynopsisStatistics;
-import dev.skipline.broker.table.TableReader;
 import dev.skipline.planner.database.BrokerPlans;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.Snapshot;
@@ -28,7 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A leased catalog state, and the means to query its tables. */
 record BrokerSnapshot(
-    CatalogLease lease, RemotePartStorage storage, ResultCache cache, JoinInputCache joinInputs, TopGroupsHistory history)
+    CatalogLease lease,
+    RemotePartStorage storage,
+    ResultCache cache,
+    JoinInputCache joinInputs,
+    TopGroupsHistory history)
     implements Snapshot {
   @Override
   public long getLoadVersion() {

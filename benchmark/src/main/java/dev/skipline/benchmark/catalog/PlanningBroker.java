@@ -1,11 +1,15 @@
 package dev.skipline.benchmark.catalog;
 
-import dev.skipline.broker.topgroups.TopGroupsHistory;
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.skipline.broker.cache.ResultCache;
+import dev.skipline.broker.read.PartStorage;
+import dev.skipline.broker.read.ScanStream;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.RemotePartStorage;
 import dev.skipline.broker.stage.GroupExchange;
+import dev.skipline.broker.table.TableReader;
+import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.core.expression.Expression;
@@ -14,12 +18,8 @@ import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.broker.read.PartStorage;
 import dev.skipline.planner.access.PartSynopses;
-import dev.skipline.broker.cache.ResultCache;
-import dev.skipline.broker.read.ScanStream;
 import dev.skipline.planner.access.ScanTask;
-import dev.skipline.broker.table.TableReader;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.rpc.RpcClient;
@@ -82,7 +82,8 @@ final class PlanningBroker implements PartStorage, AutoCloseable {
           new TableQuery(lease.getState().tables().firstEntry().getValue(), predicate, output);
       plannedChunkCount = 0;
       try (BatchCursor cursor =
-          new TableReader(query, this, resultCache, topGroupsHistory, new QueryContext(true, false, memory))
+          new TableReader(
+                  query, this, resultCache, topGroupsHistory, new QueryContext(true, false, memory))
               .executeQuery()) {
         cursor.readBatch();
       }

@@ -1,10 +1,10 @@
 package dev.skipline.broker.cache;
 
-import dev.skipline.planner.access.PartRead;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.filter.Filter;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.PartRead;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;

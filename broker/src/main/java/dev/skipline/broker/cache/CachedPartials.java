@@ -2,12 +2,12 @@ package dev.skipline.broker.cache;
 
 import dev.skipline.broker.read.PartScanner;
 import dev.skipline.broker.read.ScanStream;
-import dev.skipline.planner.access.PartRead;
-import dev.skipline.planner.access.Filters;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.Filters;
+import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.database.QueryContext;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -169,7 +169,8 @@ final class CachedPartials {
         receiver.drainStream(
             scanner
                 .storage()
-                .startScan(scanner.pruner().planTasks(reads, resultGroups::getInt), output, context),
+                .startScan(
+                    scanner.pruner().planTasks(reads, resultGroups::getInt), output, context),
             partial -> {
               if (partial.resultGroup() < builders.size()) {
                 builders.get(partial.resultGroup()).addPartial(partial);

@@ -1,10 +1,10 @@
 package dev.skipline.broker.cache;
 
-import dev.skipline.planner.access.PartRead;
-import dev.skipline.planner.access.Filters;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.planner.access.Filters;
+import dev.skipline.planner.access.PartRead;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;

@@ -1,15 +1,15 @@
 package dev.skipline.broker.cache;
 
-import dev.skipline.broker.read.PartScanner;
-import dev.skipline.broker.read.RemotePartials;
-import dev.skipline.broker.read.GroupQuery;
-import dev.skipline.planner.access.PartRead;
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.skipline.broker.read.GroupQuery;
+import dev.skipline.broker.read.PartScanner;
+import dev.skipline.broker.read.RemotePartials;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.database.QueryContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

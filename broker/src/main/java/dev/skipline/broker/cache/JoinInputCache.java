@@ -1,6 +1,5 @@
 package dev.skipline.broker.cache;
 
-import dev.skipline.planner.access.AccessPlanner;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -9,6 +8,7 @@ import dev.skipline.core.join.JoinPolicy;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.spill.SpillPolicy;
+import dev.skipline.planner.access.AccessPlanner;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.TableQuery;

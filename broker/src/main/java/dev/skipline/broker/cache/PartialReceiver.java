@@ -1,8 +1,8 @@
 package dev.skipline.broker.cache;
 
-import dev.skipline.broker.read.ScanStream;
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.broker.read.ScanStream;
 import dev.skipline.engine.plan.ScanOutput;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

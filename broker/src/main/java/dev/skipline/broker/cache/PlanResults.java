@@ -1,11 +1,8 @@
 package dev.skipline.broker.cache;
 
-import dev.skipline.broker.read.PartStorage;
-import dev.skipline.planner.access.AccessPlanner;
-import dev.skipline.planner.access.PartPruner;
-import dev.skipline.planner.access.WindowedPredicate;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import dev.skipline.broker.read.PartStorage;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.task.SemanticsVersion;
@@ -15,6 +12,9 @@ import dev.skipline.engine.operator.LazyCursor;
 import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.PlanExpressions;
+import dev.skipline.planner.access.AccessPlanner;
+import dev.skipline.planner.access.PartPruner;
+import dev.skipline.planner.access.WindowedPredicate;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Table;

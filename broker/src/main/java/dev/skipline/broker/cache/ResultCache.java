@@ -1,13 +1,12 @@
 package dev.skipline.broker.cache;
 
-import dev.skipline.broker.read.RemotePartials;
-import dev.skipline.broker.read.GroupQuery;
-import dev.skipline.planner.access.LookupPolicy;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import dev.skipline.broker.read.GroupQuery;
+import dev.skipline.broker.read.RemotePartials;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
@@ -20,6 +19,7 @@ import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.ChargedCursor;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.LookupPolicy;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.TableQuery;

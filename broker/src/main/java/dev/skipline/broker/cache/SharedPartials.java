@@ -1,13 +1,13 @@
 package dev.skipline.broker.cache;
 
-import dev.skipline.broker.read.PartScanner;
-import dev.skipline.broker.read.SharedCache;
-import dev.skipline.planner.access.PartRead;
-import dev.skipline.planner.access.ScanTask;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import dev.skipline.broker.read.PartScanner;
+import dev.skipline.broker.read.SharedCache;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.planner.access.PartRead;
+import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import java.nio.ByteBuffer;

@@ -1,10 +1,8 @@
 package dev.skipline.broker.cache;
 
-import dev.skipline.broker.read.PartScanner;
-import dev.skipline.planner.access.PartRead;
-import dev.skipline.planner.access.PartSynopses;
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.broker.read.PartScanner;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
@@ -14,6 +12,8 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.planner.access.PartRead;
+import dev.skipline.planner.access.PartSynopses;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.synopsis.Synopses;
 import java.util.ArrayList;
@@ -47,7 +47,8 @@ final class SynopsisAggregates {
             .filter(call -> !call.arguments().isEmpty())
             .map(SynopsisAggregates::getColumnId)
             .collect(Collectors.toSet());
-    List<PartSynopses> synopses = scanner.storage().loadSynopses(parts, columnIds, scanner.context());
+    List<PartSynopses> synopses =
+        scanner.storage().loadSynopses(parts, columnIds, scanner.context());
     List<PartRead> remaining = new ArrayList<>(requireNonNull(byMatchesAll.get(false)));
     for (int i = 0; i < parts.size(); i++) {
       List<Vector> states = new ArrayList<>();

@@ -1,7 +1,5 @@
 package dev.skipline.broker.read;
 
-import dev.skipline.planner.access.PartRead;
-import dev.skipline.planner.access.LookupPolicy;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;
@@ -13,6 +11,8 @@ import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.planner.access.LookupPolicy;
+import dev.skipline.planner.access.PartRead;
 import dev.skipline.storage.part.Part;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;

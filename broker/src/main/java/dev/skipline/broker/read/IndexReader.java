@@ -1,34 +1,30 @@
 package dev.skipline.broker.read;
 
-import dev.skipline.planner.access.IndexPlan;
-import dev.skipline.planner.access.PartRead;
-import dev.skipline.planner.access.LookupPolicy;
-import dev.skipline.planner.access.ScanTask;
-import dev.skipline.planner.access.HashedKeys;
-import dev.skipline.planner.access.AccessPlan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.memory.MemoryReservation;
-import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
+import dev.skipline.planner.access.AccessPlan;
+import dev.skipline.planner.access.HashedKeys;
+import dev.skipline.planner.access.IndexPlan;
 import dev.skipline.planner.access.IndexPlan.Probe;
-import dev.skipline.planner.database.QueryStatistics.Counter;
+import dev.skipline.planner.access.LookupPolicy;
+import dev.skipline.planner.access.PartRead;
+import dev.skipline.planner.access.ScanTask;
 import dev.skipline.storage.part.Table;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +47,8 @@ public final class IndexReader {
   }
 
   /** Returns the reads of every matching row that the rollups of {@code plan} leave. */
-  public static List<PartRead> selectReads(PartScanner scanner, AccessPlan plan, ScanOutput output) {
+  public static List<PartRead> selectReads(
+      PartScanner scanner, AccessPlan plan, ScanOutput output) {
     IndexPlan indexPlan = plan.indexPlan();
     if (indexPlan == null) {
       return plan.addStrayReads(plan.remainingReads());
@@ -119,7 +116,8 @@ public final class IndexReader {
     List<PartRead> indexReads = new ArrayList<>();
     for (Probe probe : plan.probes()) {
       indexReads.addAll(
-          markLookups(scanner.pruner().selectParts(probe.index().id(), probe.filter()), probe.getKeys()));
+          markLookups(
+              scanner.pruner().selectParts(probe.index().id(), probe.filter()), probe.getKeys()));
     }
     indexReads.removeIf(read -> !days.contains(read.part().day()));
     int hitLimit =

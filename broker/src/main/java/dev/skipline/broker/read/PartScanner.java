@@ -1,8 +1,8 @@
 package dev.skipline.broker.read;
 
+import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.PartPruner;
 import dev.skipline.planner.access.PartRead;
-import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.storage.part.Table;
 import java.util.List;

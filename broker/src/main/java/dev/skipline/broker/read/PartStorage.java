@@ -1,16 +1,15 @@
 package dev.skipline.broker.read;
 
+import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.access.SynopsisSource;
-import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.QueryContext;
-import dev.skipline.storage.part.Part;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The storage nodes as a table's reader sees them. Methods throw if no replica of a file is readable.
+ * The storage nodes as a table's reader sees them. Methods throw if no replica of a file is
+ * readable.
  */
 public interface PartStorage extends SynopsisSource {
   /**

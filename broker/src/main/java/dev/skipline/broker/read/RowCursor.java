@@ -1,6 +1,5 @@
 package dev.skipline.broker.read;
 
-import dev.skipline.planner.access.PartRead;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.schema.TableSchema;
@@ -12,6 +11,7 @@ import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.sort.SortBounds;
 import dev.skipline.engine.sort.Sorter;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.planner.access.PartRead;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -59,7 +59,8 @@ public final class RowCursor implements BatchCursor {
     }
   }
 
-  public static BatchCursor open(PartScanner scanner, List<PartRead> reads, ScanOutput.Rows output) {
+  public static BatchCursor open(
+      PartScanner scanner, List<PartRead> reads, ScanOutput.Rows output) {
     RowCursor cursor = new RowCursor(scanner, output.limit() == 0 ? List.of() : reads, output);
     return output.order().isEmpty()
         ? cursor
@@ -88,7 +89,8 @@ public final class RowCursor implements BatchCursor {
     while (rowCount < roundRows && !remainingReads.isEmpty()) {
       PartRead read = remainingReads.removeFirst();
       Filter filter =
-          Filter.allOf(List.of(read.filter(), scanner.pruner().applyTimeBounds(threshold, read.part())));
+          Filter.allOf(
+              List.of(read.filter(), scanner.pruner().applyTimeBounds(threshold, read.part())));
       if (!filter.equals(Filter.NONE)) {
         reads.add(new PartRead(read.part(), filter));
         rowCount += read.expectedRowCount();

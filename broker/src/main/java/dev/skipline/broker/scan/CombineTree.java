@@ -2,6 +2,7 @@ package dev.skipline.broker.scan;
 
 import dev.skipline.broker.dispatch.RemoteResult;
 import dev.skipline.broker.dispatch.TaskScheduler;
+import dev.skipline.broker.read.ScanStream;
 import dev.skipline.broker.routing.RoutedNode;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.core.error.SqlException;
@@ -10,7 +11,6 @@ import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.exchange.PageRange;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.broker.read.ScanStream;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;

@@ -1,8 +1,8 @@
 package dev.skipline.broker.scan;
 
+import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
-import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.planner.database.QueryContext;
 import java.util.List;
 

@@ -1,11 +1,11 @@
 package dev.skipline.broker.scan;
 
+import dev.skipline.broker.read.SharedCache;
 import dev.skipline.broker.routing.RoutedNode;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskContext;
 import dev.skipline.core.task.WorkloadGroup;
-import dev.skipline.broker.read.SharedCache;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.TaskRequest;
 import dev.skipline.worker.read.ReadProtocol;

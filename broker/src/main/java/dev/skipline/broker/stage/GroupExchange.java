@@ -2,6 +2,7 @@ package dev.skipline.broker.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.DistributedScan;
 import dev.skipline.broker.scan.RemoteMerger;
@@ -23,7 +24,6 @@ import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.fragment.ExchangePolicy;
 import java.util.ArrayList;

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.dispatch.RemoteResult;
 import dev.skipline.broker.dispatch.StageOutput;
+import dev.skipline.broker.read.GroupQuery;
+import dev.skipline.broker.read.ScanStream;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.DistributedScan;
 import dev.skipline.broker.scan.MergeLayouts;
@@ -13,8 +15,6 @@ import dev.skipline.engine.exchange.GroupMerge;
 import dev.skipline.engine.exchange.TaskOutput;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.broker.read.GroupQuery;
-import dev.skipline.broker.read.ScanStream;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.worker.read.ExchangeProtocol;

@@ -2,8 +2,10 @@ package dev.skipline.broker.stage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.broker.read.RemotePartials;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.DistributedScan;
+import dev.skipline.broker.table.TableReader;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -13,8 +15,6 @@ import dev.skipline.engine.operator.PlanExecutor;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.broker.read.RemotePartials;
-import dev.skipline.broker.table.TableReader;
 import dev.skipline.planner.database.BrokerPlans;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableQuery;

@@ -1,14 +1,9 @@
 package dev.skipline.broker.table;
 
 import dev.skipline.broker.cache.ResultCache;
+import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.broker.read.PartScanner;
 import dev.skipline.broker.read.ScanStream;
-import dev.skipline.broker.read.GroupQuery;
-import dev.skipline.planner.access.AccessPlanner;
-import dev.skipline.planner.access.IndexPlan;
-import dev.skipline.planner.access.PartRead;
-import dev.skipline.planner.access.LookupPolicy;
-import dev.skipline.planner.access.Filters;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
@@ -26,6 +21,11 @@ import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.sort.RowSorter;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.planner.access.AccessPlanner;
+import dev.skipline.planner.access.Filters;
+import dev.skipline.planner.access.IndexPlan;
+import dev.skipline.planner.access.LookupPolicy;
+import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * Answers the lookups of a key that very many queries seek, which would all go to the nodes of one
  * bucket. The broker caches the key's rows of a covering index, and computes any window from them.
  */
-record HotKeyReader(PartScanner scanner, ResultCache cache, TableQuery query, AccessPlanner planner) {
+record HotKeyReader(
+    PartScanner scanner, ResultCache cache, TableQuery query, AccessPlanner planner) {
   /** Returns null unless the query seeks one hot key, and its rows can be cached. */
   @Nullable List<Batch> readResult(List<PartRead> baseReads) {
     Table table = query.table();

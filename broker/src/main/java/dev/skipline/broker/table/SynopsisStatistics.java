@@ -2,11 +2,11 @@ package dev.skipline.broker.table;
 
 import dev.skipline.broker.cache.JoinInputCache;
 import dev.skipline.broker.read.PartStorage;
-import dev.skipline.planner.access.PartSynopses;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.planner.access.PartSynopses;
 import dev.skipline.planner.database.ColumnStatistics;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableStatistics;

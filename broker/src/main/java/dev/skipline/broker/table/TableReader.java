@@ -1,41 +1,34 @@
 package dev.skipline.broker.table;
 
-import dev.skipline.broker.topgroups.TopGroupsQuery;
-import dev.skipline.broker.topgroups.TopGroupsHistory;
-import dev.skipline.broker.topgroups.ExtremeRowGroupsReader;
-import dev.skipline.broker.topgroups.TopGroupsReader;
 import dev.skipline.broker.cache.GroupCollector;
 import dev.skipline.broker.cache.ResultCache;
-import dev.skipline.broker.read.RowCursor;
-import dev.skipline.broker.read.PartScanner;
-import dev.skipline.broker.read.IndexReader;
-import dev.skipline.broker.read.RemotePartials;
-import dev.skipline.broker.read.PartStorage;
 import dev.skipline.broker.read.GroupQuery;
-import dev.skipline.planner.access.AccessPlanner;
-import dev.skipline.planner.access.RollupPlan;
-import dev.skipline.planner.access.PartPruner;
-import dev.skipline.planner.access.GroupingIndexes;
-import dev.skipline.planner.access.PartRead;
-import dev.skipline.planner.access.ScanTask;
-import dev.skipline.planner.access.AccessPlan;
+import dev.skipline.broker.read.IndexReader;
+import dev.skipline.broker.read.PartScanner;
+import dev.skipline.broker.read.PartStorage;
+import dev.skipline.broker.read.RemotePartials;
+import dev.skipline.broker.read.RowCursor;
+import dev.skipline.broker.topgroups.ExtremeRowGroupsReader;
+import dev.skipline.broker.topgroups.TopGroupsHistory;
+import dev.skipline.broker.topgroups.TopGroupsQuery;
+import dev.skipline.broker.topgroups.TopGroupsReader;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
-import dev.skipline.core.filter.Filter;
-import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.ChargedCursor;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.AccessPlan;
+import dev.skipline.planner.access.AccessPlanner;
+import dev.skipline.planner.access.GroupingIndexes;
+import dev.skipline.planner.access.PartPruner;
+import dev.skipline.planner.access.PartRead;
+import dev.skipline.planner.access.RollupPlan;
+import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
-import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.planner.database.TableQuery;
-import dev.skipline.storage.part.PartSet;
-import dev.skipline.storage.part.Table;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one table query from the cache, or else by executing its {@link AccessPlan}. */
@@ -114,7 +107,8 @@ public final class TableReader {
     ResultCache.Key key =
         planner.timePlanning(() ->
             new ResultCache.Key(
-                ResultCache.createFinalPlan(planner.getFilter(), query), PartRead.listIds(baseReads)));
+                ResultCache.createFinalPlan(planner.getFilter(), query),
+                PartRead.listIds(baseReads)));
     return cache.readThrough(key, () -> computeResult(baseReads), context);
   }
 
@@ -169,7 +163,14 @@ public final class TableReader {
     TopGroupsQuery top = TopGroupsQuery.matchQuery(groupQuery);
     if (top != null) {
       return new TopGroupsReader(
-              scanner, cache, history, rollups, reads, top, this::readOtherGroups, this::readRestrictedGroups)
+              scanner,
+              cache,
+              history,
+              rollups,
+              reads,
+              top,
+              this::readOtherGroups,
+              this::readRestrictedGroups)
           .readGroups();
     }
     return rollups.steps().isEmpty()

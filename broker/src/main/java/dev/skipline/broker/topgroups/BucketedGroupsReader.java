@@ -2,15 +2,14 @@ package dev.skipline.broker.topgroups;
 
 import dev.skipline.broker.read.PartScanner;
 import dev.skipline.broker.read.ScanStream;
-import dev.skipline.planner.access.PartRead;
-import dev.skipline.planner.access.ScanTask;
-import com.github.benmanes.caffeine.cache.Cache;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.aggregate.PartialMerger;
 import dev.skipline.engine.partition.BucketBounds;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.PartRead;
+import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryStatistics;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +22,8 @@ import java.util.function.Consumer;
  * for each hash bucket of the keys, and a second aggregates only the buckets with the greatest
  * bounds. That is the exact answer if its N-th group exceeds every other bound.
  */
-record BucketedGroupsReader(PartScanner scanner, TopGroupsHistory history, List<PartRead> reads, TopGroupsQuery top) {
+record BucketedGroupsReader(
+    PartScanner scanner, TopGroupsHistory history, List<PartRead> reads, TopGroupsQuery top) {
   private static final long MIN_ROWS = 1 << 15;
   private static final int ROWS_PER_BUCKET = 16;
 

@@ -1,10 +1,8 @@
 package dev.skipline.broker.topgroups;
 
-import dev.skipline.broker.read.RowCursor;
-import dev.skipline.broker.read.PartScanner;
 import dev.skipline.broker.read.GroupQuery;
-import dev.skipline.planner.access.PartRead;
-import com.github.benmanes.caffeine.cache.Cache;
+import dev.skipline.broker.read.PartScanner;
+import dev.skipline.broker.read.RowCursor;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
 import dev.skipline.core.expression.Expression;
@@ -23,6 +21,7 @@ import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.sort.RowComparator;
 import dev.skipline.engine.vector.Vectors;
+import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.database.QueryStatistics;
 import java.time.ZoneOffset;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package dev.skipline.broker.cache;
 
-import dev.skipline.planner.access.PartRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.PartRead;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;

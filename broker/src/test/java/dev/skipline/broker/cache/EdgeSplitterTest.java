@@ -1,6 +1,5 @@
 package dev.skipline.broker.cache;
 
-import dev.skipline.planner.access.PartRead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.filter.Domain;
@@ -10,6 +9,7 @@ import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.DataType;
+import dev.skipline.planner.access.PartRead;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;

@@ -1,12 +1,16 @@
 package dev.skipline.broker.routing;
 
-import dev.skipline.broker.topgroups.TopGroupsHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import dev.skipline.broker.cache.ResultCache;
+import dev.skipline.broker.read.PartStorage;
+import dev.skipline.broker.read.ScanStream;
 import dev.skipline.broker.scan.RemotePartStorage;
 import dev.skipline.broker.stage.GroupExchange;
+import dev.skipline.broker.table.TableReader;
+import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.catalog.files.LocalFile;
 import dev.skipline.catalog.state.NodeHealth;
 import dev.skipline.catalog.state.StorageNodeInfo;
@@ -26,11 +30,7 @@ import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.spill.SpillSpace;
-import dev.skipline.broker.read.PartStorage;
-import dev.skipline.broker.cache.ResultCache;
-import dev.skipline.broker.read.ScanStream;
 import dev.skipline.planner.access.ScanTask;
-import dev.skipline.broker.table.TableReader;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.rpc.ClusterSecret;
@@ -287,7 +287,8 @@ public final class ReadCluster implements AutoCloseable {
   public static List<Batch> runQuery(
       TableQuery query, PartStorage partStorage, ResultCache cache, QueryContext context) {
     List<Batch> batches = new ArrayList<>();
-    try (BatchCursor cursor = new TableReader(query, partStorage, cache, topGroupsHistory, context).executeQuery()) {
+    try (BatchCursor cursor =
+        new TableReader(query, partStorage, cache, topGroupsHistory, context).executeQuery()) {
       for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
         batches.add(batch);
       }

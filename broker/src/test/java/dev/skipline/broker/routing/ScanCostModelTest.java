@@ -2,9 +2,9 @@ package dev.skipline.broker.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.broker.read.ScanStream;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
-import dev.skipline.broker.read.ScanStream;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.worker.read.ReadProtocol;
 import java.io.IOException;

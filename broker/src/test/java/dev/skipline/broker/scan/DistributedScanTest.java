@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.broker.dispatch.TaskScheduler;
+import dev.skipline.broker.read.ScanStream;
 import dev.skipline.broker.routing.RoutedNode;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.stage.GroupExchange;
@@ -22,7 +23,6 @@ import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
 import dev.skipline.engine.plan.SegmentScan;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.broker.read.ScanStream;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
+import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.routing.ReadCluster;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
@@ -18,7 +19,6 @@ import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.SortKey;
-import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;

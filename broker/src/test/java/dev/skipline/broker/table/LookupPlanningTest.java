@@ -1,13 +1,11 @@
 package dev.skipline.broker.table;
 
-import dev.skipline.broker.topgroups.TopGroupsHistory;
-import dev.skipline.broker.cache.ResultCache;
-import dev.skipline.broker.read.ScanStream;
-import dev.skipline.broker.read.PartStorage;
-import dev.skipline.planner.access.ScanTask;
-import dev.skipline.planner.access.PartSynopses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.broker.cache.ResultCache;
+import dev.skipline.broker.read.PartStorage;
+import dev.skipline.broker.read.ScanStream;
+import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.memory.MemoryBudget;
@@ -17,6 +15,8 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.PartSynopses;
+import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.storage.manifest.Manifest;
@@ -122,7 +122,8 @@ class LookupPlanningTest {
               new TableReader(
                       query,
                       storage,
-                      new ResultCache(1 << 20), new TopGroupsHistory(),
+                      new ResultCache(1 << 20),
+                      new TopGroupsHistory(),
                       new QueryContext(true, false, memory))
                   .executeQuery()) {
         assertThat(cursor.readBatch()).isNull();

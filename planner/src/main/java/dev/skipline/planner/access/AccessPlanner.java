@@ -72,26 +72,25 @@ public final class AccessPlanner {
   }
 
   private AccessPlan planRemainder(List<PartRead> matchingReads, RollupPlan rollups) {
-    return timePlanning(
-        () -> {
-          Filter remainingFilter = rollups.remainingFilter();
-          List<PartRead> remainingReads =
-              rollups.steps().isEmpty()
-                  ? matchingReads
-                  : pruner.selectParts(Projection.BASE_ID, remainingFilter);
-          List<Projection.Index> indexes = query.table().listIndexes();
-          Filter indexFilter = IndexedKeySets.expandKeySets(remainingFilter, query.table());
-          IndexPlan indexPlan =
-              indexes.isEmpty()
-                  ? null
-                  : new IndexPlanner(
-                          pruner,
-                          indexes,
-                          remainingReads,
-                          collectColumnIds(remainingFilter, query.output()))
-                      .choosePlan(indexFilter);
-          return new AccessPlan(matchingReads, rollups, remainingReads, indexFilter, indexPlan);
-        });
+    return timePlanning(() -> {
+      Filter remainingFilter = rollups.remainingFilter();
+      List<PartRead> remainingReads =
+          rollups.steps().isEmpty()
+              ? matchingReads
+              : pruner.selectParts(Projection.BASE_ID, remainingFilter);
+      List<Projection.Index> indexes = query.table().listIndexes();
+      Filter indexFilter = IndexedKeySets.expandKeySets(remainingFilter, query.table());
+      IndexPlan indexPlan =
+          indexes.isEmpty()
+              ? null
+              : new IndexPlanner(
+                      pruner,
+                      indexes,
+                      remainingReads,
+                      collectColumnIds(remainingFilter, query.output()))
+                  .choosePlan(indexFilter);
+      return new AccessPlan(matchingReads, rollups, remainingReads, indexFilter, indexPlan);
+    });
   }
 
   /** Returns a line per projection that {@code plan} reads. */
@@ -127,7 +126,10 @@ public final class AccessPlanner {
   public <T> T timePlanning(Supplier<T> step) {
     long startNanos = System.nanoTime();
     T result = step.get();
-    pruner.context().getStatistics().addCount(Counter.PLANNING_NANOS, System.nanoTime() - startNanos);
+    pruner
+        .context()
+        .getStatistics()
+        .addCount(Counter.PLANNING_NANOS, System.nanoTime() - startNanos);
     return result;
   }
 }

@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.schema.Column;
-import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
@@ -184,5 +183,4 @@ public record PartPruner(Table table, SynopsisSource synopsisSource, QueryContex
     }
     return pruner.finishTasks(statistics);
   }
-
 }

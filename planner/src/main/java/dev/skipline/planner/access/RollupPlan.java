@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param remainingFilter the matching rows outside stray parts that no step covers
  */
 public record RollupPlan(List<Step> steps, Filter remainingFilter) {
-  public record Step(Projection.Rollup rollup, List<PartRead> reads, ScanOutput.MergedGroups output) {}
+  public record Step(
+      Projection.Rollup rollup, List<PartRead> reads, ScanOutput.MergedGroups output) {}
 
   /** The stored rows that match {@code filter} hold exactly the base rows with {@code times}. */
   private record Coverage(LongDomain times, Filter filter) {}
