@@ -1,0 +1,30 @@
+package dev.skipline.broker.definition;
+
+import dev.skipline.sql.SqlStatement;
+
+/** ALTER TABLE. */
+record AlterTableTask(SqlStatement.AlterTable statement) implements DefinitionTask {
+
+  @Override
+  public String getCommandTag() {
+    return "ALTER TABLE";
+  }
+
+  @Override
+  public PendingDefinition resolveChange(DefinitionContext context) {
+    if (statement.ifExists() && context.processor().findRelation(statement.table()) == null) {
+      return PendingDefinition.NONE;
+    }
+    return createActionTask()
+        .resolveChange(context.processor().getTable(statement.table()), context);
+  }
+
+  private TableActionTask createActionTask() {
+    return switch (statement.action()) {
+      case SqlStatement.AddColumn add -> new AddColumnTask(add);
+      case SqlStatement.DiscardLostFiles _ -> new DiscardLostFilesTask();
+      case SqlStatement.DropLoad drop -> new DropLoadTask(drop);
+      case SqlStatement.SetOptions set -> new SetOptionsTask(set);
+    };
+  }
+}

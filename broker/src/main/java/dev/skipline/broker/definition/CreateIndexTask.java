@@ -1,0 +1,62 @@
+package dev.skipline.broker.definition;
+
+import com.google.common.base.Ascii;
+import dev.skipline.broker.query.QueryProcessor;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.engine.plan.PlanExpressions;
+import dev.skipline.sql.Identifiers;
+import dev.skipline.sql.RelationName;
+import dev.skipline.sql.SqlLimits;
+import dev.skipline.sql.SqlStatement;
+import java.util.List;
+
+/** CREATE INDEX. */
+record CreateIndexTask(SqlStatement.CreateIndex statement) implements DefinitionTask {
+
+  @Override
+  public String getCommandTag() {
+    return "CREATE INDEX";
+  }
+
+  @Override
+  public PendingDefinition resolveChange(DefinitionContext context) {
+    TableSchema table = context.processor().getTable(statement.table());
+    String name =
+        statement.name() != null ? statement.name() : chooseIndexName(table, context.processor());
+    return new RelationCreator(context)
+        .prepareCreation(
+            new RelationName(RelationName.PUBLIC_SCHEMA, name),
+            statement.ifNotExists(),
+            resolved -> bindIndex(table, resolved.name()));
+  }
+
+  private SchemaChange bindIndex(TableSchema table, String name) {
+    Identifiers.checkDistinctColumns(
+        PlanExpressions.concatenate(statement.keyColumns(), statement.includedColumns()));
+    List<Integer> keyIds =
+        TableDefinitions.listKeyIds(
+            TableDefinitions.resolveColumns(table.columns(), statement.keyColumns()));
+    List<Integer> includedIds =
+        TableDefinitions.resolveColumns(table.columns(), statement.includedColumns()).stream()
+            .map(Column::id)
+            .toList();
+    return new SchemaChange.CreateProjection(
+        table.id(), new Projection.Index(0, name, false, keyIds, includedIds));
+  }
+
+  private String chooseIndexName(TableSchema table, QueryProcessor processor) {
+    String stem = table.name() + "_" + String.join("_", statement.keyColumns());
+    String prefix = Ascii.truncate(stem, SqlLimits.MAX_IDENTIFIER_LENGTH / 2, "") + "_idx";
+    String name = prefix;
+    for (int suffix = 1;
+        processor.getCatalog().findRelation(new RelationName(RelationName.PUBLIC_SCHEMA, name))
+            != null;
+        suffix++) {
+      name = prefix + suffix;
+    }
+    return name;
+  }
+}

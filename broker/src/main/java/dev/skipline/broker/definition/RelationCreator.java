@@ -1,0 +1,63 @@
+package dev.skipline.broker.definition;
+
+import dev.skipline.broker.pgcatalog.CatalogRelation;
+import dev.skipline.broker.pgcatalog.CatalogSession;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.sql.RelationName;
+import dev.skipline.sql.SqlErrors;
+import java.util.function.Function;
+
+/** The naming and IF NOT EXISTS rules of tables, indexes and materialized views. */
+record RelationCreator(DefinitionContext context) {
+  /** {@code binder} gets the name with its schema. */
+  PendingDefinition prepareCreation(
+      RelationName name, boolean ifNotExists, Function<RelationName, SchemaChange> binder) {
+    RelationName resolved = resolveNewName(name, context.processor());
+    CatalogRelation existing = context.processor().getCatalog().findRelation(resolved);
+    if (!ifNotExists) {
+      if (existing != null) {
+        throw SqlException.of(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists", name);
+      }
+      return context.prepareChange(binder.apply(resolved));
+    }
+    if (existing != null && (existing.projection() == null || existing.projection().ready())) {
+      return PendingDefinition.NONE;
+    }
+    SchemaChange change = binder.apply(resolved);
+    return query -> createUnlessExists(resolved.name(), change, query);
+  }
+
+  /** Waits for another statement's build of {@code name}, whose failure drops the projection. */
+  private void createUnlessExists(String name, SchemaChange change, QueryContext query) {
+    do {
+      try {
+        context.database().changeSchema(change, query);
+        return;
+      } catch (SqlException failure) {
+        if (failure.getState() != SqlState.DUPLICATE_TABLE) {
+          throw failure;
+        }
+      }
+    } while (!context.database().awaitRelation(name, query));
+  }
+
+  /** Throws unless a new relation may have {@code name}; returns the name in its schema. */
+  private static RelationName resolveNewName(RelationName name, CatalogSession session) {
+    if (!name.isPublic()) {
+      throw SqlErrors.createUnsupportedError("a relation outside the schema public");
+    }
+    if (name.schema() == null
+        && !session.getSearchPath().schemas().contains(RelationName.PUBLIC_SCHEMA)) {
+      throw new SqlException(
+          SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in");
+    }
+    if (name.name().startsWith("pg_")) {
+      throw SqlException.of(
+          SqlState.RESERVED_NAME, "relation name \"%s\" has the reserved prefix pg_", name.name());
+    }
+    return new RelationName(RelationName.PUBLIC_SCHEMA, name.name());
+  }
+}
