@@ -124,8 +124,9 @@ class WireSchemaTest {
     } else if (type instanceof Class<?> plain && plain.isArray()) {
       addType(plain.getComponentType());
     } else if (type instanceof Class<?> plain
-        && plain.getName().startsWith("dev.skipline")
-        && (plain.isRecord() || plain.isEnum() || plain.isSealed())
+        && (plain.isEnum()
+            || (plain.getName().startsWith("dev.skipline")
+                && (plain.isRecord() || plain.isSealed())))
         && visitedTypes.add(plain)) {
       for (TaggedMember member : TaggedMember.listMembers(plain)) {
         String description =

@@ -14,7 +14,8 @@ import java.util.Map;
 public record TaggedMember(int number, AnnotatedElement declaration) {
   /**
    * Returns the members of a record, enum or sealed type in class file order. Throws if a constant
-   * or subclass has no {@link Tag}, or if two members have the same number.
+   * or subclass has no {@link Tag}, or if two members have the same number. A library's enum cannot
+   * have tags, so its constants are numbered in order, as record components are.
    */
   public static List<TaggedMember> listMembers(Class<?> type) {
     AnnotatedElement[] declarations =
@@ -27,10 +28,11 @@ public record TaggedMember(int number, AnnotatedElement declaration) {
                 : type.getPermittedSubclasses();
     List<TaggedMember> members = new ArrayList<>();
     Map<Integer, AnnotatedElement> declarationsByNumber = new HashMap<>();
+    boolean requiresTags = !type.isRecord() && type.getName().startsWith("dev.skipline.");
     int number = 0;
     for (AnnotatedElement declaration : declarations) {
       Tag tag = declaration.getAnnotation(Tag.class);
-      checkArgument(tag != null || type.isRecord(), "%s has no @Tag", declaration);
+      checkArgument(tag != null || !requiresTags, "%s has no @Tag", declaration);
       number = tag == null ? number + 1 : tag.value();
       checkArgument(number > 0, "%s has the non-positive number %s", declaration, number);
       AnnotatedElement other = declarationsByNumber.put(number, declaration);
