@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a query's time range that no rollup has answered yet. A rollup answers only the (day,
- * load) pairs that its parts cover. Stray parts are left out; see {@link RollupPlan#addStrayReads}.
+ * load) pairs that its parts cover. Stray parts are left out; see {@link AccessPlan#addStrayReads}.
  */
 final class UnansweredRows {
   static final LongDomain ALL_TIMES = LongDomain.NOT_NULL.withNull(true);
