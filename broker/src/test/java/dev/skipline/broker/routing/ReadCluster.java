@@ -84,7 +84,6 @@ public final class ReadCluster implements AutoCloseable {
   public final RpcClient client = new RpcClient(SECRET);
   public final Router router;
   private final List<StorageNodeInfo> nodes = new ArrayList<>();
-  private final TopGroupsHistory topGroupsHistory = new TopGroupsHistory();
   private final List<Column> columns;
   private int valueCount;
   private final List<RpcServer> servers = new ArrayList<>();
@@ -281,14 +280,15 @@ public final class ReadCluster implements AutoCloseable {
             Expression.TRUE,
             countByValue(),
             new GroupSelection(List.of(), List.of(new SortKey(0, false, false)), groupLimit));
-    return runQuery(query, partStorage, cache, topGroupsHistory, context);
+    return runQuery(query, partStorage, cache, context);
   }
 
   public static List<Batch> runQuery(
       TableQuery query, PartStorage partStorage, ResultCache cache, QueryContext context) {
     List<Batch> batches = new ArrayList<>();
     try (BatchCursor cursor =
-        new TableReader(query, partStorage, cache, topGroupsHistory, context).executeQuery()) {
+        new TableReader(query, partStorage, cache, new TopGroupsHistory(), context)
+            .executeQuery()) {
       for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
         batches.add(batch);
       }
