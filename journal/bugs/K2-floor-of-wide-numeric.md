@@ -8,7 +8,7 @@ Found by a model, as a reviewer.
 
 ## Stored rollups
 
-My first guess was that no rollup could hold a wrong value, since evaluating the call always failed. But an aggregate's `FILTER` is inverted on the storage node and never evaluated, so `count(*) FILTER (WHERE floor(amount / 10) = 12)` stored wrong counts.
+My first guess was that no rollup could hold a wrong value, since evaluating the call always failed. Loads into such a rollup did fail, and so did 15 of 15 builds with an ordinary `FILTER`. But a build inverts the `FILTER`, and a bound beyond the range of a long gave an empty domain, which reads no column. `b457c9a` stored 0 instead of 100 for `count(*) FILTER (WHERE floor(amount / 10) >= 95000000000000)`. On that data directory the new build returned 100 from the table, and after `finalize-upgrade` from the rebuilt rollup. That check is not automated; `RollupSemanticsTest` covers the fingerprint.
 
 | Option | Why not |
 |---|---|
