@@ -24,8 +24,8 @@ aggregates below joins. The set's number is a key, so repeated sets and real NUL
 - An empty set has a row even for no input. The merge gets one extra row of NULL partials for it.
 - Several scans of `WHERE random() < 0.5`, or of a `LIMIT`, would give totals that disagree with their
   details. Such an input is computed once on the broker.
-- A constant key cannot be told from an equal literal after folding, so it is refused unless every
-  set has it.
+- A constant key cannot be told from an equal literal after folding, so it was refused unless every
+  set had it. [Key identities](group-key-identity.md) now allow a literal.
 - The first differential run showed `0.00` for a group whose rows all had `0`. The cause is not here:
   a grouping by several keys interns each `numeric` key column by SQL equality.
 

@@ -13,6 +13,7 @@ final class GroupByParser {
 
   private final TokenStream tokens;
   private final ExpressionParser expressions;
+  private final List<Node> keyNodes = new ArrayList<>();
 
   GroupByParser(TokenStream tokens, ExpressionParser expressions) {
     this.tokens = tokens;
@@ -32,6 +33,7 @@ final class GroupByParser {
     }
     SqlLimits.checkCount(keyCount, SqlLimits.MAX_COLUMNS, "GROUP BY items");
     return new QueryBody.GroupBy(
+        keyNodes,
         Lists.cartesianProduct(items).stream().map(GroupByParser::concatenateKeys).toList(),
         distinct);
   }
@@ -74,7 +76,9 @@ final class GroupByParser {
   /** Parses one key, or several in parentheses. */
   private List<Node> parseElement() {
     Node key = expressions.parseExpression();
-    return key instanceof Node.RowConstructor row ? row.fields() : List.of(key);
+    List<Node> keys = key instanceof Node.RowConstructor row ? row.fields() : List.of(key);
+    keyNodes.addAll(keys);
+    return keys;
   }
 
   private static List<Node> concatenateKeys(List<List<Node>> elements) {

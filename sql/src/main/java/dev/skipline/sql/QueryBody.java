@@ -32,9 +32,10 @@ public sealed interface QueryBody {
   /**
    * The grouping sets of a GROUP BY; a plain list of keys is one set.
    *
+   * @param keys the nodes of the sets, each once and in the order of the text
    * @param distinct whether repeated sets count once
    */
-  record GroupBy(List<List<Node>> sets, boolean distinct) {}
+  record GroupBy(List<Node> keys, List<List<Node>> sets, boolean distinct) {}
 
   record SelectItem(Node expression, @Nullable String alias) {}
 

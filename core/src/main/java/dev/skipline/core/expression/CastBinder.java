@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 
 /** Creates casts and resolves untyped literals, for one time zone and statement time. */
@@ -30,19 +31,21 @@ final class CastBinder {
   private final ZoneOffsets zone;
   private final Constant zoneName;
   private final Constant now;
-  private boolean hasReadCurrentTime;
+  private final AtomicBoolean hasReadCurrentTime;
   private final TextFormat format;
   private final BiConsumer<Expression, DataType> literalListener;
 
   CastBinder(ZoneOffsets zone, ZoneOffsets literalZone, long nowMicros) {
-    this(zone, new TextFormat(literalZone), nowMicros, (_, _) -> {});
+    this(zone, new TextFormat(literalZone), nowMicros, (_, _) -> {}, new AtomicBoolean());
   }
 
   private CastBinder(
       ZoneOffsets zone,
       TextFormat format,
       long nowMicros,
-      BiConsumer<Expression, DataType> literalListener) {
+      BiConsumer<Expression, DataType> literalListener,
+      AtomicBoolean hasReadCurrentTime) {
+    this.hasReadCurrentTime = hasReadCurrentTime;
     this.zone = zone;
     zoneName = new Constant(zone.getCanonicalId(), DataType.TEXT);
     now = new Constant(nowMicros, DataType.TIMESTAMPTZ);
@@ -51,7 +54,12 @@ final class CastBinder {
   }
 
   CastBinder withLiteralListener(BiConsumer<Expression, DataType> listener) {
-    return new CastBinder(zone, format, (Long) Objects.requireNonNull(now.value()), listener);
+    return new CastBinder(
+        zone,
+        format,
+        (Long) Objects.requireNonNull(now.value()),
+        literalListener.andThen(listener),
+        hasReadCurrentTime);
   }
 
   CastBinder withLiteralZone(ZoneOffsets literalZone) {
@@ -80,12 +88,12 @@ final class CastBinder {
   }
 
   Constant getNow() {
-    hasReadCurrentTime = true;
+    hasReadCurrentTime.set(true);
     return now;
   }
 
   boolean hasReadCurrentTime() {
-    return hasReadCurrentTime;
+    return hasReadCurrentTime.get();
   }
 
   Expression createCast(Expression operand, DataType target) {

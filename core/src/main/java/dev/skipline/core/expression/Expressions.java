@@ -113,7 +113,7 @@ public final class Expressions {
   }
 
   /** Whether {@code function} is written as a symbol. */
-  static boolean isOperator(String function) {
+  public static boolean isOperator(String function) {
     return function.chars().noneMatch(Character::isLetter);
   }
 

@@ -101,7 +101,7 @@ class StatementTest extends SqlTestBase {
         "TABLE r FOR UPDATE",
         "SELECT n INTO u FROM r",
         "SELECT n FROM r TABLESAMPLE system (1)",
-        "SELECT 1, n FROM r GROUP BY ROLLUP (1, n)",
+        "SELECT current_date, n FROM r GROUP BY ROLLUP (1, n)",
         "CREATE MATERIALIZED VIEW v AS SELECT n, count(*) FROM r GROUP BY ROLLUP (n)",
         "TABLE r ORDER BY n FETCH FIRST ROW WITH TIES",
         "WITH RECURSIVE v AS (TABLE w), w AS (TABLE r) TABLE v",

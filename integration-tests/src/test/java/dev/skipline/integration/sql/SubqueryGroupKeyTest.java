@@ -3,7 +3,6 @@ package dev.skipline.integration.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import dev.skipline.integration.ExpectedFailure;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -69,7 +68,10 @@ class SubqueryGroupKeyTest extends SqlTestBase {
         .containsExactly("1|11", "1|11");
     assertThat(queryRows(template.formatted("(SELECT v.x + 10)", "(SELECT x + 10)")))
         .containsExactly("1|0", "1|11");
-    assertFails(admin, "0A000", template.formatted("(SELECT x + '10')", "(SELECT x + 10)"));
+    assertThat(queryRows(template.formatted("(SELECT x + '10')", "(SELECT x + 10)")))
+        .containsExactly("1|0", "1|11");
+    assertFails(
+        admin, "0A000", template.formatted("(SELECT x::numeric + 0.5)", "(SELECT x + 0.5)"));
   }
 
   @Test
@@ -136,18 +138,29 @@ class SubqueryGroupKeyTest extends SqlTestBase {
   }
 
   @Test
-  @ExpectedFailure("N230")
   void sortKeyWithQuotedLiteralIsNullInSubtotals() throws SQLException {
     assertSortsSubtotalsLast("(SELECT x + '1')");
   }
 
   @Test
-  @ExpectedFailure("N231")
   void foldedKeyIsNullInsideExpression() throws SQLException {
     String sql =
         "SELECT %1$s, %1$s IS NULL FROM (VALUES (1), (1)) v(x) GROUP BY x, ROLLUP (%1$s)"
             .formatted("CASE WHEN true THEN x END");
     assertThat(queryRows(sql)).anyMatch(row -> row.endsWith("|t"));
+  }
+
+  /** PostgreSQL 15 reads whichever of the two keys comes first in the select list. */
+  @Test
+  void expressionReadsTheKeyThatIsWrittenAlike() throws SQLException {
+    for (String outputs : List.of("x, %1$s", "%1$s, x")) {
+      String sql =
+          ("SELECT a FROM (SELECT x + 1 a, %1$s + 1 b, "
+                  + outputs
+                  + " FROM (VALUES (1)) v(x) GROUP BY x, ROLLUP (%1$s)) q WHERE b IS NULL")
+              .formatted("CASE WHEN true THEN x END");
+      assertThat(queryRows(sql)).containsExactly("2");
+    }
   }
 
   private void assertSortsSubtotalsLast(String sortKey) throws SQLException {

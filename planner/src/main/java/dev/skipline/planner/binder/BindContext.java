@@ -33,6 +33,7 @@ public final class BindContext {
   final PlanContext plans;
   final boolean executing;
   final CanonicalSyntax syntax;
+  final ExpressionOrigins origins;
   final StringOperands strings = new StringOperands(this);
 
   private final Counters counters;
@@ -56,7 +57,7 @@ public final class BindContext {
         parameters.hasValues(),
         new Counters(),
         new SubqueryResults(),
-        new CanonicalSyntax());
+        new CanonicalSyntax(environment.getFactory()));
   }
 
   private BindContext(
@@ -67,10 +68,13 @@ public final class BindContext {
       SubqueryResults subqueryResults,
       CanonicalSyntax syntax) {
     this.syntax = syntax;
+    origins = new ExpressionOrigins(syntax);
     this.subqueryResults = subqueryResults;
     this.environment = environment;
     this.parameters = parameters;
-    this.factory = parameters.observeLiterals(environment.getFactory());
+    ExpressionFactory observed = parameters.observeLiterals(environment.getFactory());
+    // Only subqueries are compared by their literals, and each is first bound in a checking pass.
+    this.factory = executing ? observed : observed.withLiteralListener(syntax::addCoercion);
     this.plans = new PlanContext(environment.getFactory(), environment.getStatistics());
     this.executing = executing;
     this.counters = counters;
@@ -82,6 +86,7 @@ public final class BindContext {
     this.factory = factory;
     plans = source.plans;
     syntax = source.syntax;
+    origins = source.origins;
     executing = source.executing;
     counters = source.counters;
     subqueryResults = source.subqueryResults;
@@ -118,7 +123,12 @@ public final class BindContext {
   /** Returns a pass that binds the same query again, with the subquery results known by then. */
   public BindContext restartPass() {
     return new BindContext(
-        environment, parameters, true, new Counters(), subqueryResults, new CanonicalSyntax());
+        environment,
+        parameters,
+        true,
+        new Counters(),
+        subqueryResults,
+        new CanonicalSyntax(environment.getFactory()));
   }
 
   /**
@@ -133,7 +143,7 @@ public final class BindContext {
         true,
         sharesLimits ? counters : new Counters(),
         new SubqueryResults(),
-        new CanonicalSyntax());
+        new CanonicalSyntax(environment.getFactory()));
   }
 
   /** Whether {@code failure} may be that of a clause that accepts only a constant. */

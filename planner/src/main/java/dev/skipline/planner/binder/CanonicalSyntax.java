@@ -1,10 +1,14 @@
 package dev.skipline.planner.binder;
 
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.type.DataType;
 import dev.skipline.sql.Node;
 import dev.skipline.sql.Query;
 import dev.skipline.sql.QueryBody;
+import dev.skipline.sql.TypeName;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,26 +20,41 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives equal IDs to bound syntax trees that differ only in spelling, such as x and t.x. */
 final class CanonicalSyntax {
+  private final ExpressionFactory factory;
   private final IdentityHashMap<Object, Object> resolutions;
-  private final boolean ignoresLiteralTypes;
+  private final IdentityHashMap<Expression, DataType> literalTypes;
+  private final boolean ignoresCasts;
   private final IdentityHashMap<Object, Integer> idsBySyntax = new IdentityHashMap<>(2);
   private final Map<Object, Integer> idsByForm = new HashMap<>();
+  private @Nullable CanonicalSyntax castlessView;
 
-  CanonicalSyntax() {
-    this(new IdentityHashMap<>(4), false);
+  CanonicalSyntax(ExpressionFactory factory) {
+    this.factory = factory;
+    resolutions = new IdentityHashMap<>(4);
+    literalTypes = new IdentityHashMap<>(2);
+    ignoresCasts = false;
   }
 
-  private CanonicalSyntax(
-      IdentityHashMap<Object, Object> resolutions, boolean ignoresLiteralTypes) {
-    this.resolutions = resolutions;
-    this.ignoresLiteralTypes = ignoresLiteralTypes;
+  private CanonicalSyntax(CanonicalSyntax source) {
+    factory = source.factory;
+    resolutions = source.resolutions;
+    literalTypes = source.literalTypes;
+    ignoresCasts = true;
   }
 
-  /**
-   * Returns a view in which 1, '1' and '1'::bigint are equal, so equal IDs imply no equal value.
-   */
-  CanonicalSyntax withoutLiteralTypes() {
-    return new CanonicalSyntax(resolutions, true);
+  /** Returns a view in which a cast equals its operand, so equal IDs imply no equal value. */
+  CanonicalSyntax withoutCasts() {
+    if (castlessView == null) {
+      castlessView = new CanonicalSyntax(this);
+    }
+    return castlessView;
+  }
+
+  /** Records the type to which the untyped {@code literal} was coerced, so that '1' can equal 1. */
+  void addCoercion(Expression literal, DataType type) {
+    if (literal instanceof Constant(String _, _)) {
+      literalTypes.putIfAbsent(literal, type);
+    }
   }
 
   /** Records that {@code syntax} denotes {@code meaning}, which must be equal in all passes. */
@@ -52,8 +71,8 @@ final class CanonicalSyntax {
     if (id == null) {
       Cancellation.checkCurrent();
       Object meaning = resolutions.get(syntax);
-      if (meaning == null && ignoresLiteralTypes) {
-        meaning = findLiteralText(syntax);
+      if (meaning == null) {
+        meaning = findSimplerForm(syntax);
       }
       id =
           meaning != null
@@ -64,11 +83,22 @@ final class CanonicalSyntax {
     return id;
   }
 
-  private static @Nullable String findLiteralText(Object syntax) {
+  /** Returns the typed constant of a literal, the operand of an ignored cast, or null. */
+  private @Nullable Object findSimplerForm(Object syntax) {
     return switch (syntax) {
-      case Node.Literal(Constant(String text, _)) -> text;
-      case Node.NumberLiteral(String text) -> text;
-      case Node.Cast cast -> findLiteralText(cast.operand());
+      case Node.Literal(Constant value) ->
+          factory.createCast(value, literalTypes.getOrDefault(value, value.type()));
+      case Node.NumberLiteral(String text) -> {
+        Constant value = factory.createNumericLiteral(text);
+        yield factory.createCast(value, Parameters.removeModifiers(value.type()));
+      }
+      case Node.Cast cast when ignoresCasts -> cast.operand();
+      // The string type of a cast decides how it compares, and the constant lacks that type.
+      case Node.Cast(Node.Literal literal, TypeName target)
+          when target.type().equals(literalTypes.get(literal.value()))
+              && StringType.of(target.type()) == StringType.NONE
+              && target.fractionDigits() == TypeName.ALL_FRACTION_DIGITS ->
+          literal;
       default -> null;
     };
   }

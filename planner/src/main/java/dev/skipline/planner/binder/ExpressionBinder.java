@@ -55,7 +55,7 @@ final class ExpressionBinder {
 
   private @Nullable SubqueryJoins joins;
   private @Nullable Map<Integer, Expression> sharedSubqueries;
-  private @Nullable GroupKeyTags tags;
+  private boolean marksOrigins;
   private int variableCount;
   private int inputReferenceCount;
   private boolean readsOuterColumn;
@@ -89,7 +89,7 @@ final class ExpressionBinder {
         .allowJoins(joins)
         // A subquery in an aggregate's argument may become a join, whose column the groups lack.
         .shareSubqueries(newStage == Stage.INPUT ? null : sharedSubqueries)
-        .useTags(newStage == Stage.INPUT ? null : tags);
+        .markOrigins(marksOrigins && newStage != Stage.INPUT);
   }
 
   /**
@@ -101,8 +101,9 @@ final class ExpressionBinder {
     return this;
   }
 
-  ExpressionBinder useTags(@Nullable GroupKeyTags newTags) {
-    tags = newTags;
+  /** See {@link ExpressionOrigins}. */
+  ExpressionBinder markOrigins(boolean isEnabled) {
+    marksOrigins = isEnabled;
     return this;
   }
 
@@ -182,7 +183,7 @@ final class ExpressionBinder {
       expression =
           sharedSubqueries.merge(context.syntax.getId(node), expression, (first, _) -> first);
     }
-    return tags == null ? expression : tags.addTag(node, expression);
+    return marksOrigins ? context.origins.markNode(node, expression) : expression;
   }
 
   private Expression bindShorthand(Node.Shorthand shorthand) {
@@ -354,13 +355,7 @@ final class ExpressionBinder {
 
   /** Binds {@code node} where no context decides its type. */
   Expression bindValue(Node node) {
-    return context.resolveUnknownType(bindOutput(node));
-  }
-
-  /** As {@link #bindExpression}, for a {@code node} that is not part of a larger expression. */
-  Expression bindOutput(Node node) {
-    Expression value = bindExpression(node);
-    return tags == null ? value : tags.tagFoldedValue(node, value);
+    return context.resolveUnknownType(bindExpression(node));
   }
 
   Expression bindPredicate(Node node) {
@@ -382,7 +377,11 @@ final class ExpressionBinder {
     Expression column = input.findColumn(name);
     inputReferenceCount += column != null ? 1 : 0;
     readsOuterColumn |= column == null;
-    return column != null ? column : enclosing.outerColumns().findColumn(name);
+    return column != null ? markColumn(column) : enclosing.outerColumns().findColumn(name);
+  }
+
+  Expression markColumn(Expression inputColumn) {
+    return marksOrigins ? context.origins.markColumn(inputColumn) : inputColumn;
   }
 
   /** Whether the expressions bound so far read columns, all of which belong to outer queries. */
@@ -459,7 +458,7 @@ final class ExpressionBinder {
           allowCalls(target, Stage.INPUT, "the arguments of grouping")
               .allowJoins(null)
               .shareSubqueries(sharedSubqueries)
-              .useTags(tags);
+              .markOrigins(marksOrigins);
       List<Expression> keys = call.arguments().stream().map(binder::bindValue).toList();
       if (binder.readsOnlyOuterColumns()) {
         throw SqlErrors.createUnsupportedError(

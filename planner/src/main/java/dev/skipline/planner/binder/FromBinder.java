@@ -186,17 +186,8 @@ final class FromBinder {
           List.of(
               first.value(),
               strings.convertValue(second.value(), second.stringType(), first.stringType()));
-      Expression merged = context.createCall("coalesce", values);
-      if (join.kind() != JoinKind.FULL) {
-        // As in PostgreSQL, an inner join prefers the side that needs no conversion.
-        boolean usesRight =
-            join.kind() == JoinKind.RIGHT
-                || (join.kind() == JoinKind.INNER
-                    && values.getFirst().type().kind().isInteger()
-                    && values.getLast().type().equals(merged.type()));
-        Expression value = usesRight ? values.getLast() : values.getFirst();
-        merged = context.createCast(value, merged.type());
-      }
+      Expression merged =
+          mergeUsingColumns(join.kind(), values, first.stringType() == second.stringType());
       columns.replaceAll(column ->
           column.name().equals(name)
               ? new Relation.NamedColumn(
@@ -213,6 +204,29 @@ final class FromBinder {
                   .bindPredicate(join.condition())));
     }
     return joined;
+  }
+
+  /** Returns the value of a USING column, which for GROUP BY is the same key as the chosen side. */
+  private Expression mergeUsingColumns(
+      JoinKind kind, List<Expression> values, boolean haveEqualStringTypes) {
+    Expression merged = context.createCall("coalesce", values);
+    if (kind == JoinKind.FULL) {
+      return merged;
+    }
+    // As in PostgreSQL, an inner join prefers the first side that needs no conversion.
+    DataType leftType = values.getFirst().type();
+    DataType rightType = values.getLast().type();
+    DataType type =
+        rightType.equals(DataType.UNLIMITED_VARCHAR) && haveEqualStringTypes
+            ? rightType
+            : merged.type();
+    boolean usesRight =
+        kind == JoinKind.RIGHT
+            || (kind == JoinKind.INNER
+                && haveEqualStringTypes
+                && !leftType.equals(type)
+                && rightType.equals(type));
+    return context.createCast(usesRight ? values.getLast() : values.getFirst(), type);
   }
 
   private static long countTables(Plan plan) {

@@ -1,5 +1,6 @@
 package dev.skipline.planner.binder;
 
+import static dev.skipline.planner.binder.ExpressionOrigins.removeMarkers;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -11,7 +12,6 @@ import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.function.FunctionProperties;
 import dev.skipline.core.type.DataType;
-import dev.skipline.engine.plan.BrokerExpressions;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
@@ -32,15 +32,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Binds one SELECT. Its expressions are first bound against the FROM columns, with a new column in
- * place of each aggregate, window or set-returning call. If the query groups rows, subexpressions
- * equal to a GROUP BY key are then replaced, and any FROM column that remains is an error.
+ * place of each aggregate, window or set-returning call. If the query groups rows, the {@link
+ * GroupKeys} are then replaced, and any FROM column that remains is an error.
  */
 final class SelectBinder {
   private final BindContext context;
@@ -54,8 +52,8 @@ final class SelectBinder {
   /** Null unless the expressions of different clauses must match. */
   private final @Nullable Map<Integer, Expression> sharedSubqueries;
 
-  /** Null unless there are several grouping sets. */
-  private final @Nullable GroupKeyTags tags;
+  private final boolean hasSeveralSets;
+  private final GroupKeys groupKeys;
 
   /** The select list, then the further expressions that ORDER BY and DISTINCT ON need. */
   private final List<Expression> targets = new ArrayList<>();
@@ -70,8 +68,6 @@ final class SelectBinder {
 
   private final Map<Integer, Node> nodesByOutput = new HashMap<>();
   private final Map<Integer, Expression> untypedValues = new HashMap<>();
-  private final Map<Expression, ColumnReference> groupKeys = new LinkedHashMap<>();
-  private final Map<Expression, ColumnReference> untaggedKeys = new LinkedHashMap<>();
 
   /** Columns with smaller IDs come from FROM. */
   private final int firstComputedId;
@@ -96,17 +92,19 @@ final class SelectBinder {
         select.groupBy() != null || select.distinct() || !select.distinctOn().isEmpty()
             ? new HashMap<>()
             : null;
-    tags =
-        select.groupBy() != null && select.groupBy().sets().size() > 1
-            ? new GroupKeyTags(context)
-            : null;
+    hasSeveralSets = select.groupBy() != null && select.groupBy().sets().size() > 1;
     targetBinder =
         createBinder("the select list")
-            .useTags(tags)
+            .markOrigins(hasSeveralSets)
             .shareSubqueries(sharedSubqueries)
             .allowJoins(outputJoins)
             .allowCalls(calls, ExpressionBinder.Stage.PROJECTION, "the select list");
     firstComputedId = context.plans.allocateColumnIds(0);
+    groupKeys =
+        new GroupKeys(
+            context,
+            hasSeveralSets,
+            column -> column.column() < firstComputedId || outputJoins.producesColumn(column));
   }
 
   BoundQuery bindSelect(List<OrderItem> orderItems) {
@@ -157,7 +155,7 @@ final class SelectBinder {
       int volatileCount = context.getVolatileCount();
       nodesByOutput.put(names.size(), item.expression());
       addOutput(
-          targetBinder.bindOutput(item.expression()),
+          targetBinder.bindExpression(item.expression()),
           context.strings.getType(item.expression()),
           item.alias() != null ? item.alias() : OutputNames.deriveName(item.expression()));
       if (context.getVolatileCount() > volatileCount) {
@@ -173,7 +171,8 @@ final class SelectBinder {
               SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
     }
     context.countNodes(columns.size());
-    columns.forEach(column -> addOutput(column.value(), column.stringType(), column.name()));
+    columns.forEach(column ->
+        addOutput(targetBinder.markColumn(column.value()), column.stringType(), column.name()));
   }
 
   private void addOutput(Expression value, StringType stringType, String name) {
@@ -194,12 +193,18 @@ final class SelectBinder {
       return index;
     }
     // Binding comes first, because it bounds the size of the node that is hashed.
-    Expression value = context.plans.findEquivalent(targetBinder.bindValue(node), targets);
+    Expression value = targetBinder.bindValue(node);
     Integer volatileIndex = volatileOutputs.isEmpty() ? null : volatileOutputs.get(node);
     if (volatileIndex != null) {
       return volatileIndex;
     }
-    index = select.distinct() ? findMatch(value, targets) : targets.indexOf(value);
+    index = groupKeys.findTarget(value, targets);
+    if (index < 0 && select.distinct()) {
+      index =
+          groupKeys.findTarget(
+              removeMarkers(value),
+              PlanExpressions.mapExpressions(targets, ExpressionOrigins::removeMarkers));
+    }
     if (index >= 0) {
       return index;
     }
@@ -212,22 +217,6 @@ final class SelectBinder {
     if (output != null) {
       context.syntax.addResolution(reference, output);
     }
-  }
-
-  /**
-   * Returns the index of {@code value}, or else of a candidate that differs only in tags, or -1.
-   */
-  private int findMatch(Expression value, List<Expression> candidates) {
-    int index = candidates.indexOf(context.plans.findEquivalent(value, candidates));
-    if (index >= 0 || tags == null) {
-      return index;
-    }
-    List<Expression> untagged = PlanExpressions.mapExpressions(candidates, this::removeTags);
-    return untagged.indexOf(context.plans.findEquivalent(removeTags(value), untagged));
-  }
-
-  private Expression removeTags(Expression expression) {
-    return tags == null ? expression : GroupKeyTags.removeTags(expression);
   }
 
   /** Returns the index of the output that {@code node} denotes by position or name, or -1. */
@@ -253,7 +242,7 @@ final class SelectBinder {
     int first = names.indexOf(column.name());
     for (int index = first + 1; index < names.size(); index++) {
       if (names.get(index).equals(column.name())
-          && !removeTags(targets.get(index)).equals(removeTags(targets.get(first)))) {
+          && !removeMarkers(targets.get(index)).equals(removeMarkers(targets.get(first)))) {
         throw SqlException.of(
             SqlState.AMBIGUOUS_COLUMN, "%s \"%s\" is ambiguous", clause, column.name());
       }
@@ -329,23 +318,19 @@ final class SelectBinder {
               PlanExpressions.mapExpressions(List.copyOf(calls.sets.keySet()), adapter),
               List.copyOf(calls.sets.values()));
     }
-    targets.replaceAll(adapter);
+    for (int index = 0; index < targets.size(); index++) {
+      ColumnReference key = groupKeys.findColumn(index);
+      targets.set(index, key != null ? key : adapter.apply(targets.get(index)));
+    }
     return plan;
   }
 
   private Plan addAggregate(Plan filtered) {
-    Set<Expression> targetSubqueries = collectSharedSubqueries();
     List<BitSet> sets =
         select.groupBy() == null ? List.of(new BitSet()) : bindGroupingSets(select.groupBy());
-    if (sets.size() > 1) {
-      checkSubqueryKeys(targetSubqueries);
-      groupKeys.forEach((key, column) -> untaggedKeys.putIfAbsent(removeTags(key), column));
-    }
-    List<Expression> keys = List.copyOf(groupKeys.keySet());
     Map<ColumnReference, List<Integer>> groupings = new LinkedHashMap<>();
     calls.groupings.forEach((arguments, result) -> {
-      List<Integer> keyIndexes =
-          arguments.stream().map(argument -> findMatch(argument, keys)).toList();
+      List<Integer> keyIndexes = arguments.stream().map(groupKeys::findGroupingKey).toList();
       if (keyIndexes.contains(-1)) {
         throw new SqlException(
             SqlState.GROUPING_ERROR,
@@ -356,106 +341,46 @@ final class SelectBinder {
     var aggregate =
         new Plan.Aggregate(
             calls.sortAggregateInput(filtered, context.plans),
-            new ScanOutput.Groups(
-                PlanExpressions.mapExpressions(keys, this::removeTags),
-                List.copyOf(calls.aggregates.keySet())),
+            new ScanOutput.Groups(groupKeys.listValues(), List.copyOf(calls.aggregates.keySet())),
             PlanExpressions.concatenate(
-                List.copyOf(groupKeys.values()), List.copyOf(calls.aggregates.values())));
+                groupKeys.listColumns(), List.copyOf(calls.aggregates.values())));
     return new GroupingSets(context, sets).planAggregate(aggregate, groupings);
-  }
-
-  private Set<Expression> collectSharedSubqueries() {
-    Set<Expression> subqueries = new HashSet<>();
-    if (sharedSubqueries != null) {
-      sharedSubqueries.values().stream()
-          .filter(BrokerExpressions::requiresBroker)
-          .forEach(subqueries::add);
-    }
-    return subqueries;
-  }
-
-  /**
-   * Refuses a subquery that occurs only in GROUP BY if one of {@code targetSubqueries} may be
-   * another spelling of it, which would have to be NULL in the sets that omit it.
-   */
-  private void checkSubqueryKeys(Set<Expression> targetSubqueries) {
-    Function<Expression, List<?>> getSignature =
-        subquery -> List.of(subquery.type(), PlanExpressions.collectColumnIds(List.of(subquery)));
-    Set<List<?>> keySignatures =
-        collectSharedSubqueries().stream()
-            .filter(key -> !targetSubqueries.contains(key))
-            .map(getSignature)
-            .collect(Collectors.toSet());
-    if (targetSubqueries.stream()
-        .filter(target -> !groupKeys.containsKey(target))
-        .map(getSignature)
-        .anyMatch(keySignatures::contains)) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a subquery in grouping sets may equal a differently written one; write both alike, or group by its position in the select list");
-    }
   }
 
   /** Fills {@link #groupKeys}, and returns the indexes of each set's keys. */
   private List<BitSet> bindGroupingSets(QueryBody.GroupBy groupBy) {
+    List<Expression> keyTargets = new ArrayList<>(targets);
     IdentityHashMap<Node, Integer> indexesByNode = new IdentityHashMap<>(4);
-    Map<Expression, Integer> indexesByKey = new HashMap<>();
+    BitSet computedConstants = new BitSet();
+    for (Node node : groupBy.keys()) {
+      int targetIndex = resolveGroupKey(node, keyTargets);
+      Expression target = keyTargets.get(targetIndex);
+      int keyIndex = groupKeys.addKey(targetIndex, target);
+      indexesByNode.put(node, keyIndex);
+      if (target instanceof Constant && !isLiteral(nodesByOutput.getOrDefault(targetIndex, node))) {
+        computedConstants.set(keyIndex);
+      }
+    }
     List<BitSet> sets = new ArrayList<>();
     for (List<Node> nodes : groupBy.sets()) {
       BitSet set = new BitSet();
-      for (Node node : nodes) {
-        set.set(
-            indexesByNode.computeIfAbsent(
-                node,
-                _ -> {
-                  Expression key =
-                      context.plans.findEquivalent(bindGroupKey(node), groupKeys.keySet());
-                  groupKeys.computeIfAbsent(key, _ -> context.plans.allocateColumn(key.type()));
-                  return indexesByKey.computeIfAbsent(key, _ -> groupKeys.size() - 1);
-                }));
+      nodes.forEach(node -> set.set(requireNonNull(indexesByNode.get(node))));
+      // A larger expression would have to be NULL with such a key, but has been folded.
+      if (!computedConstants.stream().allMatch(set::get)) {
+        throw SqlErrors.createUnsupportedError(
+            "a constant key other than a literal in only some of the grouping sets");
       }
       sets.add(set);
-    }
-    indexesByKey.forEach((key, index) -> {
-      // After folding, a use of such a key cannot be told from an equal literal.
-      if (key instanceof Constant && !sets.stream().allMatch(set -> set.get(index))) {
-        throw SqlErrors.createUnsupportedError("a constant key in only some of the grouping sets");
-      }
-    });
-    if (sets.size() > 1) {
-      checkMergedKeys(groupBy, indexesByNode, sets);
     }
     return groupBy.distinct() ? sets.stream().distinct().toList() : sets;
   }
 
-  /**
-   * Refuses differently written keys that became one, as equal parameters or folded constants make
-   * them, if a set has only one of them. The other would have to be NULL there.
-   */
-  private void checkMergedKeys(
-      QueryBody.GroupBy groupBy, IdentityHashMap<Node, Integer> indexesByNode, List<BitSet> sets) {
-    List<Expression> keys = List.copyOf(groupKeys.keySet());
-    IdentityHashMap<Node, BitSet> setsByNode = new IdentityHashMap<>();
-    Map<Integer, BitSet> setsBySyntax = new HashMap<>();
-    for (int setIndex = 0; setIndex < sets.size(); setIndex++) {
-      for (Node node : groupBy.sets().get(setIndex)) {
-        setsByNode
-            .computeIfAbsent(
-                node,
-                _ -> setsBySyntax.computeIfAbsent(context.syntax.getId(node), _ -> new BitSet()))
-            .set(setIndex);
-      }
-    }
-    setsByNode.forEach((node, ownSets) -> {
-      int keyIndex = requireNonNull(indexesByNode.get(node));
-      if (!(nodesByOutput.getOrDefault(findGroupOutput(node), node) instanceof Node.ColumnName)
-          && !(keys.get(keyIndex) instanceof ColumnReference)
-          && sets.stream().filter(set -> set.get(keyIndex)).count() != ownSets.cardinality()) {
-        throw new SqlException(
-            SqlState.FEATURE_NOT_SUPPORTED,
-            "differently written keys of grouping sets have equal values; write them alike or omit one");
-      }
-    });
+  private static boolean isLiteral(Node node) {
+    return switch (node) {
+      case Node.Literal _, Node.NumberLiteral _, Node.Placeholder _ -> true;
+      case Node.Cast cast -> isLiteral(cast.operand());
+      default -> false;
+    };
   }
 
   /** Unlike in ORDER BY, an input column takes precedence over an output of the same name. */
@@ -465,56 +390,39 @@ final class SelectBinder {
         : findOutput(node, "GROUP BY");
   }
 
-  private Expression bindGroupKey(Node node) {
+  /** Returns the index in {@code keyTargets} of the key {@code node}, adding it if necessary. */
+  private int resolveGroupKey(Node node, List<Expression> keyTargets) {
     int index = findGroupOutput(node);
     recordOutputReference(node, index);
-    Expression key =
-        index < 0
-            ? createBinder("GROUP BY")
-                .useTags(tags)
-                .shareSubqueries(sharedSubqueries)
-                .bindValue(node)
-            : targets.get(index);
-    Integer volatileIndex = volatileOutputs.isEmpty() ? null : volatileOutputs.get(node);
-    if (volatileIndex != null) {
-      key = targets.get(volatileIndex);
+    if (index < 0) {
+      Expression key =
+          createBinder("GROUP BY")
+              .markOrigins(hasSeveralSets)
+              .shareSubqueries(sharedSubqueries)
+              .bindValue(node);
+      Integer volatileIndex = volatileOutputs.isEmpty() ? null : volatileOutputs.get(node);
+      index = volatileIndex != null ? volatileIndex : groupKeys.findTarget(key, keyTargets);
+      if (index < 0) {
+        index = keyTargets.size();
+        keyTargets.add(key);
+      }
     }
-    if (PlanExpressions.collectColumnIds(List.of(key)).length() > firstComputedId) {
+    if (PlanExpressions.collectColumnIds(List.of(keyTargets.get(index))).length()
+        > firstComputedId) {
       throw new SqlException(
           SqlState.GROUPING_ERROR,
           "aggregate, window and set-returning functions are not allowed in GROUP BY");
     }
-    return key;
+    return index;
   }
 
   private Expression replaceGroupKeys(Expression expression) {
-    if (tags == null) {
-      return Expressions.rewrite(expression, node -> findGroupKey(node, groupKeys));
-    }
-    try {
-      Expression key = findGroupKey(expression, groupKeys);
-      return key != null ? key : tags.mapOperands(expression, this::replaceGroupKeys);
-    } catch (SqlException failure) {
-      if (failure.getState() != SqlState.GROUPING_ERROR) {
-        throw failure;
-      }
-      // The expression reads an ungrouped column, so it can only mean a key of the same value.
-      return Expressions.rewrite(removeTags(expression), node -> findGroupKey(node, untaggedKeys));
-    }
-  }
-
-  private @Nullable Expression findGroupKey(
-      Expression node, Map<Expression, ColumnReference> keys) {
-    Expression key =
-        node instanceof Constant
-            ? node
-            : keys.get(context.plans.findEquivalent(node, keys.keySet()));
-    if (key == null
-        && node instanceof ColumnReference column
-        && (column.column() < firstComputedId || outputJoins.producesColumn(column))) {
+    Expression replaced = groupKeys.replaceKeys(expression);
+    ColumnReference ungrouped = groupKeys.findUngroupedColumn(replaced);
+    if (ungrouped != null) {
       String name =
           input.columns().stream()
-              .filter(each -> each.value().equals(node))
+              .filter(each -> each.value().equals(ungrouped))
               .map(Relation.NamedColumn::name)
               .findFirst()
               .orElse("?");
@@ -523,7 +431,7 @@ final class SelectBinder {
           "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function",
           name);
     }
-    return key;
+    return replaced;
   }
 
   private ExpressionBinder createBinder(String clause) {

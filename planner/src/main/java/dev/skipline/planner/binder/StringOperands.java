@@ -41,6 +41,10 @@ final class StringOperands {
   private static final Set<String> NON_CONVERTING_FUNCTIONS =
       Set.of("concat", "concat_ws", "format", "octet_length", "is_null", "pg_typeof");
 
+  /** These have an overload for BPCHAR, which ignores trailing spaces. */
+  private static final Set<String> LENGTH_FUNCTIONS =
+      Set.of("length", "char_length", "character_length");
+
   /** These see the trailing spaces of a CHAR(n) on their left, and take a TEXT on their right. */
   private static final Set<String> PATTERN_OPERATORS =
       Set.of("like", "ilike", "~", "~*", "!~", "!~*");
@@ -111,6 +115,10 @@ final class StringOperands {
         && (COMPARISON_OPERATORS.contains(name) || PATTERN_OPERATORS.contains(name))) {
       return convertOperands(name, getType(nodes.get(0)), getType(nodes.get(1)), values);
     }
+    if (LENGTH_FUNCTIONS.contains(name) && values.size() == 1) {
+      StringType type = getType(nodes.getFirst());
+      return List.of(convertComparand(values.getFirst(), type, type));
+    }
     if (name.equals("array_position") && values.size() == 2) {
       StringType type = findCommonType(nodes);
       return List.of(
@@ -146,9 +154,10 @@ final class StringOperands {
   /** Prepares the left operand of a comparison or pattern {@code operator}. */
   Expression convertLeftOperand(
       String operator, Expression value, StringType type, StringType rightType) {
-    return PATTERN_OPERATORS.contains(operator)
-        ? context.factory.padBlanks(value)
-        : convertComparand(value, type, rightType);
+    if (!PATTERN_OPERATORS.contains(operator)) {
+      return convertComparand(value, type, rightType);
+    }
+    return type == BPCHAR ? context.factory.padBlanks(value) : convertValue(value, type, TEXT);
   }
 
   /** Returns the type that decides the conversion of the right operand of {@code operator}. */
@@ -159,7 +168,8 @@ final class StringOperands {
   /** Converts {@code value} from {@code source} to {@code target}. An untyped one stays untyped. */
   Expression convertValue(Expression value, StringType source, StringType target) {
     context.parameters.inferStringType(value, target);
-    return source == BPCHAR && target != BPCHAR ? trimSpaces(value) : value;
+    return context.origins.markConversion(
+        value, source == BPCHAR && target != BPCHAR ? trimSpaces(value) : value, source, target);
   }
 
   /** Prepares {@code value}, of {@code type}, for a comparison with one of {@code otherType}. */
@@ -182,7 +192,10 @@ final class StringOperands {
   }
 
   private Expression trimSpaces(Expression value) {
-    if (!mayEndWithSpace(value)) {
+    if (!mayEndWithSpace(
+        context.origins.findOrigin(value) == null
+            ? value
+            : ExpressionOrigins.removeMarkers(value))) {
       return value;
     }
     return value.type().kind() == TypeKind.ARRAY

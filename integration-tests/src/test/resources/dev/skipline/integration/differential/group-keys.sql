@@ -1,0 +1,29 @@
+-- A column that is selected twice is two keys.
+SELECT i AS a, i AS b, i + 1, count(*) FROM key_left GROUP BY a, ROLLUP (b)
+SELECT i AS a, i AS b, i + 1, grouping(i) FROM key_left GROUP BY b, ROLLUP (a)
+SELECT i, *, count(*) FROM key_left GROUP BY 1, ROLLUP (2), w, n, v, t, c, d
+-- A USING column is the column of one side, unless the join is full.
+SELECT l.i, sum(r.w) FROM key_left l JOIN key_right r USING (i) GROUP BY i
+SELECT i, sum(r.w) FROM key_left l JOIN key_right r USING (i) GROUP BY l.i
+SELECT r.w, count(*) FROM key_left l JOIN key_right r USING (w) GROUP BY w
+SELECT l.n, l.v, l.c FROM key_left l JOIN key_right r USING (n, v, c) GROUP BY n, v, c
+SELECT i, count(*) FROM key_left l JOIN key_right r USING (i) GROUP BY l.i, ROLLUP (i)
+SELECT a.i, count(*) FROM key_left a JOIN key_right b USING (i) LEFT JOIN key_left c USING (i) GROUP BY ROLLUP (i)
+-- An implicit cast is the key that is written as that cast.
+SELECT v, v::text, upper(v) FROM key_left GROUP BY v, ROLLUP (v::text)
+SELECT i * 1.5, i + 0.5::float8 FROM key_left GROUP BY CUBE (i::numeric, i::float8)
+-- Keys that fold to another key
+SELECT CASE WHEN true THEN i END, CASE WHEN true THEN i END IS NULL, i FROM key_left GROUP BY i, ROLLUP (1)
+SELECT coalesce(NULL, i), coalesce(NULL, i) + 1 FROM key_left GROUP BY i, ROLLUP (coalesce(NULL, i))
+SELECT i > 1 AND true, (i > 1 AND true) IS NULL, grouping(i > 1 AND true, i > 1) FROM key_left GROUP BY i > 1, ROLLUP (1)
+SELECT i + 2, i + (1 + 1) FROM key_left GROUP BY ROLLUP (1, 2)
+SELECT i + 1, CASE WHEN true THEN i + 1 END FROM key_left GROUP BY i, ROLLUP (1)
+-- Literal keys
+SELECT 'all' AS k, 'all', 1, i, count(*) FROM key_left GROUP BY ROLLUP (k, i)
+SELECT 1 AS a, 1 AS b, count(*) FROM key_left GROUP BY CUBE (a, b)
+-- Subqueries are compared after their literals have been coerced.
+SELECT i, (SELECT i + 1) FROM key_left GROUP BY i, ROLLUP ((SELECT i + 1)) ORDER BY (SELECT i + '1'), 1
+SELECT i, (SELECT i + '1'::int) FROM key_left GROUP BY i, ROLLUP ((SELECT i + 1))
+SELECT n, (SELECT n + '1.5'), (SELECT n + 1.50) FROM key_left GROUP BY n, ROLLUP ((SELECT n + 1.5))
+SELECT i, (SELECT i + 2) FROM key_left GROUP BY i, ROLLUP ((SELECT i + 1))
+SELECT (SELECT i + '1') FROM key_left GROUP BY (SELECT i + 1)

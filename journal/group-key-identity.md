@@ -1,0 +1,47 @@
+# Which key of grouping sets an expression reads
+
+## Problem
+
+With several grouping sets, two expressions of one value can be NULL in different rows. Keys were
+identified by their folded value, plus tags for a few kinds of dropped syntax
+([N93](bugs/N93-equal-grouping-keys-merge.md)). Each test round found another kind: a column that is selected twice, a
+`USING` column, an implicit cast, a quoted literal in a subquery ([N230](bugs/N230-subquery-key-with-other-literal.md)) and a
+folded `CASE` ([N231](bugs/N231-folded-key-inside-expression.md)). Testers, which are models, found them.
+
+## What PostgreSQL 15 does
+
+It matches twice, as generated queries confirm.
+
+1. Analysis makes each key an entry of the target list: by position, by name, or the first with an equal unfolded expression.
+2. The planner folds constants, and then replaces a subexpression of any other entry by the first equal key in
+   target list order. An implicit cast equals an explicit one.
+
+The wrong guess was that it matches only unfolded expressions. Step 2 explains why the first attempt at N231 failed:
+with the keys `x` and `CASE WHEN true THEN x END`, `x + 1` is NULL in a set that has `x` if the `CASE` is selected first.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More tags | Rejected. Untagged was the default, so every omission was a wrong answer, and no tag separates a column from itself. |
+| Match syntax trees, and bind the select list again | Not built. Syntax lacks implicit casts, and a second binding repeats aggregates, windows and subquery requests. |
+| An unfolded tree beside each expression | Not built. The factory resolves overloads and folds in one step, so it would be written twice. |
+| Copy PostgreSQL 15's step 2 exactly | Rejected. It makes `x + 1` above NULL, which was right before. |
+| A key is a target, and every subexpression has an origin | Chosen. |
+
+`ExpressionOrigins` marks every subexpression that reads a column with what binding dropped. `GroupKeys` takes the first key with
+equal value and origin, then one that is equal after folding, and, only for an expression that would read an ungrouped
+column, one of equal value. With one set there are no markers. `GroupKeyTags` and two checks that refused similar keys are gone.
+
+## Differences from PostgreSQL 15 that remain
+
+- Of two keys that fold alike, an expression reads the one that it is written like. So it does for `t::varchar` beside `t`.
+- A subquery key inside a larger expression is NULL in subtotals, as before.
+- PostgreSQL assumes that keys of one value sort alike. `ORDER BY` two of them, `DISTINCT`, and a window over one can then see
+  unsorted rows: `count(*) OVER (PARTITION BY v::text)` gave 1 for a partition of 6 rows. `GroupKeyDifferentialTest` avoids these forms.
+
+## Results
+
+The first run of the generator had 106 differences in 2,400 queries. Of the 40 shortest, most were the sorting above. The defects of the new code
+were: `length` of a `char(n)` has no implicit cast, `LIKE` on a `varchar` has one, a cast of a date to `timestamptz` does not
+contain the key `d::timestamp`, and `+x + 1` is not `x + 1`. The time to bind was not measured.

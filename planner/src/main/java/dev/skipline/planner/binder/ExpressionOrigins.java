@@ -1,0 +1,199 @@
+package dev.skipline.planner.binder;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.Call;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.type.DataType;
+import dev.skipline.sql.Node;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records what binding drops from an expression, because of two expressions with one value only one
+ * may be a key of grouping sets, and thus NULL in subtotals. In a SELECT with several sets, each
+ * subexpression that reads an input column is wrapped in a marker, a call that names its {@link
+ * Origin}. {@link GroupKeys} removes the markers. See journal/group-key-identity.md.
+ */
+final class ExpressionOrigins {
+  private static final String MARKER = "origin_marker";
+
+  /** Binding replaces these by an operand if the other operands are constant. */
+  private static final Set<String> CONDITIONALS = Set.of("case", "coalesce", "and", "or");
+
+  /**
+   * What the bound value of an expression omits. The two together identify the expression.
+   *
+   * @param retained what PostgreSQL still distinguishes after it has folded constants: function
+   *     names, conversions between string types, and the syntax IDs of subqueries and outer columns
+   * @param folded the rest: conditionals, constant expressions, parameters and USING columns
+   */
+  record Origin(Set<Object> retained, Set<Object> folded) {
+    static final Origin NONE = new Origin(Set.of(), Set.of());
+  }
+
+  private final CanonicalSyntax syntax;
+  private final List<Origin> origins = new ArrayList<>();
+  private final Map<Origin, Long> indexesByOrigin = new HashMap<>();
+
+  /** A value that reads no input column has no marker, so that it can be folded. */
+  private final IdentityHashMap<Node, Origin> unmarkedOrigins = new IdentityHashMap<>(2);
+
+  private final SetMultimap<Integer, Integer> subqueryIdsByCastlessId = HashMultimap.create(0, 1);
+
+  ExpressionOrigins(CanonicalSyntax syntax) {
+    this.syntax = syntax;
+  }
+
+  Expression markColumn(Expression value) {
+    return createMarker(
+        value, value instanceof Call ? new Origin(Set.of(), Set.of(value)) : Origin.NONE);
+  }
+
+  /**
+   * Marks {@code converted}, which is {@code value} as another string type, if that has a marker.
+   */
+  Expression markConversion(
+      Expression value, Expression converted, StringType source, StringType target) {
+    Origin origin = findOrigin(value);
+    if (origin == null || source == target || source == StringType.NONE) {
+      return converted;
+    }
+    Set<Object> retained = new HashSet<>(origin.retained);
+    retained.add(List.of(source, target));
+    return createMarker(converted, new Origin(retained, origin.folded));
+  }
+
+  /** Marks {@code value}, the bound {@code node}, whose operands have been marked. */
+  Expression markNode(Node node, Expression value) {
+    Origin origin = new Origin(new HashSet<>(), new HashSet<>());
+    boolean readsColumn = collectOrigins(value, origin);
+    for (Node operand : listOperands(node)) {
+      addAll(unmarkedOrigins.getOrDefault(operand, Origin.NONE), origin);
+    }
+    switch (node) {
+      case Node.Subquery _ -> {
+        origin.retained.add(syntax.getId(node));
+        subqueryIdsByCastlessId.put(syntax.withoutCasts().getId(node), syntax.getId(node));
+      }
+      case Node.ColumnName _ when !readsColumn -> origin.retained.add(syntax.getId(node));
+      case Node.Placeholder _ -> origin.folded.add(node);
+      case Node.Cast(Node.Literal _, _) -> {}
+      case Node.Cast cast when readsColumn -> {
+        if (cast.target().name().equals("varchar") && dropsVarcharLength(value)) {
+          origin.retained.add(cast.target());
+        }
+      }
+      case Node.Cast _ -> origin.folded.add(syntax.getId(node));
+      case Node.Operation operation -> addCall(node, operation.name(), readsColumn, origin);
+      case Node.FunctionCall call -> addCall(node, call.name(), readsColumn, origin);
+      default -> {}
+    }
+    if (!readsColumn) {
+      unmarkedOrigins.put(node, origin);
+    }
+    return !readsColumn || origin.equals(findOrigin(value)) ? value : createMarker(value, origin);
+  }
+
+  private static boolean dropsVarcharLength(Expression value) {
+    return value instanceof Call(String name, List<Expression> arguments, _)
+        && name.equals("cast")
+        && arguments.getFirst().type().precision() > 0;
+  }
+
+  private void addCall(Node node, String name, boolean readsColumn, Origin origin) {
+    if (!readsColumn || CONDITIONALS.contains(name)) {
+      origin.folded.add(syntax.getId(node));
+    } else if (!name.equals("date")) {
+      // The function date is the implementation of the cast.
+      origin.retained.add(List.of(name.equals("!=") ? "<>" : name, listOperands(node).size()));
+    }
+  }
+
+  /**
+   * Adds the outermost origins in {@code value} to {@code target}, and returns whether any exist.
+   */
+  private boolean collectOrigins(Expression value, Origin target) {
+    Origin origin = findOrigin(value);
+    boolean hasMarker = origin != null;
+    if (origin != null) {
+      addAll(origin, target);
+    } else if (value instanceof Call call) {
+      for (Expression argument : call.arguments()) {
+        hasMarker |= collectOrigins(argument, target);
+      }
+    }
+    return hasMarker;
+  }
+
+  private static void addAll(Origin source, Origin target) {
+    target.retained.addAll(source.retained);
+    target.folded.addAll(source.folded);
+  }
+
+  private static List<Node> listOperands(Node node) {
+    return switch (node) {
+      case Node.Operation operation -> operation.operands();
+      case Node.FunctionCall call -> call.arguments();
+      case Node.Cast cast -> List.of(cast.operand());
+      case Node.Shorthand shorthand -> List.of(shorthand.expansion());
+      case Node.Quantified quantified -> List.of(quantified.left(), quantified.array());
+      default -> List.of();
+    };
+  }
+
+  private Expression createMarker(Expression value, Origin origin) {
+    long index =
+        indexesByOrigin.computeIfAbsent(
+            origin,
+            _ -> {
+              origins.add(origin);
+              return origins.size() - 1L;
+            });
+    return new Call(MARKER, List.of(value, new Constant(index, DataType.BIGINT)), value.type());
+  }
+
+  /** Returns null unless {@code value} is a marker. */
+  @Nullable Origin findOrigin(Expression value) {
+    return value instanceof Call call && call.function().equals(MARKER)
+        ? origins.get(
+            ((Long) requireNonNull(((Constant) call.arguments().getLast()).value())).intValue())
+        : null;
+  }
+
+  /**
+   * Whether {@code origin} has a subquery that differs from another one only in casts. PostgreSQL
+   * equates the two if those casts are implicit in the other, which the syntax does not show.
+   */
+  boolean hasAmbiguousSubquery(Origin origin) {
+    return subqueryIdsByCastlessId.asMap().values().stream()
+        .anyMatch(ids -> ids.size() > 1 && !Collections.disjoint(ids, origin.retained));
+  }
+
+  /** Returns the operand of {@code value} if that is a marker, and otherwise {@code value}. */
+  static Expression unwrapMarker(Expression value) {
+    return value instanceof Call call && call.function().equals(MARKER)
+        ? call.arguments().getFirst()
+        : value;
+  }
+
+  static Expression removeMarkers(Expression expression) {
+    return Expressions.rewrite(
+        expression,
+        node ->
+            node instanceof Call call && call.function().equals(MARKER)
+                ? removeMarkers(call.arguments().getFirst())
+                : null);
+  }
+}
