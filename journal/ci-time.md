@@ -38,3 +38,9 @@ Each job starts its own session. With autogroup scheduling, Linux divides CPU ti
 all test JVMs together would otherwise get the share of one node.
 
 The tests that extend `SqlTestBase` keep a cluster per class: several pause or kill nodes, and they create users of the same names.
+
+## The exclusive tests
+
+`FaultInjectionTest`'s two runs take 150 s each and keep six cores busy on average. Running both at once on the 12 exclusive cores would
+use those better. In the one trial, on cores that other processes also used, both runs failed: a distributed join of 11 and 14 s
+found a file on none of its three replicas. The runs therefore stay serial, as before.

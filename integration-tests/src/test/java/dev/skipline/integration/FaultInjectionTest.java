@@ -4,33 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.Semaphore;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seeded short forms of {@code skipline bench faults}, with every kind of fault. */
 @Tag("exclusive")
-@Execution(ExecutionMode.CONCURRENT)
 class FaultInjectionTest {
-  private static final int CORES_PER_RUN = 6;
-  private static final Semaphore RUN_PERMITS =
-      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_RUN));
-
-  @BeforeEach
-  void acquireCores() throws InterruptedException {
-    RUN_PERMITS.acquire();
-  }
-
-  @AfterEach
-  void releaseCores() {
-    RUN_PERMITS.release();
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
