@@ -2,16 +2,11 @@ package dev.skipline.engine.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Ints;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.FilterTranslator;
 import dev.skipline.core.filter.LongDomain;
-import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.AggregateInput;
 import dev.skipline.engine.aggregate.Aggregator;
-import dev.skipline.engine.aggregate.StateType;
-import dev.skipline.engine.dense.DenseAggregator;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,74 +15,43 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Feeds the selected rows of chunks to an aggregator. Rows are divided by bitmap before anything is
+ * Divides the selected rows of chunks into {@link AggregationPass}es, each of which one {@link
+ * AggregationStrategy} adds to an aggregator. Rows are divided by bitmap before anything is
  * decoded: by FILTER, then into {@link UniformSubsets} and the rest, then by the values that can
  * change each aggregate.
  */
 final class ChunkAggregator {
-  private static final int NO_GROUP = -1;
-
   /** A column with a NULL in this many rows gets its own pass over the other rows. */
   private static final int MAX_ROWS_PER_NULL = 8;
 
-  /** Limits within which finding the bound of a minimum or maximum costs less than it saves. */
-  private static final int MIN_BOUNDED_ROWS = 1024;
+  /** {@code strategies} serves the input when it has its own pass. */
+  private record Member(ChunkInput input, StrategyChooser strategies) {}
 
-  private static final int MAX_BOUNDED_CODES = 256;
-  private static final int MAX_BOUNDED_GROUP_SPAN = 2048;
-
-  /** The most bytes of one slot, and of the slots of all inputs. */
-  private static final long SLOT_BYTES = 24;
-
-  private static final long MAX_SLOT_ARRAY_BYTES = 32 << 20;
-
-  /** {@code slots} serves the input when it has its own pass. */
-  private record Input(
-      int index, List<ChunkExpression> values, @Nullable CodedInput coded, Slots slots) {}
-
-  private record InputSet(@Nullable ChunkFilter filter, List<Input> inputs, Slots slots) {}
-
-  /**
-   * The pre-aggregation of one pass, for rows with coded keys, with other keys and of one group.
-   */
-  private record Slots(DenseAggregator byCode, GroupSlots byGroup, DenseAggregator uniform) {}
+  /** The inputs of one FILTER. {@code strategies} serves the pass that they share. */
+  private record InputSet(
+      @Nullable ChunkFilter filter, List<Member> members, StrategyChooser strategies) {}
 
   private final Aggregator aggregator;
   private final ChunkReader reader;
   private final GroupAssigner groups;
+  private final AggregationStrategy summaries;
   private final Map<Expression, InputSet> inputSets = new LinkedHashMap<>();
-  private final List<DenseAggregator> slotsByCode = new ArrayList<>();
-  private final List<Runnable> flushers = new ArrayList<>();
-  private final int[] uniformGroup = new int[1];
+  private final List<ChunkInput> inputs = new ArrayList<>();
+  private final List<StrategyChooser> choosers = new ArrayList<>();
   private final ScanWorkerMemory.Charge charge;
-  private final int inputCount;
 
   ChunkAggregator(Aggregator aggregator, ChunkReader reader) {
     this.aggregator = aggregator;
     this.reader = reader;
     charge = reader.getMemory().createCharge();
-    inputCount = aggregator.getInputs().size();
-    groups = new GroupAssigner(aggregator, reader, this::flushCodeSlots);
+    groups = new GroupAssigner(aggregator, reader, this::flushCodeStates);
+    summaries = new SummaryStrategy(aggregator, reader);
     // The unfiltered pass creates the groups, even if it has no input.
-    inputSets.put(Expression.TRUE, new InputSet(null, new ArrayList<>(), createSlots()));
-    int index = 0;
+    inputSets.put(Expression.TRUE, new InputSet(null, new ArrayList<>(), createChooser()));
     for (AggregateInput input : aggregator.getInputs()) {
-      CodedInput coded =
-          input.values().size() != 1
-              ? null
-              : CodedInput.create(aggregator, index, reader.getMemory());
-      if (coded != null) {
-        flushers.add(coded::flushStates);
-      }
-      inputSets
-          .computeIfAbsent(input.filter(), this::compileFilter)
-          .inputs
-          .add(
-              new Input(
-                  index++,
-                  ChunkExpression.compileAll(input.values(), reader),
-                  coded,
-                  createSlots()));
+      InputSet inputSet = inputSets.computeIfAbsent(input.filter(), this::compileFilter);
+      inputs.add(ChunkInput.compile(aggregator, inputs.size(), input, reader));
+      inputSet.members.add(new Member(inputs.getLast(), createChooser()));
     }
   }
 
@@ -95,22 +59,19 @@ final class ChunkAggregator {
     return new InputSet(
         new ChunkFilter(FilterTranslator.translate(predicate), reader),
         new ArrayList<>(),
-        createSlots());
+        createChooser());
   }
 
-  private Slots createSlots() {
-    slotsByCode.add(
-        new DenseAggregator(aggregator, codes -> groups.mapCombinations(codes, codes.length)));
-    GroupSlots byGroup = new GroupSlots(aggregator);
-    flushers.add(byGroup::flushStates);
-    return new Slots(
-        slotsByCode.getLast(), byGroup, new DenseAggregator(aggregator, _ -> uniformGroup));
+  private StrategyChooser createChooser() {
+    choosers.add(new StrategyChooser(aggregator, groups));
+    return choosers.getLast();
   }
 
   /** Adds rows of the current chunk, which the aggregator may lack until {@link #flushStates}. */
   void addRows(RowSelection selection) {
     groups.prepareChunk(selection.countRows());
-    charge.declareBytes(groups.countArrayBytes() + (allowsSlotsByCode() ? estimateSlotBytes() : 0));
+    charge.declareBytes(
+        groups.countArrayBytes() + CodeSlotStrategy.estimateBytes(inputs.size(), groups));
     for (InputSet inputSet : inputSets.values()) {
       RowSelection matches = selection;
       if (inputSet.filter != null) {
@@ -121,26 +82,19 @@ final class ChunkAggregator {
       divideByKey(matches, inputSet);
     }
     if (groups.decodesFromChunk()) {
-      flushCodeSlots();
+      flushCodeStates();
     }
-  }
-
-  private long estimateSlotBytes() {
-    return SLOT_BYTES * inputCount * groups.getCombinationCount();
-  }
-
-  private boolean allowsSlotsByCode() {
-    return groups.isDense() && estimateSlotBytes() <= MAX_SLOT_ARRAY_BYTES;
   }
 
   /** Completes the aggregator. This reads no segment. */
   void flushStates() {
-    flushCodeSlots();
-    flushers.forEach(Runnable::run);
+    flushCodeStates();
+    choosers.forEach(StrategyChooser::flushStates);
+    inputs.forEach(ChunkInput::flushStates);
   }
 
-  private void flushCodeSlots() {
-    slotsByCode.forEach(DenseAggregator::flushStates);
+  private void flushCodeStates() {
+    choosers.forEach(StrategyChooser::flushCodeStates);
   }
 
   private void divideByKey(RowSelection selection, InputSet inputSet) {
@@ -160,56 +114,48 @@ final class ChunkAggregator {
     }
   }
 
-  /** {@code group} is the group of all rows, or {@link #NO_GROUP}. */
-  private void divideByInput(RowSelection selection, int group, InputSet inputSet) {
-    int rowCount = selection.countRows();
-    List<Input> sharingInputs = new ArrayList<>(inputSet.inputs.size());
-    List<Input> boundedInputs = new ArrayList<>();
-    for (Input input : inputSet.inputs) {
-      if (group != NO_GROUP && addSummary(input, group, rowCount)) {
+  /** {@code group} is the group of all rows, or {@link AggregationPass#NO_GROUP}. */
+  private void divideByInput(RowSelection rows, int group, InputSet inputSet) {
+    int rowCount = rows.countRows();
+    List<ChunkInput> sharingInputs = new ArrayList<>(inputSet.members.size());
+    List<Member> boundedMembers = new ArrayList<>();
+    for (Member member : inputSet.members) {
+      AggregationPass pass =
+          new AggregationPass(rows, rowCount, groups, group, List.of(member.input), null);
+      if (summaries.addRows(pass)) {
         continue;
       }
-      for (ChunkExpression value : input.values) {
-        CodedValues coded = value.prepareChunk(rowCount);
-        if (input.coded != null) {
-          input.coded.prepareChunk(coded);
-        }
-      }
-      ColumnReader column = findSeparableColumn(input, rowCount);
-      if (column != null && isBoundable(input, group, rowCount)) {
-        boundedInputs.add(input);
+      member.input.prepareChunk(rowCount);
+      ColumnReader column = findSeparableColumn(member.input, rowCount);
+      if (column != null && reader.isPruningEnabled() && ExtremeBounds.isBoundable(pass)) {
+        boundedMembers.add(member);
       } else if (column != null
           && column.accessPages(0).getNullCount() > reader.getRowCount() / MAX_ROWS_PER_NULL) {
-        scanDomain(selection, group, input, LongDomain.NOT_NULL);
+        addDomain(rows, group, member, LongDomain.NOT_NULL);
       } else {
-        sharingInputs.add(input);
+        sharingInputs.add(member.input);
       }
     }
-    boolean fitsSlots =
-        (group == NO_GROUP || !sharingInputs.isEmpty())
-            && scanInputs(selection, group, sharingInputs, inputSet.slots, null);
-    if (!boundedInputs.isEmpty()) {
-      int[] groupIds =
-          group != NO_GROUP
-              ? new int[] {group}
-              : fitsSlots ? inputSet.slots.byCode.flushStates() : null;
-      for (Input input : boundedInputs) {
-        input.slots.byCode.flushStates();
-        scanDomain(
-            selection,
-            group,
-            input,
-            groupIds == null ? LongDomain.NOT_NULL : findImprovingValues(input, groupIds));
+    AggregationPass shared =
+        new AggregationPass(rows, rowCount, groups, group, sharingInputs, null);
+    if (shared.isUniform()) {
+      if (!sharingInputs.isEmpty()) {
+        inputSet.strategies.addRows(shared);
       }
+      addExtremes(shared, boundedMembers, new int[] {group});
+      return;
+    }
+    AggregationStrategy strategy = inputSet.strategies.addRows(shared);
+    if (!boundedMembers.isEmpty()) {
+      addExtremes(shared, boundedMembers, strategy.flushPassGroups());
     }
   }
 
   /** Returns the numeric column of an input that ignores NULLs and can afford its own pass. */
-  private @Nullable ColumnReader findSeparableColumn(Input input, int rowCount) {
-    ColumnReader column =
-        input.values.size() == 1 ? input.values.getFirst().findPlainColumn() : null;
+  private @Nullable ColumnReader findSeparableColumn(ChunkInput input, int rowCount) {
+    ColumnReader column = input.findPlainColumn();
     return column != null
-            && !aggregator.getStateType(input.index).boxed()
+            && !input.stateType().boxed()
             && Vectors.hasSortKeys(column.getType())
             && groups.isDense()
             && rowCount >= RowBlock.MIN_BITMAP_ROWS
@@ -217,172 +163,34 @@ final class ChunkAggregator {
         : null;
   }
 
-  private boolean isBoundable(Input input, int group, int rowCount) {
-    StateType.Kind kind = aggregator.getStateType(input.index).kind();
-    return (kind == StateType.Kind.MIN || kind == StateType.Kind.MAX)
-        && reader.isPruningEnabled()
-        && (group != NO_GROUP
-            || (rowCount >= MIN_BOUNDED_ROWS && groups.getCombinationCount() <= MAX_BOUNDED_CODES));
+  /** {@code groupIds} includes the groups of the rows of {@code shared}; null if unknown. */
+  private void addExtremes(
+      AggregationPass shared, List<Member> members, int @Nullable [] groupIds) {
+    for (Member member : members) {
+      member.strategies.flushCodeStates();
+      addDomain(
+          shared.rows(),
+          shared.group(),
+          member,
+          groupIds == null
+              ? LongDomain.NOT_NULL
+              : ExtremeBounds.findImprovingValues(aggregator, member.input, groupIds));
+    }
   }
 
-  /** Returns a superset of the values that would change the extreme of one of {@code groupIds}. */
-  private LongDomain findImprovingValues(Input input, int[] groupIds) {
-    int firstGroup = Ints.min(groupIds);
-    int span = Ints.max(groupIds) - firstGroup + 1;
-    if (span > MAX_BOUNDED_GROUP_SPAN) {
-      return LongDomain.NOT_NULL;
-    }
-    Vector extremes = aggregator.buildStates(input.index, firstGroup, span).getFirst();
-    long[] keys = Vectors.toSortKeys(extremes);
-    long least = Long.MAX_VALUE;
-    long greatest = Long.MIN_VALUE;
-    for (int group : groupIds) {
-      if (extremes.isNull(group - firstGroup)) {
-        return LongDomain.NOT_NULL;
-      }
-      least = Math.min(least, keys[group - firstGroup]);
-      greatest = Math.max(greatest, keys[group - firstGroup]);
-    }
-    LongDomain irrelevant =
-        aggregator.getStateType(input.index).kind() == StateType.Kind.MAX
-            ? LongDomain.ofRange(Long.MIN_VALUE, least)
-            : LongDomain.ofRange(greatest, Long.MAX_VALUE);
-    return irrelevant.complement().withNull(false);
-  }
-
-  /** Scans the rows in which the column of {@code input} is in {@code domain}, which lacks NULL. */
-  private void scanDomain(RowSelection selection, int group, Input input, LongDomain domain) {
-    ColumnReader column = requireNonNull(input.values.getFirst().findPlainColumn());
-    RowSelection values = selection.getScratch();
+  /** Adds the rows in which the column of {@code member} is in {@code domain}, which lacks NULL. */
+  private void addDomain(RowSelection rows, int group, Member member, LongDomain domain) {
+    ColumnReader column = requireNonNull(member.input.findPlainColumn());
+    RowSelection matches = rows.getScratch();
     long pages =
-        column
-            .accessPages(0)
-            .getPageSynopses()
-            .findPossibleMatches(domain, 0, selection.getPages());
-    values.copyPages(selection, pages);
-    values.retainPages(column.accessPages(pages).retainMatches(domain, pages, values.getBitmap()));
-    if (!values.isEmpty()) {
-      scanInputs(values, group, List.of(input), input.slots, column);
+        column.accessPages(0).getPageSynopses().findPossibleMatches(domain, 0, rows.getPages());
+    matches.copyPages(rows, pages);
+    matches.retainPages(
+        column.accessPages(pages).retainMatches(domain, pages, matches.getBitmap()));
+    if (!matches.isEmpty()) {
+      member.strategies.addRows(
+          new AggregationPass(
+              matches, matches.countRows(), groups, group, List.of(member.input), column));
     }
-  }
-
-  /**
-   * Returns whether all rows went to {@code slots}.
-   *
-   * @param nonNullColumn the column of the only input, if it has no NULL in these rows
-   */
-  private boolean scanInputs(
-      RowSelection selection,
-      int group,
-      List<Input> inputs,
-      Slots slots,
-      @Nullable ColumnReader nonNullColumn) {
-    int[] indexes = new int[inputs.size()];
-    List<ChunkExpression> expressions =
-        new ArrayList<>(group == NO_GROUP ? groups.getKeys() : List.of());
-    for (int i = 0; i < indexes.length; i++) {
-      indexes[i] = inputs.get(i).index;
-      expressions.addAll(inputs.get(i).values);
-    }
-    boolean isUniform = group != NO_GROUP;
-    DenseAggregator dense = isUniform ? slots.uniform : slots.byCode;
-    boolean usesSlots =
-        (isUniform || allowsSlotsByCode())
-            && dense.beginRows(
-                indexes, isUniform ? 1 : groups.getCombinationCount(), selection.countRows());
-    boolean usesGroupSlots =
-        !usesSlots
-            && !isUniform
-            && !groups.isDense()
-            && slots.byGroup.beginRows(indexes, selection.countRows());
-    boolean[] fitsSlots = {usesSlots};
-    selection.forEachBlock(
-        BlockSplitter.forBufferedExpressions(expressions),
-        block -> {
-          List<Batch> values =
-              nonNullColumn == null
-                  ? null
-                  : List.of(
-                      new Batch(
-                          block.getCount(), List.of(nonNullColumn.readTransient(block, false))));
-          if (!usesSlots
-              || !dense.addRows(
-                  isUniform ? null : groups.readCombinations(block),
-                  block.getCount(),
-                  values == null ? readValues(inputs, block) : values)) {
-            fitsSlots[0] = false;
-            int[] groupIds =
-                isUniform
-                    ? Vectors.repeatValue(group, block.getCount())
-                    : groups.assignGroups(block);
-            if (!usesGroupSlots
-                || !slots.byGroup.hasRoom()
-                || !slots.byGroup.addRows(groupIds, block.getCount(), readValues(inputs, block))) {
-              addToGroups(block, groupIds, inputs);
-            }
-          }
-        });
-    if (isUniform) {
-      uniformGroup[0] = group;
-      dense.flushStates();
-    }
-    return fitsSlots[0];
-  }
-
-  private void addToGroups(RowBlock block, int[] groupIds, List<Input> inputs) {
-    for (Input input : inputs) {
-      if (input.coded == null || !input.coded.addRows(block, groupIds)) {
-        aggregator.addRows(input.index, groupIds, readValues(input, block));
-      }
-    }
-  }
-
-  private List<Batch> readValues(List<Input> inputs, RowBlock block) {
-    List<Batch> values = new ArrayList<>(inputs.size());
-    for (Input input : inputs) {
-      values.add(readValues(input, block));
-    }
-    return values;
-  }
-
-  private Batch readValues(Input input, RowBlock block) {
-    List<Vector> vectors = new ArrayList<>(input.values.size());
-    for (ChunkExpression value : input.values) {
-      // An accumulator may retain the bytes of a serialized state.
-      boolean isRetained = aggregator.mergesInput() && !value.getTextColumns().isEmpty();
-      vectors.add(isRetained ? value.readVector(block) : value.readTransient(block));
-    }
-    return new Batch(block.getCount(), vectors);
-  }
-
-  /** Aggregates {@code rowCount} rows without reading them, and returns whether it could. */
-  private boolean addSummary(Input input, int group, int rowCount) {
-    Batch summary =
-        input.values.isEmpty() ? new Batch(rowCount, List.of()) : readSynopsis(input, rowCount);
-    if (summary != null) {
-      aggregator.addRows(input.index, group, summary);
-    }
-    return summary != null;
-  }
-
-  private @Nullable Batch readSynopsis(Input input, int rowCount) {
-    ColumnReader column = input.values.getFirst().findPlainColumn();
-    if (column == null || !reader.isPruningEnabled() || rowCount < reader.getRowCount()) {
-      return null;
-    }
-    return switch (aggregator.getStateType(input.index).kind()) {
-      case COUNT ->
-          aggregator.mergesInput()
-              ? null
-              : new Batch(rowCount - column.accessPages(0).getNullCount(), List.of());
-      case MIN, MAX -> {
-        Vector extremes = column.accessPages(0).getChunkSynopsis().getExtremes(0);
-        int row = aggregator.getStateType(input.index).kind() == StateType.Kind.MIN ? 0 : 1;
-        yield extremes == null || Vectors.isFloatingPointZero(extremes, row)
-            ? null
-            : new Batch(2, List.of(extremes));
-      }
-      default -> null;
-    };
   }
 }

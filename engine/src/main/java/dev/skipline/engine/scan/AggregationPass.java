@@ -1,0 +1,65 @@
+package dev.skipline.engine.scan;
+
+import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.vector.Vectors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows of the current chunk, and the inputs that read them together.
+ *
+ * @param rowCount the number of {@code rows}
+ * @param group the group of all rows, or {@link #NO_GROUP}
+ * @param nonNullColumn the column of the only input, if it has no NULL in these rows
+ */
+record AggregationPass(
+    RowSelection rows,
+    int rowCount,
+    GroupAssigner groups,
+    int group,
+    List<ChunkInput> inputs,
+    @Nullable ColumnReader nonNullColumn) {
+  static final int NO_GROUP = -1;
+
+  /** Whether all rows are in {@link #group}. */
+  boolean isUniform() {
+    return group != NO_GROUP;
+  }
+
+  int[] listInputIndexes() {
+    int[] indexes = new int[inputs.size()];
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i] = inputs.get(i).index();
+    }
+    return indexes;
+  }
+
+  /** Visits the rows in blocks whose keys and arguments fit the limits of a batch. */
+  void forEachBlock(Consumer<RowBlock> visitor) {
+    List<ChunkExpression> expressions = new ArrayList<>(isUniform() ? List.of() : groups.getKeys());
+    for (ChunkInput input : inputs) {
+      expressions.addAll(input.values());
+    }
+    rows.forEachBlock(BlockSplitter.forBufferedExpressions(expressions), visitor);
+  }
+
+  /** Returns the group ID of each row, in an array that the next call may overwrite. */
+  int[] assignGroups(RowBlock block) {
+    return isUniform() ? Vectors.repeatValue(group, block.getCount()) : groups.assignGroups(block);
+  }
+
+  /** Returns the arguments of each input. */
+  List<Batch> readValues(RowBlock block) {
+    if (nonNullColumn != null) {
+      return List.of(
+          new Batch(block.getCount(), List.of(nonNullColumn.readTransient(block, false))));
+    }
+    List<Batch> values = new ArrayList<>(inputs.size());
+    for (ChunkInput input : inputs) {
+      values.add(input.readValues(block));
+    }
+    return values;
+  }
+}

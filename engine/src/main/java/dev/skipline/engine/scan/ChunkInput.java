@@ -1,0 +1,68 @@
+package dev.skipline.engine.scan;
+
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.aggregate.AggregateInput;
+import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.aggregate.StateType;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the arguments of one input of an aggregator from chunks.
+ *
+ * @param index the index of the input in the aggregator
+ * @param coded null if the input gains nothing from the codes of its argument
+ * @param mergesStates whether the arguments are stored states
+ */
+record ChunkInput(
+    int index,
+    StateType stateType,
+    List<ChunkExpression> values,
+    @Nullable CodedInput coded,
+    boolean mergesStates) {
+
+  static ChunkInput compile(
+      Aggregator aggregator, int index, AggregateInput input, ChunkReader reader) {
+    List<ChunkExpression> values = ChunkExpression.compileAll(input.values(), reader);
+    return new ChunkInput(
+        index,
+        aggregator.getStateType(index),
+        values,
+        values.size() == 1 ? CodedInput.create(aggregator, index, reader.getMemory()) : null,
+        aggregator.mergesInput());
+  }
+
+  /** Prepares for {@code rowCount} rows of the reader's current chunk. */
+  void prepareChunk(int rowCount) {
+    for (ChunkExpression value : values) {
+      CodedValues codedValues = value.prepareChunk(rowCount);
+      if (coded != null) {
+        coded.prepareChunk(codedValues);
+      }
+    }
+  }
+
+  /** Returns the column that is the only argument, or null. */
+  @Nullable ColumnReader findPlainColumn() {
+    return values.size() == 1 ? values.getFirst().findPlainColumn() : null;
+  }
+
+  Batch readValues(RowBlock block) {
+    List<Vector> vectors = new ArrayList<>(values.size());
+    for (ChunkExpression value : values) {
+      // An accumulator may retain the bytes of a serialized state.
+      boolean isRetained = mergesStates && !value.getTextColumns().isEmpty();
+      vectors.add(isRetained ? value.readVector(block) : value.readTransient(block));
+    }
+    return new Batch(block.getCount(), vectors);
+  }
+
+  /** Moves what {@link #coded} has held back to the aggregator. */
+  void flushStates() {
+    if (coded != null) {
+      coded.flushStates();
+    }
+  }
+}
