@@ -21,7 +21,6 @@ public final class InputReport {
   private boolean requiresDecimalPoint;
   private boolean refusesRepeatedHeaders;
   private boolean hasRows;
-  private boolean isEmptyInput;
 
   public InputReport(String fileName) {
     this.fileName = fileName;
@@ -71,15 +70,6 @@ public final class InputReport {
 
   public synchronized void addRowCount(long splitRowCount) {
     hasRows |= splitRowCount > 0;
-  }
-
-  synchronized void markEmptyInput() {
-    isEmptyInput = true;
-  }
-
-  /** Returns whether the input has zero bytes, apart from an end-of-data marker. */
-  public synchronized boolean isEmptyInput() {
-    return isEmptyInput;
   }
 
   public synchronized boolean hasRows() {

@@ -27,12 +27,6 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
       throws IOException {
     InputBlockReader reader = new InputBlockReader(input, options.fileName());
     TextDialect dialect = bufferLeadingRecords(reader, options.dialect());
-    if (new TextSplitter(dialect).findEndOfData(reader.getBytes(), reader.getLength()) == 0
-        || (reader.getLength() == 2
-            && reader.getBytes()[0] == '\\'
-            && reader.getBytes()[1] == '.')) {
-      report.markEmptyInput();
-    }
     TextHeader header =
         TextHeader.read(reader.getBytes(), reader.getLength(), dialect, columns, options, report);
     if (header.skippedRecords().byteCount() == reader.getLength()

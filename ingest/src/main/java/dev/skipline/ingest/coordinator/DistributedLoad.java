@@ -268,9 +268,6 @@ final class DistributedLoad implements TableLoad {
   private CommitStep prepareCommit(boolean needsConfirmation, QueryContext context) {
     shuffle.awaitSorts(context);
     inputs.finishReports(context);
-    if (!replacedLoads.loadIds().isEmpty() && topology.estimateStreamCount() == 1) {
-      inputs.checkCanReplace();
-    }
     LoadExchange exchange = createExchange();
     CommitStep step;
     try {
@@ -407,6 +404,11 @@ final class DistributedLoad implements TableLoad {
     }
     authorizations.forEach(context::addAuthorization);
     List<Part> parts = shuffle.buildParts((_, _) -> List.of(job.getWriteId()), true, context);
+    if (!replacedLoads.loadIds().isEmpty() && parts.isEmpty()) {
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "an input without rows cannot replace a load; use ALTER TABLE ... DROP LOAD to remove one");
+    }
     new LoadIsolator(coordinator.catalog, coordinator.client, job)
         .isolateLoads(replacedLoads, context);
     return new LoadCommitter(coordinator.catalog, job, context)

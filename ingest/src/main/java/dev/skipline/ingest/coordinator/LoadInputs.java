@@ -26,7 +26,6 @@ final class LoadInputs {
   private final List<PendingInput> pendingInputs = new ArrayList<>();
 
   private boolean hasPartitionValues;
-  private boolean hasBytes;
 
   /** Reads the rest of {@code content}, whose splits may still be decoding. */
   void addInput(DigestingStream content, String fileName, InputReport report, boolean isUnique)
@@ -36,7 +35,6 @@ final class LoadInputs {
     for (PartitionValue value : report.getPartitionValues()) {
       partition.add(value.column().id() + "=" + value.text());
     }
-    hasBytes |= !report.isEmptyInput();
     hasPartitionValues |= !partition.isEmpty();
     DigestingStream.Digests result = content.finishDigests(partition);
     digests.add(result.interpreted());
@@ -53,15 +51,6 @@ final class LoadInputs {
       }
     }
     pendingInputs.clear();
-  }
-
-  /** Throws if all inputs have zero bytes, as after a failed transfer. */
-  void checkCanReplace() {
-    if (!hasBytes) {
-      throw new SqlException(
-          SqlState.BAD_COPY_FILE_FORMAT,
-          "an input of zero bytes cannot replace a load; use ALTER TABLE ... DROP LOAD to remove one");
-    }
   }
 
   boolean hasPartitionValues() {
