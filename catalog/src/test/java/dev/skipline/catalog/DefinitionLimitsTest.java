@@ -44,9 +44,7 @@ class DefinitionLimitsTest {
     for (String loadId : List.of("first", "second", "third")) {
       catalog.submitCommand(
           createCommit()
-              .withLoad(
-                  new Commit.NewLoad(
-                      loadId, loadId, 1, null, null, List.of(loadId), List.of(), false)));
+              .withLoad(Commit.NewLoad.of(loadId, loadId, 1, List.of(loadId), List.of())));
       catalog.submitCommand(
           createCommit().withRemovedLoads(List.of(loadId)).withRetainedParts(List.of()));
     }

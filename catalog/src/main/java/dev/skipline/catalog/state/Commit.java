@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>the write is open, and the table's epoch is {@code schemaEpoch};
  *   <li>every removed part is live;
+ *   <li>no load of the same content or files is newer than the load's {@code checkedVersion};
  *   <li>every replica of a new file is up, has no new disk, and has not registered since {@code
  *       confirmedPosition};
  *   <li>each day whose stored rows the writer read has the row revision that it names;
@@ -73,6 +74,8 @@ public record Commit(
    *     this release and earlier ones give its input
    * @param memberWriteIds the other writes whose rows it includes
    * @param reloadsExpiredRows whether the live load with its ID lacks rows that retention now keeps
+   * @param checkedVersion the load version at which the writer looked for loads of the same content
+   *     or files; the commit fails if a later version has added one. Null if they may repeat.
    */
   public record NewLoad(
       String loadId,
@@ -82,10 +85,31 @@ public record Commit(
       @Nullable LoadOrigin origin,
       List<String> contentDigests,
       List<Long> memberWriteIds,
-      boolean reloadsExpiredRows) {
+      boolean reloadsExpiredRows,
+      @Nullable LoadedFiles files,
+      @Nullable Long checkedVersion) {
     public NewLoad {
       contentDigests = requireNonNullElse(contentDigests, List.of());
       memberWriteIds = requireNonNullElse(memberWriteIds, List.of());
+    }
+
+    public static NewLoad of(
+        String loadId,
+        String digest,
+        int lastColumnId,
+        List<String> contentDigests,
+        List<Long> memberWriteIds) {
+      return new NewLoad(
+          loadId,
+          digest,
+          lastColumnId,
+          null,
+          null,
+          contentDigests,
+          memberWriteIds,
+          false,
+          null,
+          null);
     }
 
     /** Returns whether the stored {@code otherDigest} identifies this load's content. */
@@ -103,12 +127,40 @@ public record Commit(
           newOrigin,
           contentDigests,
           memberWriteIds,
-          reloadsExpiredRows);
+          reloadsExpiredRows,
+          files,
+          checkedVersion);
+    }
+
+    public NewLoad withDuplicateCheck(
+        @Nullable UniqueFile newUniqueFile,
+        @Nullable LoadedFiles newFiles,
+        @Nullable Long newCheckedVersion) {
+      return new NewLoad(
+          loadId,
+          digest,
+          lastColumnId,
+          newUniqueFile,
+          origin,
+          contentDigests,
+          memberWriteIds,
+          reloadsExpiredRows,
+          newFiles,
+          newCheckedVersion);
     }
 
     public NewLoad withReloadOfExpiredRows() {
       return new NewLoad(
-          loadId, digest, lastColumnId, uniqueFile, origin, contentDigests, memberWriteIds, true);
+          loadId,
+          digest,
+          lastColumnId,
+          uniqueFile,
+          origin,
+          contentDigests,
+          memberWriteIds,
+          true,
+          files,
+          checkedVersion);
     }
   }
 
@@ -147,7 +199,7 @@ public record Commit(
   }
 
   public Commit withLoad(String loadId, String digest) {
-    return withLoad(new NewLoad(loadId, digest, 0, null, null, List.of(), List.of(), false));
+    return withLoad(NewLoad.of(loadId, digest, 0, List.of(), List.of()));
   }
 
   public Commit withLoad(@Nullable NewLoad newLoad) {

@@ -7,6 +7,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.storage.part.Part;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,9 @@ final class LoadEditor {
       load.uniqueFile().checkNotLoaded(load, loads);
     }
     LoadRecord original = loads.get(load.loadId());
+    if (original == null || original.loadNumber() != commit.writeId()) {
+      checkNoNewerDuplicate(load);
+    }
     if (isReload() && !commit.removedLoadIds().equals(List.of(load.loadId()))) {
       throw SqlException.of(
           SqlState.SERIALIZATION_FAILURE, "load \"%s\" has lost rows meanwhile", load.loadId());
@@ -56,6 +60,26 @@ final class LoadEditor {
             && !isReload()
         ? original.loadVersion()
         : null;
+  }
+
+  /** Throws if the writer of {@code load} has not seen a load of the same content or files. */
+  private void checkNoNewerDuplicate(Commit.NewLoad load) {
+    Long checkedVersion = load.checkedVersion();
+    if (checkedVersion == null) {
+      return;
+    }
+    Set<String> keys = LoadedFiles.collectKeys(load.files());
+    for (LoadRecord other : loads.values()) {
+      if (Math.max(other.loadVersion(), other.restoreVersion()) > checkedVersion
+          && (load.matchesDigest(other.digest())
+              || !Collections.disjoint(keys, LoadedFiles.collectKeys(other.files())))) {
+        throw SqlException.of(
+            SqlState.SERIALIZATION_FAILURE,
+            "load \"%s\" has committed a file of load \"%s\" meanwhile",
+            other.loadId(),
+            load.loadId());
+      }
+    }
   }
 
   /** Throws if the commit's write, or one whose rows it includes, has failed. */
@@ -230,6 +254,7 @@ final class LoadEditor {
         editor.entry.hasRulesVersion(1)
             ? List.copyOf(LoadRecord.collectRoots(replacedLoads))
             : List.of(),
-        Map.of());
+        Map.of(),
+        load.files());
   }
 }

@@ -6,6 +6,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  *     replacements; empty if it is an original. No two live loads of a table share a root.
  * @param expiredStrayDays by the ID of a retention's removal, an upper bound of the event days of
  *     the stray rows that it took from this load. Removals that no longer exist may have the ID 0.
+ * @param files null if no input had a name, or if it was committed below {@link
+ *     LoadedFiles#FEATURE_LEVEL}
  */
 public record LoadRecord(
     String loadId,
@@ -55,7 +58,8 @@ public record LoadRecord(
     long restoreVersion,
     @Nullable String legacyDigest,
     List<Long> rootNumbers,
-    Map<Long, Integer> expiredStrayDays) {
+    Map<Long, Integer> expiredStrayDays,
+    @Nullable LoadedFiles files) {
   public LoadRecord {
     rootNumbers = requireNonNullElse(rootNumbers, List.of());
     expiredStrayDays = requireNonNullElse(expiredStrayDays, Map.of());
@@ -90,7 +94,7 @@ public record LoadRecord(
       throw SqlException.of(
           SqlState.UNIQUE_VIOLATION,
           "load \"%s\" was removed or replaced after it had this content; to get the content back,"
-              + " restore its removal (see system.removals) or load it under another load ID",
+              + " restore its removal (see system.removals) or load it under another load ID (--load-id)",
           loadId);
     }
     boolean replacesItself = replacedLoadIds.contains(loadId);
@@ -128,6 +132,17 @@ public record LoadRecord(
     return allDays;
   }
 
+  /** Returns whether retention has taken some of its rows of {@code firstDay} or a later day. */
+  public boolean lacksRows(Table table, long firstDay) {
+    PartSet base = table.getParts(Projection.BASE_ID);
+    return expiredStrayDays.values().stream().anyMatch(day -> day >= firstDay)
+        || days.stream()
+            .filter(day -> day >= firstDay && !Part.isStrayDay(day))
+            .anyMatch(day ->
+                base.getDayParts(day).stream()
+                    .noneMatch(part -> part.loadNumbers().contains(loadNumber)));
+  }
+
   /**
    * Returns whether {@code load}, which has this record's ID, restores its lost or expired rows.
    */
@@ -158,12 +173,20 @@ public record LoadRecord(
         restoreVersion,
         legacyDigest,
         rootNumbers,
-        expiredStrayDays);
+        expiredStrayDays,
+        files);
   }
 
   LoadRecord markRestored(long version, List<Long> roots) {
     return copyWith(
-        removed, supersededDigests, incomplete, version, legacyDigest, roots, expiredStrayDays);
+        removed,
+        supersededDigests,
+        incomplete,
+        version,
+        legacyDigest,
+        roots,
+        expiredStrayDays,
+        files);
   }
 
   LoadRecord markRemoved() {
@@ -174,7 +197,8 @@ public record LoadRecord(
         restoreVersion,
         legacyDigest,
         rootNumbers,
-        expiredStrayDays);
+        expiredStrayDays,
+        files);
   }
 
   LoadRecord withExpiredStrayDays(Map<Long, Integer> lastDays) {
@@ -185,7 +209,8 @@ public record LoadRecord(
         restoreVersion,
         legacyDigest,
         rootNumbers,
-        lastDays);
+        lastDays,
+        files);
   }
 
   /** Returns this load as the successor of {@code previous}, whose late retries it must refuse. */
@@ -203,7 +228,8 @@ public record LoadRecord(
         restoreVersion,
         previous.findLegacyDigest(),
         rootNumbers,
-        expiredStrayDays);
+        expiredStrayDays,
+        LoadedFiles.supersedeFiles(files, previous.files));
   }
 
   /** Identifies this content as read under the columns up to {@code readLastColumnId}. */
@@ -218,7 +244,8 @@ public record LoadRecord(
       long restoreVersion,
       @Nullable String legacyDigest,
       List<Long> rootNumbers,
-      Map<Long, Integer> expiredStrayDays) {
+      Map<Long, Integer> expiredStrayDays,
+      @Nullable LoadedFiles files) {
     return new LoadRecord(
         loadId,
         loadNumber,
@@ -237,6 +264,7 @@ public record LoadRecord(
         restoreVersion,
         legacyDigest,
         rootNumbers,
-        expiredStrayDays);
+        expiredStrayDays,
+        files);
   }
 }

@@ -7,13 +7,14 @@ import java.util.NavigableMap;
 
 /**
  * Says that a load is one file, which no other load whose ID starts with {@code idPrefix} may hold.
+ * Commits use it only below {@link LoadedFiles#FEATURE_LEVEL}.
  *
  * @param digest identifies the file whatever the options of its load
  * @param loadDigests the digests that a load of this file with the same options may have
  */
 public record UniqueFile(String idPrefix, String digest, List<String> loadDigests) {
   /** Returns whether {@code load} has {@code idPrefix} and was read from this file. */
-  public boolean matchesLoad(LoadRecord load) {
+  private boolean matchesLoad(LoadRecord load) {
     // A load without a file digest is recognized if it had the same options.
     return load.loadId().startsWith(idPrefix)
         && (digest.equals(load.fileDigest()) || loadDigests.contains(load.digest()));
@@ -23,7 +24,7 @@ public record UniqueFile(String idPrefix, String digest, List<String> loadDigest
    * Throws DUPLICATE_FILE if another of {@code loads} holds the rows of {@code load}, and
    * UNIQUE_VIOLATION if one held them until they were removed or lost.
    */
-  public void checkNotLoaded(Commit.NewLoad load, NavigableMap<String, LoadRecord> loads) {
+  void checkNotLoaded(Commit.NewLoad load, NavigableMap<String, LoadRecord> loads) {
     LoadRecord ownRecord = loads.get(load.loadId());
     if (ownRecord != null && !ownRecord.removed()) {
       return;

@@ -46,6 +46,7 @@ final class LoadAttempt {
 
   private final LoadClient client;
   private final LoadRequest request;
+  private final boolean mayBeCommitted;
   private final int streamCount;
   private final String streamGroup = UUID.randomUUID().toString();
   private final AtomicInteger nextFileIndex;
@@ -56,7 +57,13 @@ final class LoadAttempt {
   private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Boolean> end = new CompletableFuture<>();
 
-  LoadAttempt(LoadClient client, LoadRequest request) {
+  private volatile boolean hasSentCommit;
+
+  /**
+   * @param mayBeCommitted whether an earlier attempt has sent COMMIT
+   */
+  LoadAttempt(LoadClient client, LoadRequest request, boolean mayBeCommitted) {
+    this.mayBeCommitted = mayBeCommitted;
     this.client = client;
     this.request = request;
     streamCount = Math.clamp(request.connectionCount(), 1, request.files().size());
@@ -65,6 +72,10 @@ final class LoadAttempt {
 
   long getSentBytes() {
     return sentBytes.get();
+  }
+
+  boolean hasSentCommit() {
+    return hasSentCommit;
   }
 
   LoadClient.Result runStreams() throws IOException, SQLException, InterruptedException {
@@ -149,6 +160,7 @@ final class LoadAttempt {
                 "COPY " + quoteTable(postgres, request.table()) + " FROM STDIN WITH (AWAIT_SHARDS)")
             .endCopy();
       }
+      hasSentCommit = true;
       statement.execute("COMMIT");
       try (ResultSet version = statement.executeQuery("SELECT load_version()")) {
         version.next();
@@ -174,6 +186,10 @@ final class LoadAttempt {
       boolean isParquet = ParquetSplitter.isParquet(channel) || name.endsWith(".parquet");
       Map<String, String> options = client.createCopyOptions(isParquet);
       options.putAll(streamOptions);
+      if (mayBeCommitted) {
+        // The rows of an earlier attempt count as loaded by this request.
+        options.remove("report_repetition");
+      }
       options.put("file_name", name);
       options.put("partition_path", file.opener().findPartitionPath());
       byte[] footer = {};

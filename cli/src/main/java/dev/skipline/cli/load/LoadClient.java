@@ -71,14 +71,16 @@ public final class LoadClient {
   /** Returns once the whole load, with the files of all its shards, is committed. */
   public Result loadFiles(LoadRequest request)
       throws IOException, SQLException, InterruptedException {
+    boolean mayBeCommitted = false;
     for (int attempt = 1; ; attempt++) {
-      LoadAttempt load = new LoadAttempt(this, request);
+      LoadAttempt load = new LoadAttempt(this, request, mayBeCommitted);
       try {
         return load.runStreams();
       } catch (SQLException failure) {
         if (!hasConnected || attempt == MAX_ATTEMPTS || !isRetryable(failure)) {
           throw failure;
         }
+        mayBeCommitted |= load.hasSentCommit();
         listener.addSentBytes(-load.getSentBytes());
         listener.reportRetry(failure);
         Thread.sleep(125L << attempt);

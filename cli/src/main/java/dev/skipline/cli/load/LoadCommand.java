@@ -32,7 +32,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "load",
     sortOptions = false,
-    description = "Loads Parquet or CSV files into a table, as one atomic load.")
+    description =
+        "Loads Parquet or CSV files into a table, as one atomic load. Content that is already loaded is skipped.")
 public final class LoadCommand implements Callable<Integer> {
   @Mixin private ConnectionOptions connection;
 
@@ -47,7 +48,7 @@ public final class LoadCommand implements Callable<Integer> {
       names = "--load-id",
       paramLabel = "ID",
       description =
-          "Makes the command safe to run again: the same ID and content add no rows. With --per-file, the prefix of each file's ID.")
+          "Names the load. The same ID and content add no rows, and a new ID adds them even if another load has the files. With --per-file, the prefix of each file's ID.")
   private @Nullable String loadId;
 
   @Option(
@@ -93,7 +94,8 @@ public final class LoadCommand implements Callable<Integer> {
 
   @Option(
       names = "--allow-identical-files",
-      description = "Loads the rows of a file even if another file has the same content.")
+      description =
+          "Loads the rows of a file even if another file, in this load or an earlier one, has the same content.")
   private boolean allowsIdenticalFiles;
 
   @Option(
@@ -152,9 +154,12 @@ public final class LoadCommand implements Callable<Integer> {
     if (!allowsIdenticalFiles) {
       commonOptions.put("unique_file", "true");
       if (isPerFile) {
-        commonOptions.put("unique_id_prefix", getIdPrefix() + "/");
+        commonOptions.put("unique_id_prefix", loadId == null ? "" : getIdPrefix() + "/");
+      } else if (loadId == null) {
+        commonOptions.put("unique_content", "true");
       }
     }
+    commonOptions.put("report_repetition", "true");
     try (LoadProgress progress = new LoadProgress(totalBytes)) {
       LoadClient client =
           new LoadClient(List.of(url), commonOptions, reading.collectCsvOptions(), progress);
@@ -167,6 +172,17 @@ public final class LoadCommand implements Callable<Integer> {
   /** Returns what precedes a file's absolute path in its load ID. */
   private String getIdPrefix() {
     return loadId == null ? "" : loadId + ":";
+  }
+
+  private static boolean isAlreadyLoaded(Exception failure) {
+    return failure instanceof SQLException sql
+        && SqlState.DUPLICATE_FILE.getCode().equals(sql.getSQLState());
+  }
+
+  private static String describeSkip(Exception duplicateError) {
+    return "skipped, since "
+        + String.valueOf(Failures.describeFailure(duplicateError))
+            .replaceFirst(" \\(SQLSTATE \\w+\\)$", "");
   }
 
   private static void printNotices(LoadNotices notices, LoadProgress progress) {
@@ -208,6 +224,11 @@ public final class LoadCommand implements Callable<Integer> {
               result.loadVersion()));
       return 0;
     } catch (SQLException failure) {
+      if (isAlreadyLoaded(failure)) {
+        progress.printLine(
+            System.out, "Loaded 0 rows into " + table + ": " + describeSkip(failure));
+        return 0;
+      }
       if (LoadClient.isRetryable(failure)) {
         progress.printLine(System.err, "To retry without duplicating rows, pass --load-id " + id);
       }
@@ -242,11 +263,9 @@ public final class LoadCommand implements Callable<Integer> {
             String name = file.input().name();
             String message = String.valueOf(Failures.describeFailure(failure));
             boolean concernsFile = message.contains(name.substring(name.lastIndexOf('/') + 1));
-            if (failure instanceof SQLException sql
-                && SqlState.DUPLICATE_FILE.getCode().equals(sql.getSQLState())) {
+            if (isAlreadyLoaded(failure)) {
               skippedCount.incrementAndGet();
-              notices.addNotice(
-                  name + ": skipped, since " + message.replaceFirst(" \\(SQLSTATE \\w+\\)$", ""));
+              notices.addNotice(name + ": " + describeSkip(failure));
             } else if (concernsFile || !isStopped.getAndSet(true)) {
               progress.printLine(System.err, "error: " + message);
             }
@@ -259,12 +278,13 @@ public final class LoadCommand implements Callable<Integer> {
         System.out,
         String.format(
             Locale.ROOT,
-            "Loaded %d rows from %d of %d files into %s in %.1f s",
+            "Loaded %d rows from %d of %d files into %s in %.1f s%s",
             rowCount.get(),
             loadedCount.get(),
             files.size(),
             table,
-            progress.getElapsedSeconds()));
+            progress.getElapsedSeconds(),
+            skippedCount.get() == 0 ? "" : "; skipped " + skippedCount + " as already loaded"));
     return loadedCount.get() + skippedCount.get() == files.size() ? 0 : 1;
   }
 }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
-import dev.skipline.catalog.state.UniqueFile;
+import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryReservation;
@@ -77,7 +77,7 @@ final class DistributedLoad implements TableLoad {
   /** Chosen at the first input, since all inputs must have the same digest variants. */
   private List<String> legacyClientZones = List.of();
 
-  private @Nullable String uniqueIdPrefix;
+  private DuplicatePolicy duplicatePolicy = DuplicatePolicy.NONE;
   private long reportedRowCount;
   private boolean isUsable = true;
 
@@ -163,14 +163,11 @@ final class DistributedLoad implements TableLoad {
       createExchange().supersedeEarlierAttempt();
     }
     boolean isUnique = InputOptions.removeBoolean(options, "unique_file");
-    uniqueIdPrefix = options.remove("unique_id_prefix");
-    if (uniqueIdPrefix != null
-        && (!isUnique || !inputs.getDigests().isEmpty() || topology.estimateStreamCount() > 1)) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "the COPY option UNIQUE_ID_PREFIX needs UNIQUE_FILE and a load of one input");
-    }
+    setDuplicatePolicy(DuplicatePolicy.removeOptions(options), isUnique);
     InputOptions inputOptions = InputOptions.parse(options);
+    boolean isRecorded =
+        options.containsKey("file_name")
+            && coordinator.catalog.getCachedState().featureLevel() >= LoadedFiles.FEATURE_LEVEL;
     if (options.containsKey("file_name")) {
       fileNames.add(inputOptions.fileName());
     }
@@ -221,7 +218,7 @@ final class DistributedLoad implements TableLoad {
                       topology.sortsLocally() ? coordinator.address.host() : null,
                       report,
                       context));
-              inputs.addInput(content, inputOptions.fileName(), report, isUnique);
+              inputs.addInput(content, inputOptions.fileName(), report, isUnique, isRecorded);
             } catch (IOException failure) {
               throw SqlException.from(failure);
             }
@@ -251,6 +248,24 @@ final class DistributedLoad implements TableLoad {
       throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, problem);
     }
     topology = statementTopology;
+  }
+
+  private void setDuplicatePolicy(DuplicatePolicy policy, boolean isUniqueFile) {
+    boolean isFirstInput = inputs.getDigests().isEmpty();
+    String problem = null;
+    if (policy.isPerFile()
+        && (!isUniqueFile || !isFirstInput || topology.estimateStreamCount() > 1)) {
+      problem = "the COPY option UNIQUE_ID_PREFIX needs UNIQUE_FILE and a load of one input";
+    } else if (policy.idPrefix() != null && (!isUniqueFile || topology.shard().count() > 1)) {
+      problem = "the COPY option UNIQUE_CONTENT needs UNIQUE_FILE and a load of one shard";
+    } else if (!isFirstInput && !policy.equals(duplicatePolicy)) {
+      problem =
+          "the COPY statements of a transaction must have the same UNIQUE_CONTENT, UNIQUE_ID_PREFIX and REPORT_REPETITION options";
+    }
+    if (problem != null) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, problem);
+    }
+    duplicatePolicy = policy;
   }
 
   @Override
@@ -314,7 +329,7 @@ final class DistributedLoad implements TableLoad {
       LoadExchange exchange, boolean needsConfirmation, QueryContext context) {
     LoadTopology.Position stream = topology.stream();
     SortedInput input =
-        describeInput(stream, inputs.getDigests(), List.of(), inputs.getUniqueFiles(), false);
+        describeInput(stream, inputs.getDigests(), List.of(), inputs.getFiles(), false);
     List<SortedInput> streams =
         stream.count() == 1
             ? List.of(input)
@@ -330,22 +345,22 @@ final class DistributedLoad implements TableLoad {
     return gatherShards(
         exchange,
         describeInput(
-            topology.shard(),
-            List.of(digest),
-            inputDigests,
-            listUniqueFiles(streams),
-            needsConfirmation),
+            topology.shard(), List.of(digest), inputDigests, listFiles(streams), needsConfirmation),
         context);
   }
 
   private CommitStep gatherShards(LoadExchange exchange, SortedInput input, QueryContext context) {
     LoadRecord original = exchange.findCommittedLoad(input, context);
     if (original != null) {
+      DuplicateCheck.checkRepetition(
+          duplicatePolicy,
+          coordinator.catalog.getCachedState().getTable(job.getSchema().id()),
+          original);
       exchange.reportRepetition(listMemberWriteIds(), original.loadVersion());
       return _ -> original.loadVersion();
     }
     LoadTopology.Position shard = topology.shard();
-    LoadInputs.checkDistinct(input.uniqueFiles());
+    LoadInputs.checkDistinct(input.files());
     List<SortedInput> shards =
         shard.count() == 1
             ? List.of(input)
@@ -365,8 +380,8 @@ final class DistributedLoad implements TableLoad {
 
   private long commitShards(LoadExchange exchange, List<SortedInput> shards, QueryContext context) {
     shards.forEach(this::addRuns);
-    List<FileDigest> uniqueFiles = listUniqueFiles(shards);
-    LoadInputs.checkDistinct(uniqueFiles);
+    List<FileDigest> files = listFiles(shards);
+    LoadInputs.checkDistinct(files);
     List<ContentDigest> shardDigests = ContentDigests.listDigests(shards);
     String digest = ContentDigests.formatLoadDigest(shardDigests);
     List<String> contentDigests =
@@ -379,28 +394,24 @@ final class DistributedLoad implements TableLoad {
                 .getLoads(job.getSchema().id())
                 .get(exchange.loadId()),
             context::checkCancellation);
-    // The legacy digests of equal files in two partitions are equal.
-    UniqueFile uniqueFile =
-        uniqueIdPrefix == null || uniqueFiles.isEmpty()
-            ? null
-            : new UniqueFile(
-                uniqueIdPrefix,
-                uniqueFiles.getFirst().digest(),
-                inputs.hasPartitionValues() ? List.of(digest) : contentDigests);
     Commit.NewLoad load =
-        new Commit.NewLoad(
+        Commit.NewLoad.of(
             exchange.loadId(),
             digest,
             job.getSchema().lastColumnId(),
-            uniqueFile,
-            null,
             contentDigests,
-            listMemberWriteIds(),
-            false);
-    if (uniqueFile != null) {
+            listMemberWriteIds());
+    DuplicateCheck duplicates =
+        new DuplicateCheck(
+            duplicatePolicy,
+            new LossRecovery(coordinator.catalog, coordinator.client, job.getSchema().id()),
+            files,
+            // The legacy digests of equal files in two partitions are equal.
+            inputs.hasPartitionValues() ? List.of(digest) : contentDigests,
+            replacedLoads.loadIds());
+    if (duplicatePolicy.idPrefix() != null) {
       // The commit checks this too, but only after the parts are built.
-      new LossRecovery(coordinator.catalog, coordinator.client, job.getSchema().id())
-          .checkNotLoaded(exchange.readState(), uniqueFile, load);
+      var _ = duplicates.checkLoad(exchange.readState(), load);
     }
     authorizations.forEach(context::addAuthorization);
     List<Part> parts = shuffle.buildParts((_, _) -> List.of(job.getWriteId()), true, context);
@@ -412,7 +423,8 @@ final class DistributedLoad implements TableLoad {
     new LoadIsolator(coordinator.catalog, coordinator.client, job)
         .isolateLoads(replacedLoads, context);
     return new LoadCommitter(coordinator.catalog, job, context)
-        .commitLoad(load.withOrigin(describeOrigin(parts, context)), parts, replacedLoads);
+        .commitLoad(
+            load.withOrigin(describeOrigin(parts, context)), parts, replacedLoads, duplicates);
   }
 
   /** Returns the other writes whose runs this transaction has received. */
@@ -444,7 +456,7 @@ final class DistributedLoad implements TableLoad {
       LoadTopology.Position position,
       List<ContentDigest> digests,
       List<ContentDigest> inputDigests,
-      List<FileDigest> uniqueFiles,
+      List<FileDigest> files,
       boolean needsConfirmation) {
     TableSchema schema = job.getSchema();
     return new SortedInput(
@@ -454,7 +466,7 @@ final class DistributedLoad implements TableLoad {
             schema.projections().stream().map(Projection::id).toList()),
         digests,
         inputDigests,
-        uniqueFiles,
+        files,
         position.index() == 0 ? List.of() : shuffle.listRuns(),
         Map.copyOf(brokersByWriteId),
         position.index() == 0 ? List.of() : List.copyOf(fileNames),
@@ -469,8 +481,8 @@ final class DistributedLoad implements TableLoad {
     authorizations.addAll(input.authorizations());
   }
 
-  private static List<FileDigest> listUniqueFiles(List<SortedInput> inputs) {
-    return inputs.stream().flatMap(input -> input.uniqueFiles().stream()).toList();
+  private static List<FileDigest> listFiles(List<SortedInput> inputs) {
+    return inputs.stream().flatMap(input -> input.files().stream()).toList();
   }
 
   /** An operation that throws leaves the load unusable, so a partial input can never commit. */

@@ -53,9 +53,14 @@ final class LoadCommitter {
    *
    * @param loadParts the new load's parts, under the schema with which {@code job} began
    */
-  long commitLoad(Commit.NewLoad load, List<Part> loadParts, RemovalTargets replacedLoads) {
+  long commitLoad(
+      Commit.NewLoad load,
+      List<Part> loadParts,
+      RemovalTargets replacedLoads,
+      DuplicateCheck duplicates) {
     try {
-      return commitWithRetries(state -> prepareLoad(state, load, loadParts, replacedLoads));
+      return commitWithRetries(
+          state -> prepareLoad(state, duplicates.checkLoad(state, load), loadParts, replacedLoads));
     } catch (SqlException failure) {
       boolean isRefusal =
           failure.getState() == SqlState.UNIQUE_VIOLATION

@@ -17,18 +17,28 @@ import org.jspecify.annotations.Nullable;
 /** The identities and reports of the inputs of one transaction. */
 final class LoadInputs {
   /**
-   * @param file null if the input may repeat another
+   * @param file null if the input is not compared with others
    */
   private record PendingInput(InputReport report, @Nullable FileDigest file) {}
 
   private final List<ContentDigest> digests = new ArrayList<>();
-  private final List<FileDigest> uniqueFiles = new ArrayList<>();
+  private final List<FileDigest> files = new ArrayList<>();
   private final List<PendingInput> pendingInputs = new ArrayList<>();
 
   private boolean hasPartitionValues;
 
-  /** Reads the rest of {@code content}, whose splits may still be decoding. */
-  void addInput(DigestingStream content, String fileName, InputReport report, boolean isUnique)
+  /**
+   * Reads the rest of {@code content}, whose splits may still be decoding.
+   *
+   * @param isUnique whether no other input may equal it
+   * @param isRecorded whether later loads can recognize it even if it is not unique
+   */
+  void addInput(
+      DigestingStream content,
+      String fileName,
+      InputReport report,
+      boolean isUnique,
+      boolean isRecorded)
       throws IOException {
     // Equal files in two partitions hold different rows.
     List<String> partition = new ArrayList<>();
@@ -38,8 +48,10 @@ final class LoadInputs {
     hasPartitionValues |= !partition.isEmpty();
     DigestingStream.Digests result = content.finishDigests(partition);
     digests.add(result.interpreted());
-    pendingInputs.add(
-        new PendingInput(report, isUnique ? new FileDigest(fileName, result.raw()) : null));
+    FileDigest file =
+        new FileDigest(
+            fileName, result.raw(), !isUnique, result.interpreted().variants().getFirst());
+    pendingInputs.add(new PendingInput(report, isUnique || isRecorded ? file : null));
   }
 
   /** Finishes the reports of the inputs so far, all of whose splits must be decoded. */
@@ -47,7 +59,7 @@ final class LoadInputs {
     for (PendingInput input : pendingInputs) {
       input.report.finishReport().forEach(context::addNotice);
       if (input.file != null && input.report.hasRows()) {
-        uniqueFiles.add(input.file);
+        files.add(input.file);
       }
     }
     pendingInputs.clear();
@@ -61,15 +73,15 @@ final class LoadInputs {
     return digests;
   }
 
-  /** Returns the finished inputs that have rows and must not repeat another. */
-  List<FileDigest> getUniqueFiles() {
-    return uniqueFiles;
+  /** Returns the finished inputs that have rows and are unique or recorded. */
+  List<FileDigest> getFiles() {
+    return files;
   }
 
   static void checkDistinct(List<FileDigest> files) {
     Map<String, String> namesByDigest = new HashMap<>();
     for (FileDigest file : files) {
-      String otherName = namesByDigest.put(file.digest(), file.name());
+      String otherName = file.isRepeatable() ? null : namesByDigest.put(file.digest(), file.name());
       if (otherName != null) {
         throw SqlException.of(
             SqlState.UNIQUE_VIOLATION,

@@ -6,13 +6,10 @@ import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.files.MissingFile;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
-import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.Removal;
-import dev.skipline.catalog.state.UniqueFile;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.ingest.rewrite.Retention;
 import dev.skipline.ingest.rewrite.RewritePlan;
 import dev.skipline.ingest.worker.PartFiles;
 import dev.skipline.ingest.worker.WriteJob;
@@ -22,6 +19,7 @@ import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -39,21 +37,14 @@ record LossRecovery(CatalogClient catalog, RpcClient client, long tableId) {
       if (load == null || load.removed()) {
         return;
       }
-      Table table = state.getTable(tableId);
-      List<MissingFile> missingFiles =
-          findMissingFiles(
-              state,
-              listParts(table, load.listDays(table)).stream()
-                  .filter(part -> part.loadNumbers().contains(load.loadNumber()))
-                  .toList());
-      checkReachable(missingFiles);
+      List<MissingFile> missingFiles = findLostFiles(state, List.of(load));
       if (missingFiles.stream()
           .anyMatch(file -> file.holdsBaseRows() && file.part().loadNumbers().size() > 1)) {
         throw SqlException.of(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "load \"%s\" shares a lost file with other loads (see system.missing_files); run ALTER TABLE %s DISCARD LOST FILES, then resend the incomplete loads in system.loads",
             loadId,
-            table.schema().name());
+            state.getTable(tableId).schema().name());
       }
       if (!missingFiles.isEmpty() && !load.incomplete()) {
         markIncomplete(Set.of(load.loadNumber()));
@@ -62,29 +53,29 @@ record LossRecovery(CatalogClient catalog, RpcClient client, long tableId) {
   }
 
   /**
-   * Like {@link UniqueFile#checkNotLoaded}, but a load that retention shortened is no duplicate.
+   * Returns the numbers of the loads that have rows in a lost file of one of {@code loads}. Throws
+   * if a file is unreachable but not lost.
    */
-  void checkNotLoaded(CatalogState state, UniqueFile file, Commit.NewLoad load) {
-    try {
-      file.checkNotLoaded(load, state.getLoads(tableId));
-    } catch (SqlException failure) {
-      if (failure.getState() != SqlState.DUPLICATE_FILE) {
-        throw failure;
-      }
-      List<LoadRecord> holders =
-          state.getLoads(tableId).values().stream()
-              .filter(other -> !other.removed() && !other.incomplete() && file.matchesLoad(other))
-              .toList();
-      if (holders.stream()
-          .allMatch(other -> Retention.lacksKeptRows(state.getTable(tableId), other))) {
-        throw new SqlException(
-            SqlState.UNIQUE_VIOLATION,
-            "load \"%s\" has the content of load \"%s\", from which retention removed rows; load the file under that ID"
-                .formatted(load.loadId(), holders.getFirst().loadId()),
-            failure);
-      }
-      throw failure;
-    }
+  Set<Long> findLoadsWithLostRows(CatalogState state, List<LoadRecord> loads) {
+    List<MissingFile> missingFiles = findLostFiles(state, loads);
+    return Part.collectLoadNumbers(
+        missingFiles.stream().filter(MissingFile::holdsBaseRows).map(MissingFile::part).toList());
+  }
+
+  /** Returns the lost files of {@code loads}, and throws if another one is unreachable. */
+  private List<MissingFile> findLostFiles(CatalogState state, List<LoadRecord> loads) {
+    Table table = state.getTable(tableId);
+    Set<Long> loadNumbers = loads.stream().map(LoadRecord::loadNumber).collect(Collectors.toSet());
+    List<Integer> days =
+        loads.stream().flatMap(load -> load.listDays(table).stream()).distinct().toList();
+    List<MissingFile> missingFiles =
+        findMissingFiles(
+            state,
+            listParts(table, days).stream()
+                .filter(part -> !Collections.disjoint(loadNumbers, part.loadNumbers()))
+                .toList());
+    checkReachable(missingFiles);
+    return missingFiles;
   }
 
   /** Throws if {@code removal} lacks rows, so that it must not take the place of intact loads. */

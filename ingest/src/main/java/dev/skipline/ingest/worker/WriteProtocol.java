@@ -1,6 +1,8 @@
 package dev.skipline.ingest.worker;
 
+import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.TableSchema;
@@ -192,7 +194,7 @@ public final class WriteProtocol {
    * @param schemaIds the column IDs and the projection IDs with which the runs were written
    * @param digests of each input of a stream, or of a whole shard
    * @param inputDigests of each input of a shard; empty for a stream
-   * @param uniqueFiles the inputs that no other input of the load may equal
+   * @param files the inputs that have rows, and a name or the option UNIQUE_FILE
    * @param brokersByWriteId the brokers that keep the input of the runs
    * @param needsConfirmation whether its client has yet to send COMMIT
    */
@@ -201,7 +203,7 @@ public final class WriteProtocol {
       List<List<Integer>> schemaIds,
       List<ContentDigest> digests,
       List<ContentDigest> inputDigests,
-      List<FileDigest> uniqueFiles,
+      List<FileDigest> files,
       List<RunSummary> runs,
       Map<Long, NodeAddress> brokersByWriteId,
       List<String> fileNames,
@@ -229,8 +231,23 @@ public final class WriteProtocol {
    */
   public record ContentDigest(List<String> variants) {}
 
-  /** Identifies the bytes and the partition of an input, whatever the options of its load. */
-  public record FileDigest(String name, String digest) {}
+  /**
+   * Identifies an input.
+   *
+   * @param digest covers its bytes and its partition, whatever the options of its load
+   * @param isRepeatable whether another input of the load may equal it
+   * @param interpretedDigest covers its options too; null if a node of an earlier release sent it
+   */
+  public record FileDigest(
+      String name,
+      String digest,
+      boolean isRepeatable,
+      @Tag(Tag.FIRST_HINT) @Nullable String interpretedDigest) {
+    /** Returns its entry in {@link LoadedFiles}, if its options are known. */
+    public @Nullable String formatEntry() {
+      return interpretedDigest == null ? null : LoadedFiles.formatEntry(digest, interpretedDigest);
+    }
+  }
 
   /**
    * Waits until {@code count} requests with the same {@code key} and distinct indexes are pending.

@@ -180,7 +180,8 @@ class ContentDigestsTest {
         0,
         legacyDigest,
         List.of(),
-        Map.of());
+        Map.of(),
+        null);
   }
 
   private static String formatDigest(HashStream128 hash) {

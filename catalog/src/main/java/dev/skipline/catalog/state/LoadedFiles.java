@@ -1,0 +1,73 @@
+package dev.skipline.catalog.state;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies the files of a load, so that another load of one of them is recognized. Each file has
+ * an <i>entry</i> of 32 hexadecimal digits: the first 24 of the digest of its bytes and partition
+ * values, which are its <i>key</i>, and the first 8 of the digest that covers its options too.
+ *
+ * @param entries the concatenated entries of the load's files that have rows
+ * @param supersededEntries those of the other loads that have had its ID
+ */
+public record LoadedFiles(String entries, String supersededEntries) {
+  /** The feature level from which commits may have this record. */
+  public static final int FEATURE_LEVEL = 5;
+
+  /** Keeps a commit within one log entry. */
+  private static final int MAX_FILE_COUNT = 100_000;
+
+  private static final int KEY_LENGTH = 24;
+  private static final int ENTRY_LENGTH = 32;
+
+  public static LoadedFiles of(List<String> entries) {
+    return new LoadedFiles(String.join("", Iterables.limit(entries, MAX_FILE_COUNT)), "");
+  }
+
+  /** Returns the entry of a file from its digests without and with its options. */
+  public static String formatEntry(String fileDigest, String interpretedDigest) {
+    return getKey(fileDigest) + interpretedDigest.substring(0, ENTRY_LENGTH - KEY_LENGTH);
+  }
+
+  /** Returns the key of an entry, or of the digest of a file. */
+  public static String getKey(String entry) {
+    return entry.substring(0, KEY_LENGTH);
+  }
+
+  public List<String> listEntries() {
+    return splitEntries(entries);
+  }
+
+  public List<String> listSupersededEntries() {
+    return splitEntries(supersededEntries);
+  }
+
+  static Set<String> collectKeys(@Nullable LoadedFiles files) {
+    return files == null
+        ? Set.of()
+        : Set.copyOf(Lists.transform(files.listEntries(), LoadedFiles::getKey));
+  }
+
+  private static List<String> splitEntries(String entries) {
+    return Splitter.fixedLength(ENTRY_LENGTH).omitEmptyStrings().splitToList(entries);
+  }
+
+  /** Returns the files of a load that takes the ID of a load with {@code previous}. */
+  static @Nullable LoadedFiles supersedeFiles(
+      @Nullable LoadedFiles files, @Nullable LoadedFiles previous) {
+    if (previous == null) {
+      return files;
+    }
+    String entries = files == null ? "" : files.entries;
+    Set<String> superseded =
+        new LinkedHashSet<>(splitEntries(previous.supersededEntries + previous.entries));
+    splitEntries(entries).forEach(superseded::remove);
+    return new LoadedFiles(entries, String.join("", superseded));
+  }
+}

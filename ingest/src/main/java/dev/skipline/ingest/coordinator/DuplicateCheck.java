@@ -1,0 +1,239 @@
+package dev.skipline.ingest.coordinator;
+
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.LoadDigests;
+import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.UniqueFile;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.ingest.rewrite.Retention;
+import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
+import dev.skipline.storage.part.Table;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the {@link DuplicatePolicy} of one load. It throws DUPLICATE_FILE only if the table has
+ * all rows of all files, and UNIQUE_VIOLATION if it has or had some.
+ *
+ * <p>The commit names the load version that was checked. The catalog refuses it if an equal file
+ * has been loaded since, and the committer then checks the later state.
+ */
+final class DuplicateCheck {
+  /** What became of the rows of a file in one load. If loads differ, the first constant applies. */
+  private enum Status {
+    /** The new load replaces them. */
+    REPLACING,
+    PRESENT,
+    LOST,
+    EXPIRED,
+    OTHER_OPTIONS,
+    REMOVED
+  }
+
+  private record Finding(FileDigest file, LoadRecord load, Status status) {}
+
+  private final DuplicatePolicy policy;
+  private final LossRecovery recovery;
+  private final List<FileDigest> files;
+  private final List<String> contentDigests;
+  private final List<String> replacedLoadIds;
+
+  /**
+   * @param files the named inputs that have rows
+   * @param contentDigests the digests that a load of the same rows may have
+   */
+  DuplicateCheck(
+      DuplicatePolicy policy,
+      LossRecovery recovery,
+      List<FileDigest> files,
+      List<String> contentDigests,
+      List<String> replacedLoadIds) {
+    this.policy = policy;
+    this.recovery = recovery;
+    this.files = files;
+    this.contentDigests = contentDigests;
+    this.replacedLoadIds = replacedLoadIds;
+  }
+
+  /** Throws if {@code policy} does not allow acknowledging the repetition of {@code original}. */
+  static void checkRepetition(DuplicatePolicy policy, Table table, LoadRecord original) {
+    if (!policy.reportsRepetition()) {
+      return;
+    }
+    if (policy.isPerFile() && original.lacksRows(table, Long.MIN_VALUE)) {
+      throw SqlException.of(
+          SqlState.UNIQUE_VIOLATION,
+          "retention removed rows from load \"%s\"; to add all of its rows again, use a new --load-id",
+          original.loadId());
+    }
+    throw new SqlException(
+        SqlState.DUPLICATE_FILE, "the content is already loaded under the same load ID");
+  }
+
+  /** Checks {@code load} in {@code state}, and returns it with the precondition for its commit. */
+  Commit.NewLoad checkLoad(CatalogState state, Commit.NewLoad load) {
+    Table table = state.getTable(recovery.tableId());
+    Map<String, LoadRecord> loads = state.getLoads(recovery.tableId());
+    LoadRecord original = loads.get(load.loadId());
+    if (original == null || original.removed()) {
+      checkFindings(state, load.loadId(), findFiles(state, load.loadId()));
+    } else if (policy.reportsRepetition()
+        && load.matchesDigest(original.digest())
+        && !Retention.isIncomplete(table, original)
+        && original.isRepeatedBy(
+            load::matchesDigest, load.lastColumnId(), replacedLoadIds, loads)) {
+      checkRepetition(policy, table, original);
+    }
+    if (state.featureLevel() < LoadedFiles.FEATURE_LEVEL) {
+      return load.withDuplicateCheck(createUniqueFile(load), null, null);
+    }
+    List<String> entries =
+        files.stream().map(FileDigest::formatEntry).filter(Objects::nonNull).distinct().toList();
+    return load.withDuplicateCheck(
+        null,
+        entries.isEmpty() ? null : LoadedFiles.of(entries),
+        policy.equals(DuplicatePolicy.NONE) ? null : state.loadVersion());
+  }
+
+  /** Returns the precondition below the feature level, which compares whole loads only. */
+  private @Nullable UniqueFile createUniqueFile(Commit.NewLoad load) {
+    String idPrefix = policy.idPrefix();
+    if (idPrefix == null || files.isEmpty() || !replacedLoadIds.isEmpty()) {
+      return null;
+    }
+    String digest =
+        policy.isPerFile()
+            ? files.getFirst().digest()
+            : LoadDigests.computeContentDigest(load.digest());
+    return new UniqueFile(idPrefix, digest, contentDigests);
+  }
+
+  /** Returns a finding for each file that the table has or had, except those that are replaced. */
+  private List<Finding> findFiles(CatalogState state, String loadId) {
+    String idPrefix = policy.idPrefix();
+    if (idPrefix == null || files.isEmpty()) {
+      return List.of();
+    }
+    Table table = state.getTable(recovery.tableId());
+    FileMatcher matcher = new FileMatcher(files, contentDigests);
+    Map<FileDigest, Finding> findings = new HashMap<>();
+    for (LoadRecord load : state.getLoads(recovery.tableId()).values()) {
+      List<FileMatcher.Match> matches =
+          load.loadId().startsWith(idPrefix) ? matcher.findMatches(load) : List.of();
+      boolean hasExpiredRows = !matches.isEmpty() && load.lacksRows(table, Long.MIN_VALUE);
+      for (FileMatcher.Match match : matches) {
+        Status status = classifyMatch(match, hasExpiredRows, loadId);
+        if (status != null) {
+          findings.merge(
+              match.file(),
+              new Finding(match.file(), load, status),
+              BinaryOperator.minBy(Comparator.comparing(Finding::status)));
+        }
+      }
+    }
+    return files.stream()
+        .map(findings::get)
+        .filter(finding -> finding != null && finding.status != Status.REPLACING)
+        .toList();
+  }
+
+  /** Returns null if the match does not keep the file from being loaded. */
+  private @Nullable Status classifyMatch(
+      FileMatcher.Match match, boolean hasExpiredRows, String loadId) {
+    LoadRecord load = match.load();
+    boolean hasSameRows =
+        match.hasSameOptions() || (policy.isPerFile() && !load.loadId().equals(loadId));
+    if (match.isSuperseded() || load.removed()) {
+      return hasSameRows ? Status.REMOVED : null;
+    }
+    if (replacedLoadIds.contains(load.loadId())) {
+      return Status.REPLACING;
+    }
+    if (!hasSameRows) {
+      return Status.OTHER_OPTIONS;
+    }
+    return load.incomplete() ? Status.LOST : hasExpiredRows ? Status.EXPIRED : Status.PRESENT;
+  }
+
+  private void checkFindings(CatalogState state, String loadId, List<Finding> findings) {
+    if (findings.isEmpty()) {
+      return;
+    }
+    for (Finding finding : findings) {
+      if (finding.status != Status.PRESENT) {
+        throw createRefusal(finding, describeProblem(finding, loadId));
+      }
+    }
+    Finding first = findings.getFirst();
+    if (findings.size() < files.size()) {
+      throw createRefusal(
+          first,
+          "so %d of %d files are already loaded; %s, or --allow-identical-files to add all"
+              .formatted(
+                  findings.size(),
+                  files.size(),
+                  replacedLoadIds.isEmpty()
+                      ? "use --per-file to add only the others"
+                      : "omit them, or use --replace for their loads too"));
+    }
+    for (String replacedId : replacedLoadIds) {
+      LoadRecord replaced = state.getLoads(recovery.tableId()).get(replacedId);
+      if (replaced == null || !replaced.removed()) {
+        throw createRefusal(
+            first,
+            "which was committed without replacing load \"%s\"; use DROP LOAD to remove a load, or --allow-identical-files to add the rows again"
+                .formatted(replacedId));
+      }
+    }
+    List<LoadRecord> holders = findings.stream().map(Finding::load).distinct().toList();
+    Set<Long> lostLoadNumbers = recovery.findLoadsWithLostRows(state, holders);
+    for (Finding finding : findings) {
+      if (lostLoadNumbers.contains(finding.load.loadNumber())) {
+        throw createRefusal(
+            finding, describeProblem(new Finding(finding.file, finding.load, Status.LOST), loadId));
+      }
+    }
+    throw SqlException.of(
+        SqlState.DUPLICATE_FILE,
+        "the content is already loaded as \"%s\"%s",
+        first.load.loadId(),
+        holders.size() == 1 ? "" : " and " + (holders.size() - 1) + " more");
+  }
+
+  private static String describeProblem(Finding finding, String loadId) {
+    return switch (finding.status) {
+      case LOST -> "which has lost rows; send all of its files with its ID as --load-id";
+      case EXPIRED ->
+          "from which retention removed rows; use --allow-identical-files to add all rows again,"
+              + " or --replace with its ID so that the remaining ones are not doubled";
+      case OTHER_OPTIONS ->
+          "which read it with other options; use --replace with its ID, or"
+              + " --allow-identical-files to add the rows again";
+      case REMOVED ->
+          "which was removed or replaced; restore that load, or use %s to add the rows again"
+              .formatted(
+                  finding.load.loadId().equals(loadId)
+                      ? "a new --load-id"
+                      : "--allow-identical-files");
+      case REPLACING, PRESENT -> throw new IllegalArgumentException("status " + finding.status);
+    };
+  }
+
+  private static SqlException createRefusal(Finding finding, String problem) {
+    return SqlException.of(
+        SqlState.UNIQUE_VIOLATION,
+        "%s has the content of a file of load \"%s\", %s",
+        finding.file.name(),
+        finding.load.loadId(),
+        problem);
+  }
+}

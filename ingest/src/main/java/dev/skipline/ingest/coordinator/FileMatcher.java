@@ -1,0 +1,111 @@
+package dev.skipline.ingest.coordinator;
+
+import com.google.common.collect.Sets;
+import dev.skipline.catalog.state.LoadDigests;
+import dev.skipline.catalog.state.LoadOrigin;
+import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Finds the files of a new load in the records of committed loads. */
+final class FileMatcher {
+  /** The sums of all subsets of up to this many files are compared with stored digests. */
+  private static final int MAX_SUBSET_SEARCH_FILE_COUNT = 12;
+
+  /**
+   * Says that {@code load} was read from {@code file}.
+   *
+   * @param isSuperseded whether that was an earlier load with the ID of {@code load}
+   */
+  record Match(FileDigest file, LoadRecord load, boolean hasSameOptions, boolean isSuperseded) {}
+
+  private final List<FileDigest> files;
+  private final Map<String, FileDigest> filesByKey = new HashMap<>();
+
+  /** The files whose digest with options is known. */
+  private final Set<FileDigest> summableFiles;
+
+  /** By its content digest, the files that a load with the same options would have had. */
+  private final Map<String, List<FileDigest>> filesByLoadDigest = new HashMap<>();
+
+  /**
+   * @param files the distinct files that have rows
+   * @param contentDigests the digests that a load of all inputs may have
+   */
+  FileMatcher(List<FileDigest> files, List<String> contentDigests) {
+    this.files = files;
+    files.forEach(file -> filesByKey.put(LoadedFiles.getKey(file.digest()), file));
+    summableFiles =
+        files.stream().filter(file -> file.interpretedDigest() != null).collect(Collectors.toSet());
+    Iterable<Set<FileDigest>> subsets =
+        summableFiles.size() <= MAX_SUBSET_SEARCH_FILE_COUNT
+            ? Sets.powerSet(summableFiles)
+            : summableFiles.stream().map(Set::of).toList();
+    for (Set<FileDigest> subset : subsets) {
+      filesByLoadDigest.put(sumDigests(List.copyOf(subset)), List.copyOf(subset));
+    }
+    contentDigests.forEach(digest -> filesByLoadDigest.put(digest, files));
+  }
+
+  /** Returns the matches of {@code load}. A file can have several. */
+  List<Match> findMatches(LoadRecord load) {
+    List<Match> matches = new ArrayList<>();
+    addDigestMatches(matches, load, load.digest(), false);
+    load.supersededDigests().forEach(digest -> addDigestMatches(matches, load, digest, true));
+    LoadedFiles loadedFiles = load.files();
+    if (loadedFiles != null) {
+      addEntryMatches(matches, load, loadedFiles.listEntries(), false);
+      addEntryMatches(matches, load, loadedFiles.listSupersededEntries(), true);
+    }
+    String fileDigest = load.fileDigest();
+    FileDigest file = fileDigest == null ? null : filesByKey.get(LoadedFiles.getKey(fileDigest));
+    if (file != null) {
+      matches.add(new Match(file, load, false, false));
+    }
+    if (loadedFiles == null || loadedFiles.entries().isEmpty()) {
+      findFilesByName(load).forEach(named -> matches.add(new Match(named, load, true, false)));
+    }
+    return matches;
+  }
+
+  private void addDigestMatches(
+      List<Match> matches, LoadRecord load, String digest, boolean isSuperseded) {
+    filesByLoadDigest
+        .getOrDefault(LoadDigests.computeContentDigest(digest), List.of())
+        .forEach(file -> matches.add(new Match(file, load, true, isSuperseded)));
+  }
+
+  private void addEntryMatches(
+      List<Match> matches, LoadRecord load, List<String> entries, boolean isSuperseded) {
+    for (String entry : entries) {
+      FileDigest file = filesByKey.get(LoadedFiles.getKey(entry));
+      if (file != null) {
+        matches.add(new Match(file, load, entry.equals(file.formatEntry()), isSuperseded));
+      }
+    }
+  }
+
+  /** Returns the files with the names that {@code load} had, if they add up to its digest. */
+  private List<FileDigest> findFilesByName(LoadRecord load) {
+    LoadOrigin origin = load.origin();
+    if (origin == null || origin.fileCount() < 2 || origin.fileCount() >= files.size()) {
+      return List.of();
+    }
+    Set<String> names = Set.copyOf(origin.listFileNames());
+    List<FileDigest> named =
+        summableFiles.stream().filter(file -> names.contains(file.name())).toList();
+    return sumDigests(named).equals(LoadDigests.computeContentDigest(load.digest()))
+        ? named
+        : List.of();
+  }
+
+  private static String sumDigests(List<FileDigest> files) {
+    return LoadDigests.sumDigests(files.stream().map(FileDigest::interpretedDigest).toList());
+  }
+}
