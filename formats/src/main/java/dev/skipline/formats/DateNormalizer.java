@@ -2,6 +2,7 @@ package dev.skipline.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.formats.ValueOptions.DateOrder;
@@ -33,6 +34,12 @@ final class DateNormalizer {
           .toList();
   private static final Pattern COMPACT_TIMESTAMP =
       Pattern.compile("^(\\d{8})T?(\\d{2})(\\d{2})(\\d{2})(?!\\d)");
+
+  /** Matches yyyymmddhh, yyyymmddhhmm, and yyyymmddhhmmss with the digits of a fraction. */
+  private static final Pattern OTHER_CALENDAR_DIGITS =
+      Pattern.compile(EpochNumbers.COMPACT_DATE + "(?:\\d{2}|\\d{4}|\\d{9}|\\d{12})");
+
+  private static final int COMPACT_TIMESTAMP_LENGTH = "yyyymmddhhmmss".length();
   private static final Pattern CLOCK_TIME =
       Pattern.compile("(\\d{1,2})(:[\\d:.]+)(?: ?([AaPp])\\.?[Mm]\\.?)?((?:[ Z+-].*)?)");
 
@@ -83,8 +90,22 @@ final class DateNormalizer {
     return COMPACT_TIMESTAMP.matcher(value).replaceFirst("$1 $2:$3:$4");
   }
 
-  /** Returns {@code text}, which has single spaces and none at its ends, in PostgreSQL's syntax. */
-  static String normalizeDate(String text, DateOrder dateOrder) {
+  /** Returns {@code text}, which is no count since 1970, with seconds if it is calendar digits. */
+  static String completeCalendarDigits(String text) {
+    if (!OTHER_CALENDAR_DIGITS.matcher(text).matches()) {
+      return text;
+    }
+    return text.length() < COMPACT_TIMESTAMP_LENGTH
+        ? Strings.padEnd(text, COMPACT_TIMESTAMP_LENGTH, '0')
+        : new StringBuilder(text).insert(COMPACT_TIMESTAMP_LENGTH, '.').toString();
+  }
+
+  /**
+   * Returns {@code text}, which has single spaces and none at its ends, in PostgreSQL's syntax.
+   *
+   * @param isOrderOfColumn whether {@code dateOrder} was given for this column, and not for all
+   */
+  static String normalizeDate(String text, DateOrder dateOrder, boolean isOrderOfColumn) {
     String value = normalizeLayout(text);
     if (text.chars().anyMatch(Character::isLetter)) {
       value = PREFIXED_OFFSET.matcher(value).replaceFirst(" $1");
@@ -112,7 +133,8 @@ final class DateNormalizer {
       }
       if (value.matches("[+-]?[\\d.]+")) {
         throw createDateError(
-            "the number is not a date; use --epoch-unit s, ms, us or ns if it counts since 1970");
+            "the number is not a date; use --epoch-unit s, ms, us or ns if it counts since 1970,"
+                + " or --epoch-unit none if its digits are yyyymmdd and a time");
       }
       throw createDateError(
           date.lookingAt()
@@ -121,14 +143,22 @@ final class DateNormalizer {
     }
     int first = Integer.parseInt(date.group("first"));
     int second = Integer.parseInt(date.group("second"));
+    // Dates with dots start with the day almost wherever they are used.
+    boolean hasDots = date.group("separator").startsWith(".");
+    boolean hasTwoReadings = first != second && Math.max(first, second) <= 12;
     boolean isDayFirst =
         switch (dateOrder) {
           case DMY -> true;
-          case MDY -> false;
+          case MDY -> {
+            if (hasDots && hasTwoReadings && !isOrderOfColumn) {
+              throw createDateError(
+                  "a date with dots usually starts with the day; list the columns that start with"
+                      + " the month, as in --date-order COLUMN=mdy,COLUMN=mdy");
+            }
+            yield false;
+          }
           case AUTO -> {
-            // Dates with dots start with the day wherever they are used.
-            boolean hasDots = date.group("separator").startsWith(".");
-            if (!hasDots && first != second && Math.max(first, second) <= 12) {
+            if (!hasDots && hasTwoReadings) {
               throw createDateError(
                   "the day and month are ambiguous; use --date-order dmy or --date-order mdy");
             }

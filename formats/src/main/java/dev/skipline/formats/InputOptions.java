@@ -107,18 +107,24 @@ public record InputOptions(
   private static ValueOptions removeValueOptions(
       Map<String, String> options, String timeZone, @Nullable String nullText) {
     String zoneId = parseZoneId(timeZone);
-    String decimalSeparator = removeText(options, "decimal_separator", "");
-    if (!decimalSeparator.matches("[.,]?")) {
-      throw createValueError("decimal_separator", decimalSeparator, "\".\" or \",\"");
-    }
+    ColumnOptions columnOptions = ColumnOptions.removeOptions(options);
     return new ValueOptions(
         zoneId,
         removeEnum(
             options, "date_order", ValueOptions.DateOrder.class, ValueOptions.DateOrder.AUTO),
-        decimalSeparator,
+        checkDecimalSeparator(removeText(options, "decimal_separator", "")),
         removeUnit(options, "epoch_unit"),
         removeUnit(options, "duration_unit"),
-        nullText);
+        nullText,
+        options.remove("partition_null"),
+        columnOptions);
+  }
+
+  static String checkDecimalSeparator(String separator) {
+    if (!separator.matches("[.,]?")) {
+      throw createValueError("decimal_separator", separator, "\".\" or \",\"");
+    }
+    return separator;
   }
 
   private static String parseZoneId(String timeZone) {
@@ -215,7 +221,10 @@ public record InputOptions(
 
   private static <E extends Enum<E>> E removeEnum(
       Map<String, String> options, String name, Class<E> type, E defaultValue) {
-    String value = removeText(options, name, defaultValue.name());
+    return parseEnum(name, removeText(options, name, defaultValue.name()), type);
+  }
+
+  static <E extends Enum<E>> E parseEnum(String name, String value, Class<E> type) {
     try {
       return Enum.valueOf(type, value.toUpperCase(Locale.ROOT));
     } catch (IllegalArgumentException _) {

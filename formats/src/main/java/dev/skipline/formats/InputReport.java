@@ -21,6 +21,7 @@ public final class InputReport {
   private boolean requiresDecimalPoint;
   private boolean refusesRepeatedHeaders;
   private boolean hasRows;
+  private boolean isLoneEndMarker;
 
   public InputReport(String fileName) {
     this.fileName = fileName;
@@ -29,11 +30,12 @@ public final class InputReport {
   /** Decides the source of each of {@code columns} that is not among {@code fileColumns}. */
   synchronized InputContext resolveColumns(
       List<Column> columns, List<Column> fileColumns, InputOptions options) {
+    options.valueOptions().getColumnOptions().checkNames(columns);
     Set<Column> filledColumns = new HashSet<>(fileColumns);
     List<PartitionValue> values = new ArrayList<>();
     for (PartitionValue value : PartitionValue.parsePath(options.partitionPath(), columns)) {
       if (filledColumns.add(value.column())) {
-        var _ = value.parseValue(fileName, options.valueOptions());
+        value.checkValue(fileName, options.valueOptions());
         values.add(value);
       }
     }
@@ -70,6 +72,15 @@ public final class InputReport {
 
   public synchronized void addRowCount(long splitRowCount) {
     hasRows |= splitRowCount > 0;
+  }
+
+  synchronized void markLoneEndMarker() {
+    isLoneEndMarker = true;
+  }
+
+  /** Returns whether the input is only an end-of-data marker, which CSV reads as a row. */
+  public synchronized boolean isLoneEndMarker() {
+    return isLoneEndMarker;
   }
 
   public synchronized boolean hasRows() {

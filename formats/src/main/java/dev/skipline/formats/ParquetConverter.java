@@ -225,7 +225,7 @@ final class ParquetConverter {
   }
 
   private Vector parseText() {
-    ValueParser parser = new ValueParser(type, options);
+    ValueParser parser = new ValueParser(field.column(), options);
     VectorBuilder builder = new VectorBuilder(type, rowCount);
     DecodeFindings.AmbiguousNumber ambiguousNumber = null;
     for (int row = 0; row < rowCount; row++) {
@@ -273,7 +273,7 @@ final class ParquetConverter {
                 && (field.kind() == Kind.NUMBER
                     || field.kind() == Kind.UNSIGNED_INTEGER
                     || field.kind() == Kind.FLOATING_POINT)
-            ? new ValueParser(type, options)
+            ? new ValueParser(field.column(), options)
             : null;
     VectorBuilder builder = new VectorBuilder(type, rowCount);
     for (int row = 0; row < rowCount; row++) {

@@ -16,15 +16,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 
 /** The value that a Hive partition directory, such as {@code day=2027-01-08}, gives a column. */
 public record PartitionValue(Column column, String text) {
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
-
-  /** Matches yyyy, yyyymm and yyyymmddhh[mm[ss]] in this century. */
-  private static final Pattern COMPACT_PERIOD =
-      Pattern.compile("20\\d\\d(?:(?:0[1-9]|1[0-2])(?:[0-3]\\d[0-2]\\d(?:[0-5]\\d){0,2})?)?");
 
   /** Returns the values in {@code path} of {@code columns}. The innermost directory wins. */
   static List<PartitionValue> parsePath(String path, List<Column> columns) {
@@ -52,58 +47,95 @@ public record PartitionValue(Column column, String text) {
 
   /** Drops the {@code options} that describe a file's values but would misread this directory's. */
   private ValueOptions adaptOptions(ValueOptions options) {
-    if (options.epochUnit() != null
-        && column.type().kind().isDateTime()
-        && COMPACT_PERIOD.matcher(text).matches()) {
-      throw ValueParser.createAmbiguousEpochError();
-    }
     return new ValueOptions(
         options.timeZone(),
         options.dateOrder(),
         text.matches("-?\\d+\\.\\d+") ? "." : options.decimalSeparator(),
-        ValueParser.COMPACT_DATE.matcher(text).matches() ? null : options.epochUnit(),
+        EpochNumbers.COMPACT_DATE.matcher(text).matches() ? null : options.epochUnit(),
         options.durationUnit(),
-        options.nullText());
+        options.nullText(),
+        options.partitionNullText(),
+        options.columnOptions());
+  }
+
+  /** Throws if the value is invalid, or if {@code options} do not decide whether it is NULL. */
+  void checkValue(String fileName, ValueOptions options) {
+    // The text of NULL in a file's fields says nothing about its directories, unless it is one of
+    // the spellings that directories have.
+    boolean isDecided =
+        options.partitionNullText() != null
+            || isAlwaysNull()
+            || (isNullWord()
+                ? text.equals(options.nullText()) || HIVE_NULL.equals(options.nullText())
+                : !text.equals(options.nullText()) || !isValid(options));
+    if (!isDecided) {
+      throw createValueError(
+          fileName,
+          SqlException.of(
+              SqlState.INVALID_TEXT_REPRESENTATION,
+              "this may be a null or a value; use --partition-null %s for a null, or --partition-null %s for a value",
+              text.isEmpty() ? "''" : text,
+              HIVE_NULL));
+    }
+    var _ = parseValue(fileName, options);
   }
 
   /** Returns a vector of one row. */
   Vector parseValue(String fileName, ValueOptions options) {
-    boolean isText = column.type().kind() == TypeKind.TEXT;
-    // DuckDB before 1.5 writes NULL for a null, and Iceberg null. Spark and pyarrow mean the text.
-    boolean isNullWord = text.equals("NULL") || text.equals("null");
-    if (text.equals(HIVE_NULL)
-        || text.equals(options.nullText())
-        || (!isText && (text.isEmpty() || isNullWord))) {
+    String nullText =
+        options.partitionNullText() != null ? options.partitionNullText() : options.nullText();
+    if (isAlwaysNull() || text.equals(nullText)) {
       return VectorBuilder.buildVector(column.type(), Collections.singletonList(null));
     }
     try {
-      if (text.contains("\ufffd")) {
-        throw new SqlException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "not valid UTF-8");
-      }
-      if (isNullWord && options.nullText() == null) {
-        throw SqlException.of(
-            SqlState.INVALID_TEXT_REPRESENTATION,
-            "the value may be a null or text; use --null %s for a null, or --null %s for text",
-            text,
-            HIVE_NULL);
-      }
-      if (isText) {
-        return VectorBuilder.buildVector(
-            column.type(), List.of(TextFormat.UTC.parseValue(column.type(), text)));
-      }
-      byte[] bytes = text.getBytes(UTF_8);
-      VectorBuilder value = new VectorBuilder(column.type(), 1);
-      new ValueParser(column.type(), adaptOptions(options))
-          .parseInto(bytes, 0, bytes.length, value);
-      return value.build();
+      return parseText(options);
     } catch (SqlException failure) {
-      throw SqlException.of(
-          failure.getState(),
-          "%s, column \"%s\", value %s in the path: %s",
-          fileName,
-          column.name(),
-          InputErrors.quoteValue(text),
-          failure.getMessage());
+      throw createValueError(fileName, failure);
     }
+  }
+
+  /**
+   * DuckDB before 1.5 writes NULL for a null, and Iceberg null. Spark and pyarrow mean the text.
+   */
+  private boolean isNullWord() {
+    return text.equals("NULL") || text.equals("null");
+  }
+
+  private boolean isAlwaysNull() {
+    return text.equals(HIVE_NULL)
+        || (column.type().kind() != TypeKind.TEXT && (text.isEmpty() || isNullWord()));
+  }
+
+  private boolean isValid(ValueOptions options) {
+    try {
+      var _ = parseText(options);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  private Vector parseText(ValueOptions options) {
+    if (text.contains("\ufffd")) {
+      throw new SqlException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, "not valid UTF-8");
+    }
+    if (column.type().kind() == TypeKind.TEXT) {
+      return VectorBuilder.buildVector(
+          column.type(), List.of(TextFormat.UTC.parseValue(column.type(), text)));
+    }
+    byte[] bytes = text.getBytes(UTF_8);
+    VectorBuilder value = new VectorBuilder(column.type(), 1);
+    new ValueParser(column, adaptOptions(options)).parseInto(bytes, 0, bytes.length, value);
+    return value.build();
+  }
+
+  private SqlException createValueError(String fileName, SqlException cause) {
+    return SqlException.of(
+        cause.getState(),
+        "%s, column \"%s\", value %s in the path: %s",
+        fileName,
+        column.name(),
+        InputErrors.quoteValue(text),
+        cause.getMessage());
   }
 }

@@ -195,7 +195,7 @@ final class RowClassifier {
   private boolean isValidValue(Column column, String value) {
     try {
       byte[] bytes = value.getBytes(UTF_8);
-      new ValueParser(column.type(), options.valueOptions())
+      new ValueParser(column, options.valueOptions())
           .parseInto(bytes, 0, bytes.length, new VectorBuilder(column.type(), 1));
       return true;
     } catch (SqlException _) {

@@ -56,7 +56,7 @@ final class TextBlockDecoder implements BlockDecoder {
     tokenizer = new RecordTokenizer(dialect);
     parsers =
         layout.columns().stream()
-            .map(column -> new ValueParser(column.type(), input.valueOptions()))
+            .map(column -> new ValueParser(column, input.valueOptions()))
             .toList();
     detectsDecimalSeparator =
         dialect.isLenient() && input.valueOptions().decimalSeparator().isEmpty();
@@ -212,14 +212,18 @@ final class TextBlockDecoder implements BlockDecoder {
                 : ""));
   }
 
-  /** Returns whether all fields are blank, and none is a text value such as "" or a space. */
+  /**
+   * Returns whether all fields are blank, and none is a text value: "", a space, or an empty field
+   * if NULL has another text.
+   */
   private boolean isEmptyRow(int firstField, int endField) {
     return areBlank(firstField, endField)
         && (endField - firstField < layout.fieldCount()
             || IntStream.range(0, fields.size())
                 .filter(index -> layout.columns().get(index).type().kind() == TypeKind.TEXT)
-                .allMatch(
-                    index -> tokenizer.isEmpty(firstField + layout.fieldIndexes().get(index))));
+                .allMatch(index ->
+                    dialect.nullText().isEmpty()
+                        && tokenizer.isEmpty(firstField + layout.fieldIndexes().get(index))));
   }
 
   private boolean areBlank(int firstField, int endField) {

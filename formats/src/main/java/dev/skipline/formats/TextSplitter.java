@@ -27,6 +27,9 @@ final class TextSplitter implements InputBlockReader.RecordScanner {
       throws IOException {
     InputBlockReader reader = new InputBlockReader(input, options.fileName());
     TextDialect dialect = bufferLeadingRecords(reader, options.dialect());
+    if (reader.getLength() == 2 && reader.getBytes()[0] == '\\' && reader.getBytes()[1] == '.') {
+      report.markLoneEndMarker();
+    }
     TextHeader header =
         TextHeader.read(reader.getBytes(), reader.getLength(), dialect, columns, options, report);
     if (header.skippedRecords().byteCount() == reader.getLength()

@@ -1,5 +1,8 @@
 package dev.skipline.formats;
 
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param epochUnit the unit of a number in a date or timestamp column, which counts from 1970
  * @param durationUnit the unit in which a Parquet duration is stored
  * @param nullText the explicit text of NULL
+ * @param partitionNullText the text of NULL in a partition directory, if not {@code nullText}
+ * @param columnOptions null if no option names columns
  */
 public record ValueOptions(
     String timeZone,
@@ -16,12 +21,31 @@ public record ValueOptions(
     String decimalSeparator,
     @Nullable Unit epochUnit,
     @Nullable Unit durationUnit,
-    @Nullable String nullText) {
+    @Nullable String nullText,
+    @Nullable String partitionNullText,
+    @Nullable ColumnOptions columnOptions) {
+  /** The feature level from which the last two components may be set. */
+  private static final int COLUMN_OPTIONS_FEATURE_LEVEL = 5;
+
   /** The field order of numeric dates. AUTO refuses a date that has two readings. */
   public enum DateOrder {
     AUTO,
     DMY,
     MDY
+  }
+
+  /** Throws if a storage node of {@code featureLevel} may not know some of these options. */
+  public void checkSupported(int featureLevel) {
+    if ((partitionNullText != null || columnOptions != null)
+        && featureLevel < COLUMN_OPTIONS_FEATURE_LEVEL) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "--partition-null and options that name columns need `skipline admin finalize-upgrade`");
+    }
+  }
+
+  ColumnOptions getColumnOptions() {
+    return Objects.requireNonNullElse(columnOptions, ColumnOptions.NONE);
   }
 
   /** A unit of time. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.TimeZones;
@@ -19,6 +20,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the values of one column that is not text, by the rules of the {@code load} command: the
@@ -36,12 +38,14 @@ final class ValueParser {
       Pattern.compile(
           "(?i)(.*\\d\\.?(?: ?(?:[AP]\\.?M\\.?|AD|BC))*),? ?(?!UTC|GMT)([A-Z]{3,5})((?: (?:[AP]M|AD|BC))*)");
 
-  /** Matches yyyymmdd. */
-  static final Pattern COMPACT_DATE =
-      Pattern.compile("(?:19|20)\\d\\d(?:0[1-9]|1[0-2])(?:0[1-9]|[12]\\d|3[01])");
-
   private final DataType type;
-  private final ValueOptions options;
+  private final ValueOptions.DateOrder dateOrder;
+  private final ValueOptions.@Nullable Unit epochUnit;
+
+  /** Whether {@link #dateOrder} was given for this column, and not for all. */
+  private final boolean hasOwnDateOrder;
+
+  private final boolean listsEpochColumns;
   private final ZoneOffsets zone;
   private final TextFormat textFormat;
   private final NumberNormalizer numbers;
@@ -51,13 +55,20 @@ final class ValueParser {
 
   private boolean hasAmbiguousPoint;
 
-  ValueParser(DataType type, ValueOptions options) {
-    this.type = type;
-    this.options = options;
+  ValueParser(Column column, ValueOptions options) {
+    type = column.type();
+    ColumnOptions columnOptions = options.getColumnOptions();
+    String name = FieldLayout.normalizeName(column.name());
+    dateOrder = columnOptions.dateOrders().getOrDefault(name, options.dateOrder());
+    hasOwnDateOrder = columnOptions.dateOrders().containsKey(name);
+    listsEpochColumns = columnOptions.listsEpochColumns();
+    epochUnit = listsEpochColumns ? columnOptions.epochUnits().get(name) : options.epochUnit();
     zone = TimeZones.parseName(options.timeZone());
     textFormat = new TextFormat(zone);
-    numbers = new NumberNormalizer(type, options.decimalSeparator());
-    normalizesAll = type.kind().isNumeric() && options.decimalSeparator().equals(",");
+    String separator =
+        columnOptions.decimalSeparators().getOrDefault(name, options.decimalSeparator());
+    numbers = new NumberNormalizer(type, separator);
+    normalizesAll = type.kind().isNumeric() && separator.equals(",");
   }
 
   /** Returns whether a plain number still means what it means to PostgreSQL. */
@@ -88,7 +99,10 @@ final class ValueParser {
     }
     String value = normalizeSpaces(bytes, start, end);
     if (isDateTime) {
-      return parseDateTime(value);
+      return parseDateTime(
+          listsEpochColumns && epochUnit == null
+              ? DateNormalizer.completeCalendarDigits(value)
+              : value);
     }
     byte[] text = normalizeValue(value);
     return textFormat.parseWord(type, text, 0, text.length);
@@ -126,10 +140,9 @@ final class ValueParser {
   }
 
   private long parseDateTime(String value) {
-    ValueOptions.Unit epochUnit = options.epochUnit();
     if (epochUnit != null && EPOCH_NUMBER.matcher(value).matches()) {
-      if (type.kind() == TypeKind.DATE && COMPACT_DATE.matcher(value).matches()) {
-        throw createAmbiguousEpochError();
+      if (!listsEpochColumns) {
+        EpochNumbers.checkUnambiguous(value, epochUnit);
       }
       BigDecimal micros =
           new BigDecimal(value)
@@ -165,14 +178,8 @@ final class ValueParser {
     return parsePostgresSyntax(text, 0, text.length);
   }
 
-  static SqlException createAmbiguousEpochError() {
-    return new SqlException(
-        SqlState.INVALID_DATETIME_FORMAT,
-        "the number may be a calendar date or a count in --epoch-unit; write dates as yyyy-mm-dd");
-  }
-
   private byte[] normalizeDate(String value) {
-    return DateNormalizer.normalizeDate(value, options.dateOrder()).getBytes(UTF_8);
+    return DateNormalizer.normalizeDate(value, dateOrder, hasOwnDateOrder).getBytes(UTF_8);
   }
 
   /** Returns the instant that the load's zone means, or nothing if PostgreSQL's meaning applies. */

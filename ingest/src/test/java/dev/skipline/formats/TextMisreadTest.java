@@ -55,7 +55,6 @@ class TextMisreadTest {
           t   ! header=match  ! a\\n                               ! []
           t   ! escape=\\     ! "\\\\"\\r"\\nx\\n                  ! '["\r, x]'
           it  ! detect=on partition_path=b=NULL null=NULL ! a\\n1\\n ! [1|null]
-          it  ! detect=on partition_path=b=NULL null=NA ! a\\n1\\n ! [1|NULL]
           ii  ! detect=on partition_path=b=null ! a\\n1\\n         ! [1|null]
           id  ! detect=on partition_path=b=20270108 epoch_unit=s ! a\\n1\\n ! [1|2027-01-08]
           id  ! detect=on partition_path=b=1799366400 epoch_unit=s ! a\\n1\\n ! [1|2027-01-08]
@@ -88,8 +87,8 @@ class TextMisreadTest {
           is  ! detect=on date_order=dmy ! a,b\\n1,05/03/2027 UTC  ! text follows the date
           s   ! timezone=UTC+3 ! 2027-01-05 12:00                  ! ambiguous
           s   ! timezone=gmt-03:00 ! 2027-01-05 12:00              ! ambiguous
-          it  ! detect=on partition_path=b=NULL ! a\\n1\\n         ! --null NULL
-          it  ! detect=on partition_path=b=null ! a\\n1\\n         ! --null null
+          it  ! detect=on partition_path=b=NULL ! a\\n1\\n         ! --partition-null NULL
+          it  ! detect=on partition_path=b=null ! a\\n1\\n         ! --partition-null null
           is  ! detect=on partition_path=b=2027010809 epoch_unit=s ! a\\n1\\n ! may be a calendar date
           sd  ! detect=on epoch_unit=s ! a,b\\n1799366400,20270108\\n ! may be a calendar date
           it  ! detect=on partition_path=b=K%F6ln ! a\\n1\\n       ! not valid UTF-8

@@ -29,21 +29,29 @@ final class ReadingOptions {
   private @Nullable String nullText;
 
   @Option(
+      names = "--partition-null",
+      paramLabel = "TEXT",
+      description = "The text of NULL in the name of a partition directory.")
+  private @Nullable String partitionNullText;
+
+  @Option(
       names = "--date-order",
       paramLabel = "dmy|mdy",
-      description = "How to read dates such as 01/02/2027.")
+      description =
+          "How to read dates such as 01/02/2027. For some columns only: COLUMN=dmy,COLUMN=mdy.")
   private @Nullable String dateOrder;
 
   @Option(
       names = "--decimal-separator",
       paramLabel = ".|,",
-      description = "How to read numbers such as 1,234.")
+      description = "How to read numbers such as 1,234. For some columns only: COLUMN=.,COLUMN=,")
   private @Nullable String decimalSeparator;
 
   @Option(
       names = "--epoch-unit",
-      paramLabel = "s|ms|us|ns",
-      description = "Reads numbers in date and timestamp columns as time since 1970 in this unit.")
+      paramLabel = "s|ms|us|ns|none",
+      description =
+          "Reads numbers in date and timestamp columns as time since 1970 in this unit. For some columns only: COLUMN=s,COLUMN=ms.")
   private @Nullable String epochUnit;
 
   @Option(
@@ -110,6 +118,7 @@ final class ReadingOptions {
     putOption(options, "timezone", timeZone);
     putOption(options, "ignore_extra_columns", ignoresExtraColumns);
     putOption(options, "null", nullText);
+    putOption(options, "partition_null", partitionNullText);
     putOption(options, "date_order", dateOrder);
     putOption(options, "decimal_separator", decimalSeparator);
     putOption(options, "epoch_unit", epochUnit);

@@ -165,9 +165,10 @@ final class DistributedLoad implements TableLoad {
     boolean isUnique = InputOptions.removeBoolean(options, "unique_file");
     setDuplicatePolicy(DuplicatePolicy.removeOptions(options), isUnique);
     InputOptions inputOptions = InputOptions.parse(options);
+    int featureLevel = coordinator.catalog.getCachedState().featureLevel();
+    inputOptions.valueOptions().checkSupported(featureLevel);
     boolean isRecorded =
-        options.containsKey("file_name")
-            && coordinator.catalog.getCachedState().featureLevel() >= LoadedFiles.FEATURE_LEVEL;
+        options.containsKey("file_name") && featureLevel >= LoadedFiles.FEATURE_LEVEL;
     if (options.containsKey("file_name")) {
       fileNames.add(inputOptions.fileName());
     }
@@ -225,6 +226,9 @@ final class DistributedLoad implements TableLoad {
           });
     } finally {
       input.releasePermit();
+    }
+    if (report.isLoneEndMarker()) {
+      checkReplacesNoLoad();
     }
     if (!inputOptions.isDeferred()) {
       shuffle.awaitSorts(context);
@@ -415,16 +419,23 @@ final class DistributedLoad implements TableLoad {
     }
     authorizations.forEach(context::addAuthorization);
     List<Part> parts = shuffle.buildParts((_, _) -> List.of(job.getWriteId()), true, context);
-    if (!replacedLoads.loadIds().isEmpty() && parts.isEmpty()) {
-      throw new SqlException(
-          SqlState.BAD_COPY_FILE_FORMAT,
-          "an input without rows cannot replace a load; use ALTER TABLE ... DROP LOAD to remove one");
+    if (parts.isEmpty()) {
+      checkReplacesNoLoad();
     }
     new LoadIsolator(coordinator.catalog, coordinator.client, job)
         .isolateLoads(replacedLoads, context);
     return new LoadCommitter(coordinator.catalog, job, context)
         .commitLoad(
             load.withOrigin(describeOrigin(parts, context)), parts, replacedLoads, duplicates);
+  }
+
+  /** Keeps the empty output of a failed export from removing loads. */
+  private void checkReplacesNoLoad() {
+    if (!replacedLoads.loadIds().isEmpty()) {
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "an input without rows cannot replace a load; use ALTER TABLE ... DROP LOAD to remove one");
+    }
   }
 
   /** Returns the other writes whose runs this transaction has received. */
