@@ -48,6 +48,10 @@ class LoadOutcomeTest {
     // Without rows, shard 1 has no runs whose deletion would fail shard 0 too.
     Connection second = openShard("cancelled", 1, 2, "\\.");
     executeSql(first, "SET statement_timeout = '20s'");
+    CompletableFuture<String> firstWait =
+        startTask(() -> Shards.awaitShards(first, "cancelled"));
+    Shards.awaitShards(second, "cancelled");
+    assertThat(firstWait.join()).isEqualTo(SUCCESS);
     executeSql(second, "SET statement_timeout = '4s'");
     CompletableFuture<String> firstState = startStatement(first, "COMMIT");
     cluster.waitUntilResult(
@@ -87,7 +91,8 @@ class LoadOutcomeTest {
     cluster.executeSql("ALTER TABLE refused DROP LOAD 'a'");
     assertThat(commitShards("refused", "1", "2")).containsOnly("23505");
 
-    CompletableFuture<String> state = startStatement(openShard("refused", 1, 2, "3"), "COMMIT");
+    CompletableFuture<String> state = startShardCommit(openShard("refused", 1, 2, "3"), "refused");
+    cluster.waitUntilResult(Shards.COUNT_WAITING_SQL, "1");
     cluster.executeSql("DROP TABLE refused");
     assertThat(state.join()).isEqualTo("42P01");
   }
@@ -107,14 +112,12 @@ class LoadOutcomeTest {
                 Files.writeString(directory.resolve("stale.csv"), "n\n1\n").toString())
             .start();
     try {
-      cluster.waitUntilResult(
-          "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND (query = 'COMMIT' OR query LIKE 'COPY%(AWAIT_SHARDS)')",
-          "1");
+      cluster.waitUntilResult(Shards.COUNT_WAITING_SQL, "1");
       Thread.sleep(500);
       CommandResult.run("bash", "-c", "kill -STOP " + stale.pid()).assertSuccess();
       Connection first = openShard("rerun", 0, 2, "1");
       executeSql(first, "SET statement_timeout = '3s'");
-      assertThat(startStatement(first, "COMMIT").join()).isEqualTo("57014");
+      assertThat(startShardCommit(first, "rerun").join()).isEqualTo("57014");
       assertThat(cluster.queryRows("TABLE rerun")).isEmpty();
     } finally {
       stale.destroyForcibly().waitFor();
@@ -122,22 +125,59 @@ class LoadOutcomeTest {
   }
 
   @Test
-  void rerunSupersedesShardThatWaitsInCommit() throws Exception {
+  void shardThatCommitsWithoutAwaitingTheOthersIsRefused() throws Exception {
+    cluster.executeSql("CREATE TABLE unconfirmed (n int)");
+    assertThat(
+            List.of(openShard("unconfirmed", 0, 2, "1"), openShard("unconfirmed", 1, 2, "2"))
+                .stream()
+                .map(shard -> startStatement(shard, "COMMIT"))
+                .toList())
+        .map(CompletableFuture::join)
+        .containsOnly("55000");
+    assertThat(cluster.queryRows("TABLE unconfirmed")).isEmpty();
+  }
+
+  @Test
+  void silentShardWithCommitInTheSameMessageDoesNotJoinTheRerun(@TempDir Path directory)
+      throws Exception {
+    cluster.executeSql("CREATE TABLE pipelined (n int)");
+    Process stale =
+        new ProcessBuilder(
+                "psql",
+                "--no-psqlrc",
+                "--command=BEGIN; SET skipline.load_id = 'a'",
+                "--command=COPY pipelined FROM STDIN (SHARD '1/2')",
+                "--command=COPY pipelined FROM STDIN (AWAIT_SHARDS); COMMIT",
+                cluster.getUrl())
+            .redirectInput(Files.writeString(directory.resolve("stale.txt"), "1\n").toFile())
+            .start();
+    try {
+      cluster.waitUntilResult(Shards.COUNT_WAITING_SQL, "1");
+      // The kernel still answers keepalive probes, as a proxy does for a dead client.
+      CommandResult.run("bash", "-c", "kill -STOP " + stale.pid()).assertSuccess();
+      // The rerun assigns the row to shard 0, and its shard 1 never starts.
+      Connection first = openShard("pipelined", 0, 2, "1");
+      Shards.awaitShards(first, "pipelined");
+      executeSql(first, "SET statement_timeout = '3s'");
+      assertThat(startStatement(first, "COMMIT").join()).isEqualTo("57014");
+      assertThat(cluster.queryRows("TABLE pipelined")).isEmpty();
+    } finally {
+      stale.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void rerunSupersedesWaitingShard() throws Exception {
     cluster.executeSql("CREATE TABLE superseded (n int)");
-    String waitingSql =
-        "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = 'COMMIT'";
     CompletableFuture<String> staleState =
-        startStatement(openShard("superseded", 0, 2, "1"), "COMMIT");
-    cluster.waitUntilResult(waitingSql, "1");
-    // Shards that begin within 2 s of a COMMIT belong to its attempt.
-    Thread.sleep(8000);
-    CompletableFuture<String> firstState =
-        startStatement(openShard("superseded", 1, 2, "1"), "COMMIT");
-    Thread.sleep(2000);
-    Connection second = openShard("superseded", 0, 2, "2");
+        startShardCommit(openShard("superseded", 0, 2, "1"), "superseded");
+    cluster.waitUntilResult(Shards.COUNT_WAITING_SQL, "1");
+    CompletableFuture<String> rerunState =
+        startShardCommit(openShard("superseded", 0, 2, "2"), "superseded");
     assertThat(staleState.join()).isEqualTo("57014");
-    assertThat(startStatement(second, "COMMIT").join()).isEqualTo(SUCCESS);
-    assertThat(firstState.join()).isEqualTo(SUCCESS);
+    assertThat(startShardCommit(openShard("superseded", 1, 2, "1"), "superseded").join())
+        .isEqualTo(SUCCESS);
+    assertThat(rerunState.join()).isEqualTo(SUCCESS);
     assertThat(cluster.queryRows("TABLE superseded ORDER BY n")).containsExactly("1", "2");
   }
 
@@ -388,7 +428,7 @@ class LoadOutcomeTest {
     List<CompletableFuture<String>> states = new ArrayList<>();
     for (int index = 0; index < shardRows.length; index++) {
       states.add(
-          startStatement(openShard(table, index, shardRows.length, shardRows[index]), "COMMIT"));
+          startShardCommit(openShard(table, index, shardRows.length, shardRows[index]), table));
     }
     return states.stream().map(CompletableFuture::join).toList();
   }
@@ -403,10 +443,32 @@ class LoadOutcomeTest {
 
   /** Returns the SQLSTATE with which {@code sql} ends, and closes {@code connection}. */
   private static CompletableFuture<String> startStatement(Connection connection, String sql) {
+    return startTask(() -> {
+      try (connection) {
+        executeSql(connection, sql);
+      }
+    });
+  }
+
+  /** Returns the SQLSTATE with which a shard ends, and closes {@code connection}. */
+  private static CompletableFuture<String> startShardCommit(Connection connection, String table) {
+    return startTask(() -> {
+      try (connection) {
+        Shards.commitShard(connection, table);
+      }
+    });
+  }
+
+  private interface SqlTask {
+    void run() throws SQLException;
+  }
+
+  /** Returns the SQLSTATE with which {@code task} ends. */
+  private static CompletableFuture<String> startTask(SqlTask task) {
     return CompletableFuture.supplyAsync(
             () -> {
-              try (connection) {
-                executeSql(connection, sql);
+              try {
+                task.run();
                 return SUCCESS;
               } catch (SQLException failure) {
                 return failure.getSQLState();

@@ -1,5 +1,6 @@
 package dev.skipline.integration;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -195,9 +196,18 @@ class LoadTest {
 
   /** Returns the SQLSTATE with which the COMMIT of {@code connection} ends. */
   private static CompletableFuture<String> startCommit(Connection connection) {
+    return startCommit(connection, null);
+  }
+
+  /** Like {@link #startCommit(Connection)}, but first awaits the shards of {@code shardedTable}. */
+  private static CompletableFuture<String> startCommit(
+      Connection connection, @Nullable String shardedTable) {
     return CompletableFuture.supplyAsync(
             () -> {
               try (connection) {
+                if (shardedTable != null) {
+                  Shards.awaitShards(connection, shardedTable);
+                }
                 connection.commit();
                 return "00000";
               } catch (SQLException failure) {
@@ -215,11 +225,11 @@ class LoadTest {
     List<List<Call>> inputs =
         IntStream.range(0, 3).mapToObj(hour -> generateCalls(hour, 4000)).toList();
     List<CompletableFuture<String>> commits = new ArrayList<>();
-    commits.add(startCommit(openStream(1, "streamed", "SHARD '0/2'", inputs.get(0))));
+    commits.add(startCommit(openStream(1, "streamed", "SHARD '0/2'", inputs.get(0)), "streamed"));
     commits.add(
         startCommit(
             openStream(
-                2, "streamed", "SHARD '1/2', STREAM '0/2', STREAM_GROUP 'x'", inputs.get(1))));
+                2, "streamed", "SHARD '1/2', STREAM '0/2', STREAM_GROUP 'x'", inputs.get(1)), "streamed"));
 
     // Neither an aborted stream nor one of another attempt completes the shard.
     openStream(1, "streamed", "SHARD '1/2', STREAM '1/2', STREAM_GROUP 'x'", inputs.get(0)).close();
@@ -239,9 +249,9 @@ class LoadTest {
     assertThat(commits).map(CompletableFuture::join).containsOnly("00000");
 
     // A shard can repeat the committed load without the others.
-    assertThat(startCommit(openStream(2, "streamed", "SHARD '0/2'", inputs.get(0))).get())
+    assertThat(startCommit(openStream(2, "streamed", "SHARD '0/2'", inputs.get(0)), "streamed").get())
         .isEqualTo("00000");
-    assertThat(startCommit(openStream(2, "streamed", "SHARD '1/2'", inputs.get(0))).get())
+    assertThat(startCommit(openStream(2, "streamed", "SHARD '1/2'", inputs.get(0)), "streamed").get())
         .isEqualTo("23505");
 
     // Removal from merged parts shows that the rows of all streams have one load number.

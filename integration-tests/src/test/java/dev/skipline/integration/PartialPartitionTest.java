@@ -102,7 +102,7 @@ class PartialPartitionTest {
                 "COPY numbers FROM STDIN WITH (SHARD '" + shardIndex + "/2')",
                 new StringReader(value + "\n"));
       }
-      TestCluster.executeSql(connection, "COMMIT");
+      Shards.commitShard(connection, "numbers");
     }
   }
 }

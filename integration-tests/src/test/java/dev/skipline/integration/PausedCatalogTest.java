@@ -68,9 +68,8 @@ class PausedCatalogTest {
       driver.getCopyAPI().copyIn("COPY numbers FROM STDIN (SHARD '0/2')", new StringReader("1\n"));
       // It polls the catalog while it waits for the other shard.
       Future<Throwable> failure =
-          executor.submit(() -> catchThrowable(() -> executeSql(connection, "COMMIT")));
-      cluster.waitUntilResult(
-          "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = 'COMMIT'", "1");
+          executor.submit(() -> catchThrowable(() -> Shards.commitShard(connection, "numbers")));
+      cluster.waitUntilResult(Shards.COUNT_WAITING_SQL, "1");
       pauseMembers();
       Thread.sleep(300);
       driver.cancelQuery();

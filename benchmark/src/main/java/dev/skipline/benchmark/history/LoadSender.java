@@ -1,5 +1,7 @@
 package dev.skipline.benchmark.history;
 
+import java.util.HashSet;
+import java.util.Set;
 import static dev.skipline.benchmark.driver.ConnectionPool.executeSql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -79,6 +81,7 @@ record LoadSender(ClientContext context, SplittableRandom random) {
     List<List<EventTable.Row>> inputs =
         Lists.partition(rows, Math.ceilDiv(rows.size(), INPUT_COUNT));
     List<Connection> connections = new ArrayList<>();
+    Set<Connection> firstStreams = new HashSet<>();
     long rowCount = 0;
     try {
       for (var share : Lists.partition(inputs, INPUT_COUNT / shardCount / streamCount)) {
@@ -88,6 +91,9 @@ record LoadSender(ClientContext context, SplittableRandom random) {
                 ? firstConnection
                 : context.openConnection(random.nextInt(context.urls().size()));
         connections.add(connection);
+        if (shardCount > 1 && index % streamCount == 0) {
+          firstStreams.add(connection);
+        }
         setLoadIds(connection, load, replacedLoad);
         executeSql(connection, "BEGIN");
         String options =
@@ -99,7 +105,7 @@ record LoadSender(ClientContext context, SplittableRandom random) {
         }
       }
       Collections.shuffle(connections, random);
-      commitTransactions(connections, omitsLastCommit, load);
+      commitTransactions(connections, firstStreams, omitsLastCommit, load);
       return rowCount;
     } finally {
       abortConnections(connections);
@@ -108,8 +114,10 @@ record LoadSender(ClientContext context, SplittableRandom random) {
 
   /**
    * The first reply is the outcome, since success on any connection acknowledges the whole load.
+   *
+   * @param firstStreams the connections that await the other shards before they commit
    */
-  private void commitTransactions(List<Connection> connections, boolean omitsLastCommit, int load)
+  private void commitTransactions(List<Connection> connections, Set<Connection> firstStreams, boolean omitsLastCommit, int load)
       throws IOException, SQLException, InterruptedException {
     AtomicBoolean isAcknowledged = new AtomicBoolean();
     Queue<SQLException> failures = new ConcurrentLinkedQueue<>();
@@ -121,6 +129,9 @@ record LoadSender(ClientContext context, SplittableRandom random) {
             if (omitsLastCommit && index == connections.size() - 1) {
               Thread.sleep(300);
             } else {
+              if (firstStreams.contains(connections.get(index))) {
+                startCopy(connections.get(index), List.of(), ", AWAIT_SHARDS").endCopy();
+              }
               executeSql(connections.get(index), "COMMIT");
               isAcknowledged.set(true);
             }

@@ -43,6 +43,7 @@ public final class CopyFromResult implements StatementResult.CopyIn {
     options = new HashMap<>(copy.options());
     options.putIfAbsent("timezone", statement.getSettings().getTimeZone().getId());
     load = transaction.joinLoad(table, columns.isEmpty() ? table.columns() : columns);
+    load.prepareInput(options, statement.getContext());
   }
 
   @Override

@@ -60,7 +60,6 @@ final class DistributedLoad implements TableLoad {
   private final WriteJob job;
   private final @Nullable String requestedLoadId;
   private final RemovalTargets replacedLoads;
-  private final long startNanos = System.nanoTime();
   private final Shuffle shuffle;
   private final SplitUploader uploader;
   private final LoadInputs inputs = new LoadInputs();
@@ -110,12 +109,12 @@ final class DistributedLoad implements TableLoad {
             new WriteProtocol.RelocateRequest(writeId, node)));
   }
 
+  /**
+   * Runs the wait of AWAIT_SHARDS. A client ends a COPY only after the request for its data, so its
+   * COMMIT shows that it was alive when all shards had arrived, even if both are in one message.
+   */
   @Override
-  public long appendInput(
-      InputStream clientInput,
-      List<Column> columns,
-      Map<String, String> statementOptions,
-      QueryContext context) {
+  public void prepareInput(Map<String, String> options, QueryContext context) {
     authorizations.addAll(context.listAuthorizations());
     beginOperation();
     if (remainingStep != null) {
@@ -123,9 +122,27 @@ final class DistributedLoad implements TableLoad {
           SqlState.INVALID_PARAMETER_VALUE,
           "a COPY with AWAIT_SHARDS must be the last of its transaction");
     }
+    if (InputOptions.removeBoolean(new HashMap<>(options), "await_shards")) {
+      if (inputs.getDigests().isEmpty() || topology.stream().index() > 0) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "a COPY with AWAIT_SHARDS must follow another COPY of stream 0");
+      }
+      remainingStep = prepareCommit(true, context);
+    }
+    isUsable = true;
+  }
+
+  @Override
+  public long appendInput(
+      InputStream clientInput,
+      List<Column> columns,
+      Map<String, String> statementOptions,
+      QueryContext context) {
+    beginOperation();
     Map<String, String> options = new HashMap<>(statementOptions);
     if (InputOptions.removeBoolean(options, "await_shards")) {
-      awaitShards(clientInput, context);
+      checkNoData(clientInput);
     } else {
       uploadInput(clientInput, columns, options, context);
     }
@@ -135,19 +152,15 @@ final class DistributedLoad implements TableLoad {
     return rowCount;
   }
 
-  private void awaitShards(InputStream clientInput, QueryContext context) {
+  private static void checkNoData(InputStream clientInput) {
     try {
-      if (inputs.getDigests().isEmpty()
-          || topology.stream().index() > 0
-          || clientInput.read() >= 0) {
+      if (clientInput.read() >= 0) {
         throw new SqlException(
-            SqlState.INVALID_PARAMETER_VALUE,
-            "a COPY with AWAIT_SHARDS must follow another COPY of stream 0 and have no data");
+            SqlState.INVALID_PARAMETER_VALUE, "a COPY with AWAIT_SHARDS must have no data");
       }
     } catch (IOException failure) {
       throw SqlException.from(failure);
     }
-    remainingStep = prepareCommit(true, context);
   }
 
   private void uploadInput(
@@ -157,11 +170,6 @@ final class DistributedLoad implements TableLoad {
       QueryContext context) {
     job.checkWritable();
     setTopology(LoadTopology.removeOptions(options));
-    if (inputs.getDigests().isEmpty()
-        && topology.shard().count() > 1
-        && topology.stream().index() == 0) {
-      createExchange().supersedeEarlierAttempt();
-    }
     boolean isUnique = InputOptions.removeBoolean(options, "unique_file");
     setDuplicatePolicy(DuplicatePolicy.removeOptions(options), isUnique);
     InputOptions inputOptions = InputOptions.parse(options);
@@ -311,7 +319,6 @@ final class DistributedLoad implements TableLoad {
         job.listRelays(),
         job.getSchema(),
         job.getWriteId(),
-        startNanos,
         requestedLoadId != null ? requestedLoadId : UUID.randomUUID().toString(),
         replacedLoads.loadIds(),
         topology.shard());
@@ -344,6 +351,9 @@ final class DistributedLoad implements TableLoad {
       return commitContext -> exchange.awaitCommit(streams.getFirst().writeId(), commitContext);
     }
     streams.forEach(this::addRuns);
+    if (topology.shard().count() > 1 && !needsConfirmation) {
+      throw WriteProtocol.createUnconfirmedShardError();
+    }
     List<ContentDigest> inputDigests = ContentDigests.listDigests(streams);
     ContentDigest digest = ContentDigests.combineInputs(inputDigests);
     return gatherShards(

@@ -52,7 +52,7 @@ final class GatherCalls implements AutoCloseable {
   }
 
   /** Returns the nodes on which the members of {@code key} may meet, in order. */
-  static List<NodeAddress> rankNodes(CatalogState state, List<String> key) {
+  private static List<NodeAddress> rankNodes(CatalogState state, List<String> key) {
     int seed = key.hashCode();
     return state.nodes().values().stream()
         .filter(StorageNodeInfo::isWritable)
@@ -89,9 +89,8 @@ final class GatherCalls implements AutoCloseable {
     if (result.isDone()) {
       return;
     }
-    long waitMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     CompletableFuture<GatherResult> call =
-        router.call(node, WriteProtocol.GATHER, request.withWaitMillis(waitMillis), callTimeout);
+        router.call(node, WriteProtocol.GATHER, request, callTimeout);
     var _ = result.whenComplete((_, _) -> call.cancel(false));
     var _ =
         call.whenComplete((answer, failure) -> {

@@ -35,7 +35,6 @@ import org.slf4j.LoggerFactory;
  * on a storage node (see {@link GatherCalls}), and learn the outcome from the catalog alone.
  *
  * @param writeId the write of this transaction
- * @param startNanos the time of its first COPY
  */
 record LoadExchange(
     CatalogClient catalog,
@@ -43,7 +42,6 @@ record LoadExchange(
     List<NodeAddress> relays,
     TableSchema schema,
     long writeId,
-    long startNanos,
     String loadId,
     List<String> replacedLoadIds,
     LoadTopology.Position shard) {
@@ -69,18 +67,6 @@ record LoadExchange(
    * The time in which all shards must repeat a committed load whose files they divide differently.
    */
   private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(20);
-
-  /** Starts to fail an earlier attempt of this shard that waits in COMMIT. */
-  void supersedeEarlierAttempt() {
-    var request =
-        new WriteProtocol.SupersedeRequest(createKey(SHARD_GROUP), shard.index(), writeId);
-    for (NodeAddress node : GatherCalls.rankNodes(catalog.getCachedState(), request.key())) {
-      var _ =
-          client
-              .getRelayRouter()
-              .call(node, WriteProtocol.SUPERSEDE, request, CONFIRMATION_TIMEOUT);
-    }
-  }
 
   private List<String> createKey(String group) {
     return List.of(Long.toString(schema.id()), loadId, group);
@@ -134,10 +120,6 @@ record LoadExchange(
       SortedInput input,
       Predicate<CatalogState> stopsWaiting,
       QueryContext context) {
-    Long shardAgeMillis =
-        group.equals(SHARD_GROUP)
-            ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
-            : null;
     try (GatherCalls calls =
         new GatherCalls(
             client.getRelayRouter(),
@@ -148,7 +130,7 @@ record LoadExchange(
                 position.count(),
                 input,
                 replacedLoadIds,
-                shardAgeMillis,
+                null,
                 0),
             GATHER_TIMEOUT.multipliedBy(2))) {
       calls.startCalls(readState());
@@ -165,16 +147,12 @@ record LoadExchange(
   }
 
   /**
-   * Makes shard 0 wait for the COMMIT of those of the gathered {@code shards} that had not sent it.
-   * A client that failed before the last shard arrived never does.
+   * Waits for the COMMIT of all gathered {@code shards}. A client that failed before the last shard
+   * arrived never sends it.
    */
   void confirmShards(List<SortedInput> shards, SortedInput input, QueryContext context) {
-    List<Long> writeIds =
-        IntStream.range(0, shards.size())
-            .filter(index -> index == 0 || shards.get(index).needsConfirmation())
-            .mapToObj(index -> shards.get(index).writeId())
-            .toList();
-    if (writeIds.size() == 1 || !writeIds.contains(writeId)) {
+    List<Long> writeIds = shards.stream().map(SortedInput::writeId).toList();
+    if (writeIds.size() == 1) {
       return;
     }
     long deadlineNanos = System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos();

@@ -16,22 +16,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/**
- * Serves GATHER and SUPERSEDE. A member counts only while its call is pending. Thread-safe.
- *
- * <p>A shard that sent COMMIT before another began may belong to an earlier attempt whose client is
- * dead. Its group completes only after that client's connection would have timed out, and a new
- * attempt of the shard supersedes it meanwhile.
- */
+/** Serves GATHER. A member counts only while its call is pending. Thread-safe. */
 final class InputGatherer {
-  /** Exceeds the TCP keepalive timeout of a connection with an open load. */
-  private static final Duration LIVENESS_DELAY = Duration.ofSeconds(25);
-
-  /** A shard that begins this soon after another's COMMIT belongs to the same attempt. */
-  private static final Duration MAX_START_SKEW = Duration.ofSeconds(2);
-
-  private record Member(
-      GatherRequest request, CompletableFuture<GatherResult> result, long arrivalNanos) {
+  private record Member(GatherRequest request, CompletableFuture<GatherResult> result) {
     void failAsSuperseded() {
       result.completeExceptionally(
           SqlException.of(
@@ -49,11 +36,11 @@ final class InputGatherer {
   private final Map<List<String>, NavigableMap<Integer, Member>> groups = new HashMap<>();
 
   CompletableFuture<GatherResult> addMember(GatherRequest request) {
-    Member member =
-        new Member(
-            request,
-            new CompletableFuture<>(),
-            System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(request.waitMillis()));
+    if (request.shardAgeMillis() != null && !request.input().needsConfirmation()) {
+      // Its broker does not require AWAIT_SHARDS.
+      return CompletableFuture.failedFuture(WriteProtocol.createUnconfirmedShardError());
+    }
+    Member member = new Member(request, new CompletableFuture<>());
     Member replaced;
     Optional<Member> conflicting;
     List<Member> members = List.of();
@@ -88,23 +75,6 @@ final class InputGatherer {
     return member.result;
   }
 
-  /** Fails the waiting member of an earlier write, unless its client has yet to confirm it. */
-  Empty supersedeMember(WriteProtocol.SupersedeRequest request) {
-    Member member;
-    synchronized (this) {
-      NavigableMap<Integer, Member> group = groups.get(request.key());
-      member = group == null ? null : group.get(request.index());
-      if (member == null
-          || member.request.input().needsConfirmation()
-          || member.request.input().writeId() >= request.writeId()) {
-        return Empty.INSTANCE;
-      }
-      removeMember(member.request, member);
-    }
-    member.failAsSuperseded();
-    return Empty.INSTANCE;
-  }
-
   /** Answers the members of the group {@code key}, if all have arrived. */
   private void completeGroup(List<String> key) {
     List<Member> members;
@@ -114,12 +84,6 @@ final class InputGatherer {
         return;
       }
       members = List.copyOf(group.values());
-      long delayNanos = computeDelayNanos(members);
-      if (delayNanos > 0) {
-        CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS)
-            .execute(() -> completeGroup(key));
-        return;
-      }
       groups.remove(key);
     }
     List<SortedInput> inputs = members.stream().map(each -> each.request.input()).toList();
@@ -127,26 +91,6 @@ final class InputGatherer {
     for (int index = 0; index < members.size(); index++) {
       members.get(index).result.complete(new GatherResult(index == 0 ? inputs : headers));
     }
-  }
-
-  private static long computeDelayNanos(List<Member> members) {
-    long nowNanos = System.nanoTime();
-    long minAgeNanos = Long.MAX_VALUE;
-    long maxWaitNanos = 0;
-    for (Member member : members) {
-      Long ageMillis = member.request.shardAgeMillis();
-      if (ageMillis == null) {
-        return 0;
-      }
-      long waitNanos = nowNanos - member.arrivalNanos;
-      minAgeNanos = Math.min(minAgeNanos, waitNanos + TimeUnit.MILLISECONDS.toNanos(ageMillis));
-      if (!member.request.input().needsConfirmation()) {
-        maxWaitNanos = Math.max(maxWaitNanos, waitNanos);
-      }
-    }
-    return maxWaitNanos - minAgeNanos > MAX_START_SKEW.toNanos()
-        ? LIVENESS_DELAY.toNanos() - minAgeNanos
-        : 0;
   }
 
   private synchronized void removeMember(GatherRequest request, Member member) {

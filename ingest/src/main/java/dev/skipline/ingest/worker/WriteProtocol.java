@@ -1,5 +1,6 @@
 package dev.skipline.ingest.worker;
 
+import dev.skipline.core.error.SqlException;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.codec.Tag;
@@ -31,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * coordinator -> node  UPLOAD  stores the bytes of an input split
  * coordinator -> node  SORT    decodes a split into a sorted run per projection; returns key samples
  * coordinator -> node  GATHER  passes the runs of a load's other connections to its first
- * coordinator -> node  SUPERSEDE  fails the waiting GATHER of an earlier attempt of a shard
  * coordinator -> node  BUILD   merges one key range of all runs into segments, and replicates them
  * node        -> node  FETCH   returns that key range of the callee's runs
  * coordinator -> node  CHECKSUM  sums the checksums of what FETCH would return
@@ -48,8 +48,6 @@ public final class WriteProtocol {
       new RpcMethod<>("write.sort", SortRequest.class, SortResult.class).asBulk();
   public static final RpcMethod<GatherRequest, GatherResult> GATHER =
       new RpcMethod<>("write.gather", GatherRequest.class, GatherResult.class).asBulk();
-  public static final RpcMethod<SupersedeRequest, Empty> SUPERSEDE =
-      new RpcMethod<>("write.supersede", SupersedeRequest.class, Empty.class).asBulk();
   static final RpcMethod<BuildRequest, BuildResult> BUILD =
       new RpcMethod<>("write.build", BuildRequest.class, BuildResult.class).asBulk();
   public static final RpcMethod<FetchRequest, FetchResult> FETCH =
@@ -252,8 +250,8 @@ public final class WriteProtocol {
   /**
    * Waits until {@code count} requests with the same {@code key} and distinct indexes are pending.
    *
-   * @param shardAgeMillis the time since the first COPY of a shard; null in other groups
-   * @param waitMillis how long the member has waited before this call, which its age excludes
+   * @param shardAgeMillis set only by a shard on a broker of protocol version 4
+   * @param waitMillis unused; only those brokers send it
    */
   public record GatherRequest(
       List<String> key,
@@ -262,14 +260,15 @@ public final class WriteProtocol {
       SortedInput input,
       List<String> replacedLoadIds,
       @Nullable Long shardAgeMillis,
-      long waitMillis) {
-    public GatherRequest withWaitMillis(long millis) {
-      return new GatherRequest(key, index, count, input, replacedLoadIds, shardAgeMillis, millis);
-    }
-  }
+      long waitMillis) {}
 
-  /** Says that write {@code writeId} has begun to send member {@code index} of {@code key}. */
-  public record SupersedeRequest(List<String> key, int index, long writeId) {}
+  /** Returns the error of a shard whose client sent COMMIT before all shards had arrived. */
+  public static SqlException createUnconfirmedShardError() {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "a transaction with the COPY option SHARD must run COPY table FROM STDIN (AWAIT_SHARDS),"
+            + " without data, before COMMIT; with STREAM, only stream 0 does");
+  }
 
   /** The inputs by index. They have runs only in the response to index 0. */
   public record GatherResult(List<SortedInput> inputs) {}

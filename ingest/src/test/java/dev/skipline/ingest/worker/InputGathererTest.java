@@ -1,5 +1,6 @@
 package dev.skipline.ingest.worker;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.ingest.worker.WriteProtocol.GatherRequest;
@@ -10,20 +11,21 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class InputGathererTest {
-  @ParameterizedTest
-  @CsvSource({"0, true", "9000, false"})
-  void waitOnAnotherNodeDelaysTheGroup(long waitMillis, boolean isComplete) {
+  @Test
+  void refusesUnconfirmedShardOfEarlierRelease() {
     InputGatherer gatherer = new InputGatherer();
-    GatherRequest second = createRequest(1, 0);
-    var _ = gatherer.addMember(createRequest(0, waitMillis));
-    assertThat(gatherer.addMember(second).isDone()).isEqualTo(isComplete);
+    var first = gatherer.addMember(createRequest(0, true));
+    assertThat(gatherer.addMember(createRequest(1, false))).isCompletedExceptionally();
+    assertThat(first).isNotDone();
+    assertThat(gatherer.addMember(createRequest(1, true))).isCompleted();
+    assertThat(first).isCompleted();
   }
 
-  private static GatherRequest createRequest(int index, long waitMillis) {
+  private static GatherRequest createRequest(int index, boolean needsConfirmation) {
     var input =
         new SortedInput(
             index, List.of(), List.of(), List.of(), List.of(), List.of(), Map.of(), List.of(),
-            List.of(), false);
-    return new GatherRequest(List.of("load"), index, 2, input, List.of(), 5000L, waitMillis);
+            List.of(), needsConfirmation);
+    return new GatherRequest(List.of("load"), index, 2, input, List.of(), 5000L, 0);
   }
 }

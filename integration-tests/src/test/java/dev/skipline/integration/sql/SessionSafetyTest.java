@@ -1,5 +1,6 @@
 package dev.skipline.integration.sql;
 
+import dev.skipline.integration.Shards;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -111,8 +112,7 @@ class SessionSafetyTest extends SqlTestBase {
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
       executeSql("GRANT LOAD TO cy");
       Future<Long> secondShard = executor.submit(() -> copyShard(cy, 1));
-      cluster.waitUntilResult(
-          "SELECT count(*) FROM system.queries WHERE user_name = 'cy' AND query = 'COMMIT'", "1");
+      cluster.waitUntilResult(Shards.COUNT_WAITING_SQL, "1");
       executeSql("REVOKE LOAD FROM cy");
       assertState("42501", () -> copyShard(admin, 0));
       assertThatThrownBy(secondShard::get).hasCauseInstanceOf(SQLException.class);
@@ -121,13 +121,15 @@ class SessionSafetyTest extends SqlTestBase {
   }
 
   private static long copyShard(Connection connection, int index) throws Exception {
-    TestCluster.executeSql(connection, "SET skipline.load_id = 'shared'");
-    return connection
+    TestCluster.executeSql(connection, "BEGIN; SET skipline.load_id = 'shared'");
+    long rowCount = connection
         .unwrap(PGConnection.class)
         .getCopyAPI()
         .copyIn(
             "COPY sharded FROM STDIN (SHARD '%d/2')".formatted(index),
             new StringReader(index + "\n"));
+    Shards.commitShard(connection, "sharded");
+    return rowCount;
   }
 
   @Test

@@ -8,6 +8,12 @@ import java.util.Map;
 /** An open load: any number of inputs that become visible together. */
 public interface TableLoad extends AutoCloseable {
   /**
+   * Does what must precede the request for the data of a COPY with {@code options}. It may wait for
+   * other transactions.
+   */
+  default void prepareInput(Map<String, String> options, QueryContext context) {}
+
+  /**
    * Consumes one COPY input and returns its row count. After a failure the load can only be closed.
    *
    * @param columns the COPY column list; empty if the statement has none
