@@ -28,6 +28,15 @@ import java.util.stream.Stream;
 public final class InputFixture implements SplitSink {
   private static final TextFormat FORMAT = TextFormat.UTC;
 
+  private static final Map<Character, DataType> TYPES =
+      Map.of(
+          'i', DataType.INTEGER,
+          't', DataType.TEXT,
+          'f', DataType.DOUBLE,
+          'd', DataType.DATE,
+          'l', DataType.TIMESTAMP,
+          's', DataType.TIMESTAMPTZ);
+
   private static final long MEMORY_BYTES = 12 << 20;
 
   private final List<Column> columns;
@@ -46,6 +55,19 @@ public final class InputFixture implements SplitSink {
     return IntStream.range(0, types.length)
         .mapToObj(i -> new Column(i + 1, Character.toString('a' + i), types[i]))
         .toList();
+  }
+
+  /**
+   * Decodes CSV into a column per letter of {@code types}, which are keys of {@link #TYPES}.
+   *
+   * @param options separated by spaces
+   */
+  static List<String> decodeCsv(String types, String options, String input) throws IOException {
+    return decodeRows(
+        input,
+        createColumns(
+            types.chars().mapToObj(type -> TYPES.get((char) type)).toArray(DataType[]::new)),
+        ("format=csv " + options).split(" "));
   }
 
   static List<String> decodeRows(String input, List<Column> columns, String... options)

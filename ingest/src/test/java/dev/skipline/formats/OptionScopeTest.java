@@ -1,15 +1,11 @@
 package dev.skipline.formats;
 
-import static dev.skipline.formats.InputFixture.createColumns;
-import static dev.skipline.formats.InputFixture.decodeRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.skipline.core.type.DataType;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,22 +14,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** An option that one column needs does not change the values of another. */
 class OptionScopeTest {
-  private static final Map<Character, DataType> TYPES =
-      Map.of(
-          'i', DataType.INTEGER,
-          't', DataType.TEXT,
-          'f', DataType.DOUBLE,
-          'd', DataType.DATE,
-          's', DataType.TIMESTAMP);
-
-  /** {@code types} has a key of {@link #TYPES} per column, and ~ ends a line of {@code input}. */
+  /** A ~ ends a line of {@code input}. */
   private static List<String> decodeCsv(String types, String options, String input)
       throws IOException {
-    return decodeRows(
-        input.replace('~', '\n'),
-        createColumns(
-            types.chars().mapToObj(type -> TYPES.get((char) type)).toArray(DataType[]::new)),
-        ("format=csv detect=on " + options).split(" "));
+    return InputFixture.decodeCsv(types, "detect=on " + options, input.replace('~', '\n'));
   }
 
   @ParameterizedTest
@@ -52,9 +36,9 @@ class OptionScopeTest {
   void epochUnitOfAnotherColumnIsRefusedUntilColumnsAreListed(
       String value, String unit, String listSuffix, String expected) throws IOException {
     String input = "a,b~" + value + ",0~";
-    assertThatThrownBy(() -> decodeCsv("ss", "epoch_unit=" + unit, input))
+    assertThatThrownBy(() -> decodeCsv("ll", "epoch_unit=" + unit, input))
         .hasMessageContainingAll("column \"a\"", "--epoch-unit COLUMN=" + unit);
-    assertThat(decodeCsv("ss", "epoch_unit=b=" + unit + listSuffix, input))
+    assertThat(decodeCsv("ll", "epoch_unit=b=" + unit + listSuffix, input))
         .containsExactly(expected + "|1970-01-01 00:00:00");
   }
 
@@ -86,7 +70,7 @@ class OptionScopeTest {
           tt ! null=NA partition_path=b=NULL partition_null=__HIVE_DEFAULT_PARTITION__ ! a~x~ ! [x|NULL]
           tt ! null=__HIVE_DEFAULT_PARTITION__ partition_path=b=NULL ! a~x~ ! [x|NULL]
           ii ! null=NA partition_path=b=NA ! a~1~                  ! [1|null]
-          is ! epoch_unit=none partition_path=b=2027010809 ! a~1~  ! [1|2027-01-08 09:00:00]
+          il ! epoch_unit=none partition_path=b=2027010809 ! a~1~  ! [1|2027-01-08 09:00:00]
           dd ! date_order=a=mdy ! a,b~01/02/2027,01.02.2027~       ! [2027-01-02|2027-02-01]
           dd ! date_order=a=mdy,b=mdy ! a,b~01/02/2027,01.02.2027~ ! [2027-01-02|2027-01-02]
           dd ! date_order=mdy ! a,b~01/02/2027,01.31.2027~         ! [2027-01-02|2027-01-31]
@@ -106,13 +90,13 @@ class OptionScopeTest {
           tt ! null=NA partition_path=b=NA ! a~x~               ! --partition-null NA
           ii ! null=0 partition_path=b=0 ! a~1~                 ! --partition-null 0
           dd ! date_order=mdy ! a,b~01/02/2027,01.02.2027~      ! --date-order COLUMN=mdy
-          ds ! epoch_unit=ms ! a,b~20516,1772635712000~         ! another unit
-          ss ! epoch_unit=ms ! a,b~260304144832,1772635712000~  ! calendar date
-          ss ! epoch_unit=ms ! a,b~04032026144832,0~            ! calendar date
-          ss ! epoch_unit=b=ms ! a,b~1772635712,0~              ! --epoch-unit
-          ss ! epoch_unit=c=ms ! a,b~0,0~                       ! the column "c"
-          ss ! epoch_unit=a=ms,a=s ! a,b~0,0~                   ! distinct columns
-          ss ! epoch_unit=a=ms,s ! a,b~0,0~                     ! COLUMN=VALUE
+          dl ! epoch_unit=ms ! a,b~20516,1772635712000~         ! another unit
+          ll ! epoch_unit=ms ! a,b~260304144832,1772635712000~  ! calendar date
+          ll ! epoch_unit=ms ! a,b~04032026144832,0~            ! calendar date
+          ll ! epoch_unit=b=ms ! a,b~1772635712,0~              ! --epoch-unit
+          ll ! epoch_unit=c=ms ! a,b~0,0~                       ! the column "c"
+          ll ! epoch_unit=a=ms,a=s ! a,b~0,0~                   ! distinct columns
+          ll ! epoch_unit=a=ms,s ! a,b~0,0~                     ! COLUMN=VALUE
           """)
   void refusesInputAndNamesOption(String types, String options, String input, String expected) {
     assertThatThrownBy(() -> decodeCsv(types, options, input)).hasMessageContaining(expected);

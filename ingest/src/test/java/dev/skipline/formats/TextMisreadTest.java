@@ -9,34 +9,16 @@ import dev.skipline.core.type.DataType;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Inputs that have a plausible wrong reading. Each loads exactly, or its error names the cause. */
 class TextMisreadTest {
-  private static final Map<Character, DataType> TYPES =
-      Map.of(
-          'i',
-          DataType.INTEGER,
-          't',
-          DataType.TEXT,
-          'f',
-          DataType.DOUBLE,
-          'd',
-          DataType.DATE,
-          's',
-          DataType.TIMESTAMPTZ);
-
-  /** {@code types} has a key of {@link #TYPES} per column, and {@code input} has Java's escapes. */
+  /** {@code input} has Java's escapes. */
   private static List<String> decodeCsv(String types, String options, String input)
       throws IOException {
-    return decodeRows(
-        input.translateEscapes(),
-        createColumns(
-            types.chars().mapToObj(type -> TYPES.get((char) type)).toArray(DataType[]::new)),
-        ("format=csv " + options).split(" "));
+    return InputFixture.decodeCsv(types, options, input.translateEscapes());
   }
 
   @ParameterizedTest

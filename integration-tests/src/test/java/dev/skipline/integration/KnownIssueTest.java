@@ -1,22 +1,12 @@
 package dev.skipline.integration;
 
-import static dev.skipline.integration.TestCluster.executeSql;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayInputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.util.Base64;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.postgresql.PGConnection;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Reproduces open bugs. The final assertion of each test states the correct behavior. */

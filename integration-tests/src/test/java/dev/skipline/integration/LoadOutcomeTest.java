@@ -48,8 +48,7 @@ class LoadOutcomeTest {
     // Without rows, shard 1 has no runs whose deletion would fail shard 0 too.
     Connection second = openShard("cancelled", 1, 2, "\\.");
     executeSql(first, "SET statement_timeout = '20s'");
-    CompletableFuture<String> firstWait =
-        startTask(() -> Shards.awaitShards(first, "cancelled"));
+    CompletableFuture<String> firstWait = startTask(() -> Shards.awaitShards(first, "cancelled"));
     Shards.awaitShards(second, "cancelled");
     assertThat(firstWait.join()).isEqualTo(SUCCESS);
     executeSql(second, "SET statement_timeout = '4s'");

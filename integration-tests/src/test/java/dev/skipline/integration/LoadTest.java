@@ -1,6 +1,5 @@
 package dev.skipline.integration;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,6 +28,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -228,8 +228,8 @@ class LoadTest {
     commits.add(startCommit(openStream(1, "streamed", "SHARD '0/2'", inputs.get(0)), "streamed"));
     commits.add(
         startCommit(
-            openStream(
-                2, "streamed", "SHARD '1/2', STREAM '0/2', STREAM_GROUP 'x'", inputs.get(1)), "streamed"));
+            openStream(2, "streamed", "SHARD '1/2', STREAM '0/2', STREAM_GROUP 'x'", inputs.get(1)),
+            "streamed"));
 
     // Neither an aborted stream nor one of another attempt completes the shard.
     openStream(1, "streamed", "SHARD '1/2', STREAM '1/2', STREAM_GROUP 'x'", inputs.get(0)).close();
@@ -249,9 +249,11 @@ class LoadTest {
     assertThat(commits).map(CompletableFuture::join).containsOnly("00000");
 
     // A shard can repeat the committed load without the others.
-    assertThat(startCommit(openStream(2, "streamed", "SHARD '0/2'", inputs.get(0)), "streamed").get())
+    assertThat(
+            startCommit(openStream(2, "streamed", "SHARD '0/2'", inputs.get(0)), "streamed").get())
         .isEqualTo("00000");
-    assertThat(startCommit(openStream(2, "streamed", "SHARD '1/2'", inputs.get(0)), "streamed").get())
+    assertThat(
+            startCommit(openStream(2, "streamed", "SHARD '1/2'", inputs.get(0)), "streamed").get())
         .isEqualTo("23505");
 
     // Removal from merged parts shows that the rows of all streams have one load number.

@@ -1,7 +1,5 @@
 package dev.skipline.benchmark.history;
 
-import java.util.HashSet;
-import java.util.Set;
 import static dev.skipline.benchmark.driver.ConnectionPool.executeSql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -12,8 +10,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -117,7 +117,8 @@ record LoadSender(ClientContext context, SplittableRandom random) {
    *
    * @param firstStreams the connections that await the other shards before they commit
    */
-  private void commitTransactions(List<Connection> connections, Set<Connection> firstStreams, boolean omitsLastCommit, int load)
+  private void commitTransactions(
+      List<Connection> connections, Set<Connection> firstStreams, boolean omitsLastCommit, int load)
       throws IOException, SQLException, InterruptedException {
     AtomicBoolean isAcknowledged = new AtomicBoolean();
     Queue<SQLException> failures = new ConcurrentLinkedQueue<>();

@@ -12,7 +12,6 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.ingest.rewrite.Retention;
-import dev.skipline.ingest.worker.WriteProtocol;
 import dev.skipline.ingest.worker.WriteProtocol.GatherRequest;
 import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
 import dev.skipline.planner.database.QueryContext;

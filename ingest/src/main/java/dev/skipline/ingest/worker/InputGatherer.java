@@ -5,8 +5,6 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.ingest.worker.WriteProtocol.GatherRequest;
 import dev.skipline.ingest.worker.WriteProtocol.GatherResult;
 import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
-import dev.skipline.rpc.Empty;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +12,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** Serves GATHER. A member counts only while its call is pending. Thread-safe. */
 final class InputGatherer {

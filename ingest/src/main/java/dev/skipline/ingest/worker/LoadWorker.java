@@ -112,7 +112,6 @@ public final class LoadWorker implements AutoCloseable {
     server.register(WriteProtocol.FETCH, this::startFetch);
     InputGatherer gatherer = new InputGatherer();
     server.register(WriteProtocol.GATHER, gatherer::addMember);
-    server.registerBlocking(WriteProtocol.SUPERSEDE, gatherer::supersedeMember);
     var _ =
         cleaner.scheduleWithFixedDelay(
             FatalErrors.guardPeriodicTask(this::closeExpiredSessions), 5, 5, TimeUnit.SECONDS);

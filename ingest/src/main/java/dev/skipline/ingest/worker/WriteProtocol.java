@@ -1,9 +1,9 @@
 package dev.skipline.ingest.worker;
 
-import dev.skipline.core.error.SqlException;
 import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.codec.Tag;
+import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.TableSchema;

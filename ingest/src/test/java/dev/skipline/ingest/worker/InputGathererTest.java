@@ -1,14 +1,12 @@
 package dev.skipline.ingest.worker;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.ingest.worker.WriteProtocol.GatherRequest;
 import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 class InputGathererTest {
   @Test
@@ -24,8 +22,16 @@ class InputGathererTest {
   private static GatherRequest createRequest(int index, boolean needsConfirmation) {
     var input =
         new SortedInput(
-            index, List.of(), List.of(), List.of(), List.of(), List.of(), Map.of(), List.of(),
-            List.of(), needsConfirmation);
+            index,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of(),
+            List.of(),
+            List.of(),
+            needsConfirmation);
     return new GatherRequest(List.of("load"), index, 2, input, List.of(), 5000L, 0);
   }
 }

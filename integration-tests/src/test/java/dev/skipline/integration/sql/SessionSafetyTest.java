@@ -1,9 +1,9 @@
 package dev.skipline.integration.sql;
 
-import dev.skipline.integration.Shards;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skipline.integration.Shards;
 import dev.skipline.integration.TestCluster;
 import java.io.StringReader;
 import java.sql.Connection;
@@ -122,12 +122,13 @@ class SessionSafetyTest extends SqlTestBase {
 
   private static long copyShard(Connection connection, int index) throws Exception {
     TestCluster.executeSql(connection, "BEGIN; SET skipline.load_id = 'shared'");
-    long rowCount = connection
-        .unwrap(PGConnection.class)
-        .getCopyAPI()
-        .copyIn(
-            "COPY sharded FROM STDIN (SHARD '%d/2')".formatted(index),
-            new StringReader(index + "\n"));
+    long rowCount =
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn(
+                "COPY sharded FROM STDIN (SHARD '%d/2')".formatted(index),
+                new StringReader(index + "\n"));
     Shards.commitShard(connection, "sharded");
     return rowCount;
   }
