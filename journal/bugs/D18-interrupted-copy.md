@@ -18,4 +18,4 @@ race. `CopyInput` also waits 200 ms after the end of the input, for supervisors 
 **Remaining.** If only the producer dies, after a whole row, its reader sees a normal end of input. No client can tell
 the two apart.
 
-**Expected failure** for the open part: `KnownIssueTest.killedProducerCommitsNoRows`.
+This is a limit of the input, which docs/loading.md describes. So is a file that is cut inside its last text field.

@@ -17,5 +17,4 @@ Without the fix, only the case was seen to fail. It passes now.
 that is stored only once, is not detected. Of all single-bit flips in 56 files from pyarrow, two bits remain: each
 turns the annotations of an unsigned column into unknown fields, so that it reads as signed.
 
-**Expected failure** for the open part: `KnownIssueTest.damagedParquetFileWithoutChecksumsLoadsNoWrongValue` flips a bit
-of a value in a page without a checksum. The result is a valid file of another value.
+A flipped bit in a page without a checksum gives a valid file of another value. This is a limit of the input, which docs/loading.md describes.

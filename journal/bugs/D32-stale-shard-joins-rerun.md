@@ -17,13 +17,13 @@ keepalive was checked only with a script that drops a client's packets, which fa
 **Second fix, for clients without `AWAIT_SHARDS`.** The first COPY of a shard fails an earlier attempt of that shard that
 waits in COMMIT. If a shard had waited over 2 s when another began, `InputGatherer` also holds the group until 25 s after
 that beginning, so that the keepalive expires or the rerun's shard arrives. Test:
-`LoadOutcomeTest.rerunSupersedesShardThatWaitsInCommit`. Cost: that delay, and one new call.
+a rerun that superseded a waiting shard. Cost: that delay, and one new call.
 
 **Broken by a model, as a tester.** A storage node's crash moved the group to a node that saw all members arrive together, which
 ended the delay. A request now carries its wait so far (`InputGathererTest`). And shards that start 10 s apart never commit
 under a `statement_timeout` of 30 s, since each retry restarts the delay. That cost stays, with an upgrade step: doubled rows are worse.
 
-**Remaining.** A dead client's shard still joins a rerun that starts within 2 s of its COMMIT, or whose own shard of that
+**What remained.** A dead client's shard still joins a rerun that starts within 2 s of its COMMIT, or whose own shard of that
 index starts over 25 s after the others while a proxy keeps the dead connection open. No full fix exists: the protocol
 has no message that a client answers during COMMIT, so the server receives the same bytes as from a live shard, which
 must commit. Requiring `AWAIT_SHARDS` was rejected, since it breaks every released client of `SHARD`.
@@ -44,4 +44,12 @@ histories, but closing the 2 s window that way would add 25 s to every such load
 **Failed attempt.** Refusing shards that start over 20 s apart rejects history 1. It broke the workloads of
 `PartialPartitionTest` and `FaultInjectionTest`, and still accepted a stale shard whose `COMMIT` was delayed.
 
-**Expected failure** for the open part: `KnownIssueTest.shardOfSilentCopyClientDoesNotJoinTheRerun`.
+**Final fix.** Since no rule can make plain shards safe, `COMMIT` without `AWAIT_SHARDS` now fails with 55000, and the second fix
+is deleted. A storage node refuses such a shard from a broker of the previous release too.
+
+`AWAIT_SHARDS` had the same hole if its `COMMIT` was in the same message, as with `psql -c "COPY ...; COMMIT"`: the client ended the COPY
+before the wait. The broker now waits before it asks for the COPY's data, so the end of that COPY shows that the client is alive.
+
+**Tests.** `LoadOutcomeTest.shardThatCommitsWithoutAwaitingTheOthersIsRefused` and
+`silentShardWithCommitInTheSameMessageDoesNotJoinTheRerun` failed without the fix. The tests and the fault workload that sent plain
+shards now send `AWAIT_SHARDS`, with the same faults, limits and assertions.

@@ -43,12 +43,23 @@ final class DateNormalizer {
   private static final Pattern CLOCK_TIME =
       Pattern.compile("(\\d{1,2})(:[\\d:.]+)(?: ?([AaPp])\\.?[Mm]\\.?)?((?:[ Z+-].*)?)");
 
-  private static final Pattern WEEKDAY =
-      Pattern.compile("(?i)^(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,]? ");
+  private static final String WEEKDAY_NAME = "(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*[.,]? ";
+  private static final Pattern WEEKDAY = Pattern.compile("(?i)^" + WEEKDAY_NAME);
 
   /** The layout of C's ctime and of date(1), in which the year follows the time. */
   private static final Pattern YEAR_AFTER_TIME =
       Pattern.compile("^([A-Za-z]{3} \\d{1,2}) (\\d{1,2}:.*) (\\d{4})$");
+
+  /** The layout of Cisco's records: a time and its zone, then a weekday and the date. */
+  private static final Pattern TIME_BEFORE_DATE =
+      Pattern.compile(
+          "(?i)^(\\d{1,2}:[\\d:.]+(?: [A-Z+-]\\S*){0,2}?) (?:"
+              + WEEKDAY_NAME
+              + ")?([A-Z]{3,9} \\d{1,2},? \\d{4}|\\d{1,4}[./-]\\w{1,3}[./-]\\d{1,4})$");
+
+  /** Matches ddmmyyyy and mmddyyyy, whose century is no month, so that it is not yyyymmdd. */
+  private static final Pattern COMPACT_YEAR_LAST =
+      Pattern.compile("^(\\d{2})(\\d{2})((?:19|20)\\d{2})(?!\\d)");
 
   /** PostgreSQL follows POSIX and counts GMT+1 west, but programs that write it mean east. */
   private static final Pattern PREFIXED_OFFSET =
@@ -86,6 +97,7 @@ final class DateNormalizer {
   /** Returns {@code text} with the year before a time that has colons, and thus any zone last. */
   static String normalizeLayout(String text) {
     String value = WEEKDAY.matcher(text).replaceFirst("");
+    value = TIME_BEFORE_DATE.matcher(value).replaceFirst("$2 $1");
     value = YEAR_AFTER_TIME.matcher(value).replaceFirst("$1 $3 $2");
     return COMPACT_TIMESTAMP.matcher(value).replaceFirst("$1 $2:$3:$4");
   }
@@ -107,6 +119,14 @@ final class DateNormalizer {
    */
   static String normalizeDate(String text, DateOrder dateOrder, boolean isOrderOfColumn) {
     String value = normalizeLayout(text);
+    Matcher compactDate = COMPACT_YEAR_LAST.matcher(value);
+    if (compactDate.lookingAt()) {
+      if (dateOrder == DateOrder.AUTO) {
+        throw createDateError(
+            "the digits are not yyyymmdd; use --date-order dmy or mdy if the year is last");
+      }
+      value = compactDate.replaceFirst("$1/$2/$3");
+    }
     if (text.chars().anyMatch(Character::isLetter)) {
       value = PREFIXED_OFFSET.matcher(value).replaceFirst(" $1");
       Matcher offset = NAMED_OFFSET.matcher(value);

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,7 +42,7 @@ public record FieldLayout(
     List<Integer> unnamedFields = new ArrayList<>();
     List<String> unknownNames = new ArrayList<>();
     for (int field = 0; field < names.size(); field++) {
-      String name = names.get(field);
+      String name = field == 0 ? resolveFirstName(names, columnsByName.keySet()) : names.get(field);
       List<Column> matches = columnsByName.getOrDefault(normalizeName(name), List.of());
       if (matches.size() > 1) {
         matches = matches.stream().filter(column -> column.name().equals(name)).toList();
@@ -73,6 +74,19 @@ public record FieldLayout(
     }
     return new FieldLayout(
         names.size(), List.copyOf(fields.keySet()), List.copyOf(fields.values()), unnamedFields, 0);
+  }
+
+  /** Returns the first name, without a # that marks the header as a comment. */
+  private static String resolveFirstName(List<String> names, Set<String> columnNames) {
+    String name = names.getFirst();
+    if (!name.startsWith("#") || columnNames.contains(normalizeName(name))) {
+      return name;
+    }
+    String unmarkedName = normalizeName(name.substring(1));
+    return columnNames.contains(unmarkedName)
+            && names.stream().map(FieldLayout::normalizeName).noneMatch(unmarkedName::equals)
+        ? name.substring(1)
+        : name;
   }
 
   FieldLayout withTrailingFieldCount(int count) {

@@ -56,6 +56,17 @@ final class RecordTokenizer {
     position = 0;
     fieldCount = 0;
     structuralBits = findStructuralBits(block);
+    skipLeadingCarriageReturn();
+  }
+
+  /** A lenient input may end its lines in LF CR. A block starts after the LF. */
+  private void skipLeadingCarriageReturn() {
+    if (position < length
+        && bytes[position] == '\r'
+        && dialect.isLenient()
+        && dialect.terminator() == '\n') {
+      position++;
+    }
   }
 
   private long[] findStructuralBits(byte[] block) {
@@ -208,6 +219,7 @@ final class RecordTokenizer {
       byte separator = bytes[position++];
       if (separator != delimiter) {
         finishLine(separator);
+        skipLeadingCarriageReturn();
         return;
       }
       if (dialect.isPadded() && position < length && bytes[position] == ' ') {

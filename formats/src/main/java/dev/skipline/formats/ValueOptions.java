@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param decimalSeparator empty if unspecified
  * @param epochUnit the unit of a number in a date or timestamp column, which counts from 1970
- * @param durationUnit the unit in which a Parquet duration is stored
+ * @param durationUnit the unit in which a Parquet duration, or hh:mm:ss in a numeric column, is
+ *     stored
  * @param nullText the explicit text of NULL
  * @param partitionNullText the text of NULL in a partition directory, if not {@code nullText}
  * @param columnOptions null if no option names columns

@@ -15,6 +15,7 @@ import dev.skipline.core.type.ZoneOffsets;
 import dev.skipline.core.vector.VectorBuilder;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +34,9 @@ final class ValueParser {
   private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
   private static final Pattern EPOCH_NUMBER = Pattern.compile("[+-]?\\d{1,20}(?:\\.\\d{1,9})?");
 
+  private static final Pattern DURATION =
+      Pattern.compile("(\\d{1,9}):([0-5]\\d):([0-5]\\d(?:\\.\\d{1,9})?)");
+
   /** The local time, its zone abbreviation, and the suffixes that may follow that. */
   private static final Pattern ABBREVIATION =
       Pattern.compile(
@@ -41,6 +45,7 @@ final class ValueParser {
   private final DataType type;
   private final ValueOptions.DateOrder dateOrder;
   private final ValueOptions.@Nullable Unit epochUnit;
+  private final ValueOptions.@Nullable Unit durationUnit;
 
   /** Whether {@link #dateOrder} was given for this column, and not for all. */
   private final boolean hasOwnDateOrder;
@@ -63,6 +68,7 @@ final class ValueParser {
     hasOwnDateOrder = columnOptions.dateOrders().containsKey(name);
     listsEpochColumns = columnOptions.listsEpochColumns();
     epochUnit = listsEpochColumns ? columnOptions.epochUnits().get(name) : options.epochUnit();
+    durationUnit = options.durationUnit();
     zone = TimeZones.parseName(options.timeZone());
     textFormat = new TextFormat(zone);
     String separator =
@@ -136,7 +142,29 @@ final class ValueParser {
   }
 
   private byte[] normalizeValue(String value) {
-    return (type.kind().isNumeric() ? numbers.normalizeNumber(value) : value).getBytes(UTF_8);
+    if (!type.kind().isNumeric()) {
+      return value.getBytes(UTF_8);
+    }
+    Matcher duration = DURATION.matcher(value);
+    return (duration.matches() ? formatDuration(duration) : numbers.normalizeNumber(value))
+        .getBytes(UTF_8);
+  }
+
+  /** Returns a match of {@link #DURATION} as a number of {@link #durationUnit}. */
+  private String formatDuration(Matcher duration) {
+    if (durationUnit == null) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "the column has no unit for a duration; use --duration-unit s, ms, us or ns");
+    }
+    Duration wholeMinutes =
+        Duration.ofHours(Long.parseLong(duration.group(1)))
+            .plusMinutes(Long.parseLong(duration.group(2)));
+    return new BigDecimal(duration.group(3))
+        .add(BigDecimal.valueOf(wholeMinutes.toSeconds()))
+        .scaleByPowerOfTen(durationUnit.getScale())
+        .stripTrailingZeros()
+        .toPlainString();
   }
 
   private long parseDateTime(String value) {

@@ -57,7 +57,8 @@ final class ReadingOptions {
   @Option(
       names = "--duration-unit",
       paramLabel = "s|ms|us|ns",
-      description = "Parquet: the unit in which to store durations.")
+      description =
+          "The unit in which to store Parquet durations, and hh:mm:ss in numeric columns.")
   private @Nullable String durationUnit;
 
   @Option(

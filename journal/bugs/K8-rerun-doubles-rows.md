@@ -1,0 +1,37 @@
+# K8: running `load` twice doubled the rows
+
+**Found by** a model, as a tester, with the README's command.
+
+**Cause.** A run without `--load-id` got a random ID, and content was compared only under one ID, or among `--per-file` loads.
+A repetition also returned the row count of its COPY statements, so `--per-file` reported skipped files as loaded.
+
+| Option | Why not |
+|---|---|
+| Derive the ID from the content | The client must read every file twice. It sees no partial overlap and no `--per-file` load. |
+| Compare the stored digests of whole loads | A sum of digests does not show that one of its files returns. It remains the fallback for older loads. |
+| Decide everything in the state machine | Retention, lost files and file names would become rules that every later release must replay. |
+| **A digest per file; the broker decides and the catalog detects conflicts** | Chosen |
+
+**Design.** `LoadedFiles` holds 32 digits per file. `DuplicateCheck` compares a new load with the records in one catalog state, and
+the commit names that state's load version. The catalog refuses it if a later version added an equal file, and the committer's
+retry checks again. A skip is the error 58P02, which reaches every stream like any other refusal. Before it skips, the broker asks
+the storage nodes whether the files of the earlier load still exist.
+
+**An explicit `--load-id` is not compared with other loads.** The manual tells users to load removed content under a new ID. A skip
+would also acknowledge an ID that `system.loads`, `--replace` and `DROP LOAD` do not know. The benchmark and the demo use
+`LoadClient` with IDs and without these options, so they are unchanged.
+
+**Other options.** The same bytes with other options are refused while their load is live: a skip would ignore the option, and a
+load would double the rows. `--per-file` keeps skipping them, as it was released.
+
+**Retries.** After an attempt that has sent COMMIT, the client no longer asks for repetitions to be reported, since the rows are
+probably its own.
+
+**Earlier loads** have one sum. It is compared with the sum of every subset of up to 12 new files, and with that of the files that
+have its names. One file of such a load, alone, cannot be recognized. Until the upgrade is final, new loads store only that sum
+too, and the released `UniqueFile` rule decides between concurrent runs of the same files.
+
+**Tests.** Of the eight `LoadRerunTest` methods for this bug, seven failed without the fix. The eighth, for concurrent commits, needs
+the new option; it failed when the catalog's conflict check was disabled. `FileMatcherTest` covers earlier loads.
+
+**Cost.** 32 bytes per file in the catalog. Each check reads all load records of the table (not timed). A skipped file is still sent and sorted.
