@@ -1,5 +1,6 @@
 package dev.skipline.formats;
 
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.util.Objects;
@@ -30,8 +31,11 @@ public record ValueOptions(
 
   /** The field order of numeric dates. AUTO refuses a date that has two readings. */
   public enum DateOrder {
+    @Tag(1)
     AUTO,
+    @Tag(2)
     DMY,
+    @Tag(3)
     MDY
   }
 
@@ -51,9 +55,13 @@ public record ValueOptions(
 
   /** A unit of time. */
   public enum Unit {
+    @Tag(1)
     S,
+    @Tag(2)
     MS,
+    @Tag(3)
     US,
+    @Tag(4)
     NS;
 
     /** Returns the number of fraction digits of a second that this unit resolves. */
