@@ -78,7 +78,8 @@ public record InputOptions(
         removeValueOptions(
             dialect.isLenient() ? options : parquet,
             removeText(options, "timezone", "UTC"),
-            nullText);
+            nullText,
+            options.remove("partition_null"));
     TextEncoding encoding = findCharset(removeText(text, "encoding", "UTF-8"));
     int footerLength = Objects.requireNonNullElse(removeCount(parquet, "footer_length"), 0);
     if (!options.isEmpty()) {
@@ -105,7 +106,10 @@ public record InputOptions(
   }
 
   private static ValueOptions removeValueOptions(
-      Map<String, String> options, String timeZone, @Nullable String nullText) {
+      Map<String, String> options,
+      String timeZone,
+      @Nullable String nullText,
+      @Nullable String partitionNullText) {
     String zoneId = parseZoneId(timeZone);
     ColumnOptions columnOptions = ColumnOptions.removeOptions(options);
     return new ValueOptions(
@@ -116,7 +120,7 @@ public record InputOptions(
         removeUnit(options, "epoch_unit"),
         removeUnit(options, "duration_unit"),
         nullText,
-        options.remove("partition_null"),
+        partitionNullText,
         columnOptions);
   }
 
