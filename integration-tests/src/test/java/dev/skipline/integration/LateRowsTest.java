@@ -96,6 +96,29 @@ class LateRowsTest {
   }
 
   @Test
+  void retentionRemovesDaysAndTheirStrayRowsInOneCommit() throws Exception {
+    createTable("atomic");
+    List<Long> times = new ArrayList<>();
+    for (int age : List.of(0, 150, 400)) {
+      List<Long> rows = new ArrayList<>(createHour(today - age * DAY_SECONDS, 3000, 50));
+      rows.add(today - 150 * DAY_SECONDS);
+      times.addAll(loadRows("atomic", "age " + age, null, rows));
+    }
+    String listRemovals = "SELECT row_count FROM system.removals WHERE table_name = 'atomic'";
+
+    // The first restore leaves a second stray day, so the second pass divides both.
+    for (int dayCount : List.of(300, 100)) {
+      applyRetention("atomic", dayCount, times);
+      int expiredCount = selectTimes(times, time -> time < today - dayCount * DAY_SECONDS).size();
+      assertThat(cluster.queryRows(listRemovals)).containsExactly(Integer.toString(expiredCount));
+
+      cluster.executeSql("ALTER TABLE atomic SET (retention_days = 30000)");
+      restoreLastRemoval("atomic");
+      checkAnswers("atomic", times);
+    }
+  }
+
+  @Test
   void loadOfTwentyThousandDaysIsOnePart() throws Exception {
     createTable("days");
     List<Long> times =

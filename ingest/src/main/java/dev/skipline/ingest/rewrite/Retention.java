@@ -2,6 +2,7 @@ package dev.skipline.ingest.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import dev.skipline.catalog.CatalogClient;
@@ -30,14 +31,48 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes the rows that are past their table's retention. A day expires when all of it is older
  * than the retention. Rows without a time never do.
  */
 public final class Retention {
-  /** Bounds the copies that one stray day needs; see {@link #separateLoads}. */
+  /** Bounds the copies that one commit needs; see {@link #separateLoads}. */
   private static final int MAX_SEPARATED_LOAD_COUNT = 32;
+
+  /**
+   * The expired rows of a table.
+   *
+   * @param dayParts the parts of expired days, of all projections
+   * @param strayParts the stray base parts that have rows before {@code firstKeptTime}
+   */
+  private record Expiry(List<Part> dayParts, List<Part> strayParts, long firstKeptTime) {
+    /** Returns null if {@code table} has no expired rows. */
+    static @Nullable Expiry find(Table table) {
+      TableSchema schema = table.schema();
+      if (schema.retentionDays() == 0) {
+        return null;
+      }
+      // The clock is read once, since midnight may pass.
+      int firstKeptDay = findFirstKeptDay(schema);
+      long firstKeptTime = computeStartTime(schema, firstKeptDay);
+      List<Part> dayParts =
+          table
+              .streamDeclaredParts()
+              .flatMap(parts -> parts.getCalendarDays().headMap(firstKeptDay).values().stream())
+              .flatMap(List::stream)
+              .toList();
+      List<Part> strayParts =
+          table.getParts(Projection.BASE_ID).getStrayDays().values().stream()
+              .flatMap(List::stream)
+              .filter(part -> part.minTime() < firstKeptTime)
+              .toList();
+      return dayParts.isEmpty() && strayParts.isEmpty()
+          ? null
+          : new Expiry(dayParts, strayParts, firstKeptTime);
+    }
+  }
 
   private final CatalogClient catalog;
   private final RpcClient client;
@@ -53,7 +88,7 @@ public final class Retention {
   public static boolean hasExpired(TableSchema schema, Part part) {
     return schema.retentionDays() > 0
         && (part.isStray()
-            ? part.maxTime() < findFirstKeptTime(schema)
+            ? part.maxTime() < computeStartTime(schema, findFirstKeptDay(schema))
             : part.day() != Part.NO_DAY && part.day() < findFirstKeptDay(schema));
   }
 
@@ -77,89 +112,95 @@ public final class Retention {
     return load.incomplete() || lacksKeptRows(table, load);
   }
 
-  void removeExpiredRows(Table table) {
-    TableSchema schema = table.schema();
-    if (schema.retentionDays() == 0) {
+  /**
+   * Removes the expired days and their stray rows in one commit, so that no query sees a part of a
+   * day. The days therefore stay for as long as the stray parts cannot be rewritten.
+   */
+  void removeExpiredRows(Table cachedTable) {
+    if (Expiry.find(cachedTable) == null) {
       return;
     }
-    int firstKeptDay = findFirstKeptDay(schema);
-    List<Part> expiredParts =
-        table
-            .streamDeclaredParts()
-            .flatMap(parts -> parts.getCalendarDays().headMap(firstKeptDay).values().stream())
-            .flatMap(List::stream)
-            .toList();
-    if (!expiredParts.isEmpty()) {
-      try (WriteJob job = new WriteJob(catalog, client, schema.id(), true)) {
-        catalog.commitWrite(
-            Commit.of(job.getWriteId(), schema, expiredParts, List.of()).withRetention());
+    try (CatalogLease lease = catalog.readState()) {
+      CatalogState state = lease.getState();
+      Table table = state.getTable(cachedTable.schema().id());
+      Expiry expiry = Expiry.find(table);
+      if (expiry != null) {
+        commitExpiry(state, table, expiry);
       }
     }
-    table
-        .getParts(Projection.BASE_ID)
-        .getStrayDays()
-        .forEach((day, parts) -> {
-          if (parts.stream().anyMatch(part -> part.minTime() < findFirstKeptTime(schema))) {
-            try (CatalogLease lease = catalog.readState()) {
-              rewriteStrayDay(lease.getState(), schema.id(), day);
-            }
-          }
-        });
   }
 
-  /**
-   * Divides the parts of a stray day that have expired rows. Those rows are retained under a day of
-   * their own, since a restored part must not share a (day, load) pair with a live one.
-   */
-  private void rewriteStrayDay(CatalogState state, long tableId, int day) {
-    Table table = state.getTable(tableId);
-    TableSchema schema = table.schema();
-    long firstKeptTime = findFirstKeptTime(schema);
-    List<Part> remainingParts =
-        new ArrayList<>(table.getParts(Projection.BASE_ID).getDayParts(day));
-    List<Part> dividedParts =
-        remainingParts.stream().filter(part -> part.minTime() < firstKeptTime).toList();
-    if (schema.retentionDays() == 0 || dividedParts.isEmpty()) {
-      return;
+  private void commitExpiry(CatalogState state, Table table, Expiry expiry) {
+    if (!expiry.strayParts.isEmpty()) {
+      PlacementInput.checkAcceptsFiles(state);
     }
-    PlacementInput.checkAcceptsFiles(state);
-    try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {
-      Set<Long> changedLoads = Part.collectLoadNumbers(dividedParts);
-      List<Part> addedParts =
-          copyRows(
-              job,
-              state,
-              dividedParts,
-              changedLoads,
-              part -> part.withTimes(day, firstKeptTime, part.maxTime()));
-      int expiredDay = Part.computeStrayDay(job.getWriteId());
-      Function<Set<Long>, List<Part>> copyExpiredRows =
-          loadNumbers ->
-              copyRows(
-                  job,
-                  state,
-                  dividedParts,
-                  loadNumbers,
-                  part -> part.withTimes(expiredDay, part.minTime(), firstKeptTime - 1));
-      List<Part> retainedParts =
-          separateLoads(copyExpiredRows.apply(changedLoads), copyExpiredRows);
-      remainingParts.removeAll(dividedParts);
-      remainingParts.addAll(addedParts);
+    try (WriteJob job = new WriteJob(catalog, client, table.schema().id(), true)) {
       RewritePlan plan = new RewritePlan();
-      plan.removeParts(dividedParts);
-      plan.deriveProjections(
-          table,
-          day,
-          remainingParts,
-          part -> !Collections.disjoint(part.loadNumbers(), changedLoads));
+      plan.removeParts(expiry.dayParts);
+      List<Part> addedParts = new ArrayList<>();
+      for (List<Part> dividedParts :
+          Multimaps.asMap(Multimaps.index(expiry.strayParts, Part::day)).values()) {
+        addedParts.addAll(copyKeptRows(job, state, dividedParts, expiry.firstKeptTime, plan));
+      }
+      List<Part> retainedParts = copyExpiredRows(job, state, expiry);
       addedParts.addAll(plan.buildParts(job, state, context));
       job.commitWrite(
-          Commit.of(job.getWriteId(), schema, plan.getRemovedParts(), addedParts)
+          Commit.of(job.getWriteId(), table.schema(), plan.getRemovedParts(), addedParts)
               .withRetention()
               .withRetainedParts(retainedParts)
               .withRowRevisions(state),
           context);
     }
+  }
+
+  /**
+   * Returns new base parts with the kept rows of {@code dividedParts}, which have the same stray
+   * day. Adds their removal, and the replacement of their index parts, to {@code plan}.
+   */
+  private List<Part> copyKeptRows(
+      WriteJob job,
+      CatalogState state,
+      List<Part> dividedParts,
+      long firstKeptTime,
+      RewritePlan plan) {
+    Table table = state.getTable(job.getSchema().id());
+    int day = dividedParts.getFirst().day();
+    Set<Long> changedLoads = Part.collectLoadNumbers(dividedParts);
+    List<Part> keptParts =
+        copyRows(
+            job,
+            state,
+            dividedParts,
+            changedLoads,
+            part -> part.withTimes(day, firstKeptTime, part.maxTime()));
+    List<Part> remainingParts =
+        new ArrayList<>(table.getParts(Projection.BASE_ID).getDayParts(day));
+    remainingParts.removeAll(dividedParts);
+    remainingParts.addAll(keptParts);
+    plan.removeParts(dividedParts);
+    plan.deriveProjections(
+        table,
+        day,
+        remainingParts,
+        part -> !Collections.disjoint(part.loadNumbers(), changedLoads));
+    return keptParts;
+  }
+
+  /**
+   * Returns new base parts with the expired stray rows. They have a stray day of their own, since a
+   * restored part must not share a (day, load) pair with a live one.
+   */
+  private List<Part> copyExpiredRows(WriteJob job, CatalogState state, Expiry expiry) {
+    int expiredDay = Part.computeStrayDay(job.getWriteId());
+    Function<Set<Long>, List<Part>> copyLoads =
+        loadNumbers ->
+            copyRows(
+                job,
+                state,
+                expiry.strayParts,
+                loadNumbers,
+                part -> part.withTimes(expiredDay, part.minTime(), expiry.firstKeptTime - 1));
+    return separateLoads(copyLoads.apply(Part.collectLoadNumbers(expiry.strayParts)), copyLoads);
   }
 
   /**
@@ -203,10 +244,9 @@ public final class Retention {
     return (int) (LocalDate.now(ZoneOffset.UTC).toEpochDay() - schema.retentionDays());
   }
 
-  /** Returns the start of the first kept day, in the unit of the time column. */
-  private static long findFirstKeptTime(TableSchema schema) {
+  /** Returns the start of {@code day}, in the unit of the time column. */
+  private static long computeStartTime(TableSchema schema, int day) {
     TypeKind kind = schema.getColumn(requireNonNull(schema.timeColumnId())).type().kind();
-    return LongMath.saturatedMultiply(
-        findFirstKeptDay(schema), kind == TypeKind.DATE ? 1 : Timestamps.MICROS_PER_DAY);
+    return LongMath.saturatedMultiply(day, kind == TypeKind.DATE ? 1 : Timestamps.MICROS_PER_DAY);
   }
 }
