@@ -31,7 +31,7 @@ probably its own.
 have its names. One file of such a load, alone, cannot be recognized. Until the upgrade is final, new loads store only that sum
 too, and the released `UniqueFile` rule decides between concurrent runs of the same files.
 
-**Tests.** Of the eight `LoadRerunTest` methods for this bug, seven failed without the fix. The eighth, for concurrent commits, needs
+**Tests.** Six methods of `LoadRerunTest` and `LoadCommandTest.doesNotSkipContentWhoseStoredFileIsLost` failed without the fix. The test of concurrent commits needs
 the new option; it failed when the catalog's conflict check was disabled. `FileMatcherTest` covers earlier loads.
 
 **Cost.** 32 bytes per file in the catalog. Each check reads all load records of the table (not timed). A skipped file is still sent and sorted.

@@ -142,6 +142,19 @@ class LoadCommandTest {
   }
 
   @Test
+  void doesNotSkipContentWhoseStoredFileIsLost() throws Exception {
+    cluster.executeSql("CREATE TABLE lost (id int)");
+    Path file = writeFile("rows.csv", "id\n1\n");
+    runLoad("lost", "--load-id=a", file).assertSuccess();
+    StorageFaults faults = new StorageFaults(cluster);
+    faults.deleteAllCopies(
+        faults.queryUncached("SELECT segment_id FROM system.segments WHERE table_name = 'lost'"));
+    assertThat(runLoad("lost", file).errors()).contains("lost rows", "--load-id", "23505");
+    runLoad("lost", "--load-id=a", file).assertSuccess();
+    assertThat(listIds("lost")).containsExactly("1");
+  }
+
+  @Test
   void refusesIdenticalFilesInOneLoad() throws Exception {
     cluster.executeSql("CREATE TABLE identical (id int)");
     Path first = writeFile("first.csv", "id\n1\n");

@@ -20,7 +20,6 @@ import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.Part;
-import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -29,7 +28,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -95,16 +93,8 @@ public final class Retention {
   /** Returns whether {@code table} lacks rows of {@code load} on a day that its retention keeps. */
   public static boolean lacksKeptRows(Table table, LoadRecord load) {
     TableSchema schema = table.schema();
-    PartSet base = table.getParts(Projection.BASE_ID);
-    Predicate<Part> holdsLoad = part -> part.loadNumbers().contains(load.loadNumber());
     long firstKeptDay = schema.retentionDays() == 0 ? Long.MIN_VALUE : findFirstKeptDay(schema);
-    return !load.removed()
-        && (load.expiredStrayDays().values().stream().anyMatch(day -> day >= firstKeptDay)
-            || load.days().stream()
-                .anyMatch(day ->
-                    day >= firstKeptDay
-                        && !Part.isStrayDay(day)
-                        && base.getDayParts(day).stream().noneMatch(holdsLoad)));
+    return !load.removed() && load.lacksRows(table, firstKeptDay);
   }
 
   /** Returns whether {@code load} has lost rows, or expired rows that a resend would add. */

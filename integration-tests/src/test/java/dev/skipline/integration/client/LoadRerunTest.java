@@ -1,8 +1,10 @@
-package dev.skipline.integration;
+package dev.skipline.integration.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.skipline.integration.CommandResult;
+import dev.skipline.integration.TestCluster;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
@@ -18,7 +20,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,13 +35,8 @@ class LoadRerunTest {
   @TempDir Path directory;
 
   @BeforeAll
-  static void startCluster() throws Exception {
-    cluster = TestCluster.start(3, 1);
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    cluster.close();
+  static void obtainCluster() throws Exception {
+    cluster = SharedCluster.getCluster();
   }
 
   @Test
@@ -137,20 +133,6 @@ class LoadRerunTest {
     assertRefused(runLoad("rerun_expired", file), "retention removed rows", ALLOW_OPTION);
     assertRefused(runLoad("rerun_expired", "--per-file", file), "retention removed rows");
     assertThat(cluster.queryRows("SELECT count(*) FROM rerun_expired")).containsExactly("1");
-  }
-
-  @Test
-  void loadWithLostFileIsNotSkipped() throws Exception {
-    cluster.executeSql("CREATE TABLE rerun_lost (id int)");
-    Path file = writeIds("1.csv", 1);
-    runLoad("rerun_lost", "--load-id=a", file).assertSuccess();
-    StorageFaults faults = new StorageFaults(cluster);
-    faults.deleteAllCopies(
-        faults.queryUncached(
-            "SELECT segment_id FROM system.segments WHERE table_name = 'rerun_lost'"));
-    assertRefused(runLoad("rerun_lost", file), "lost rows", "--load-id");
-    runLoad("rerun_lost", "--load-id=a", file).assertSuccess();
-    assertThat(listIds("rerun_lost")).containsExactly("1");
   }
 
   @Test
