@@ -28,7 +28,8 @@ load would double the rows. `--per-file` keeps skipping them, as it was released
 probably its own.
 
 **Earlier loads** have one sum. It is compared with the sum of every subset of up to 12 new files, and with that of the files that
-have its names. One file of such a load, alone, cannot be recognized. Until the upgrade is final, new loads store only that sum
+have its names. One file of such a load, alone, cannot be recognized, so `--per-file` refuses its name. A first version advised `--per-file` after
+an overlap with such a load, which would have doubled rows; a trial on a data directory of the release showed that. Until the upgrade is final, new loads store only that sum
 too, and the released `UniqueFile` rule decides between concurrent runs of the same files.
 
 **Tests.** Six methods of `LoadRerunTest` and `LoadCommandTest.doesNotSkipContentWhoseStoredFileIsLost` failed without the fix. The test of concurrent commits needs

@@ -166,6 +166,7 @@ final class DuplicateCheck {
 
   private void checkFindings(CatalogState state, String loadId, List<Finding> findings) {
     if (findings.isEmpty()) {
+      checkNameNotLoaded(state);
       return;
     }
     for (Finding finding : findings) {
@@ -178,12 +179,7 @@ final class DuplicateCheck {
       throw createRefusal(
           first,
           "so %d of %d files are already loaded; %s, or --allow-identical-files to add all"
-              .formatted(
-                  findings.size(),
-                  files.size(),
-                  replacedLoadIds.isEmpty()
-                      ? "use --per-file to add only the others"
-                      : "omit them, or use --replace for their loads too"));
+              .formatted(findings.size(), files.size(), describeRemedyOfOverlap(findings)));
     }
     for (String replacedId : replacedLoadIds) {
       LoadRecord replaced = state.getLoads(recovery.tableId()).get(replacedId);
@@ -207,6 +203,37 @@ final class DuplicateCheck {
         "the content is already loaded as \"%s\"%s",
         first.load.loadId(),
         holders.size() == 1 ? "" : " and " + (holders.size() - 1) + " more");
+  }
+
+  private String describeRemedyOfOverlap(List<Finding> findings) {
+    if (!replacedLoadIds.isEmpty()) {
+      return "omit them, or use --replace for their loads too";
+    }
+    return findings.stream()
+            .map(Finding::load)
+            .distinct()
+            .allMatch(load -> FileMatcher.listSummedFileNames(load).isEmpty())
+        ? "use --per-file to add only the others"
+        : "omit them to add only the others";
+  }
+
+  /** Throws if the one file of the load may be in a load whose digest cannot show that. */
+  private void checkNameNotLoaded(CatalogState state) {
+    String idPrefix = policy.idPrefix();
+    if (idPrefix == null || !policy.isPerFile() || files.isEmpty()) {
+      return;
+    }
+    String name = files.getFirst().name();
+    for (LoadRecord load : state.getLoads(recovery.tableId()).values()) {
+      if (load.loadId().startsWith(idPrefix)
+          && FileMatcher.listSummedFileNames(load).contains(name)) {
+        throw SqlException.of(
+            SqlState.UNIQUE_VIOLATION,
+            "%s has the name of a file of load \"%s\", which has no digest per file to compare; omit the file, or use --allow-identical-files if its rows are new",
+            name,
+            load.loadId());
+      }
+    }
   }
 
   private static String describeProblem(Finding finding, String loadId) {

@@ -28,6 +28,8 @@ final class FileMatcher {
   private final List<FileDigest> files;
   private final Map<String, FileDigest> filesByKey = new HashMap<>();
 
+  private final Map<String, FileDigest> filesByName = new HashMap<>();
+
   /** The files whose digest with options is known. */
   private final Set<FileDigest> summableFiles;
 
@@ -41,6 +43,7 @@ final class FileMatcher {
   FileMatcher(List<FileDigest> files, List<String> contentDigests) {
     this.files = files;
     files.forEach(file -> filesByKey.put(LoadedFiles.getKey(file.digest()), file));
+    files.forEach(file -> filesByName.put(file.name(), file));
     summableFiles =
         files.stream().filter(file -> file.interpretedDigest() != null).collect(Collectors.toSet());
     Iterable<Set<FileDigest>> subsets =
@@ -68,9 +71,7 @@ final class FileMatcher {
     if (file != null) {
       matches.add(new Match(file, load, false, false));
     }
-    if (loadedFiles == null || loadedFiles.entries().isEmpty()) {
-      findFilesByName(load).forEach(named -> matches.add(new Match(named, load, true, false)));
-    }
+    findFilesByName(load).forEach(named -> matches.add(new Match(named, load, true, false)));
     return matches;
   }
 
@@ -93,15 +94,28 @@ final class FileMatcher {
 
   /** Returns the files with the names that {@code load} had, if they add up to its digest. */
   private List<FileDigest> findFilesByName(LoadRecord load) {
-    LoadOrigin origin = load.origin();
-    if (origin == null || origin.fileCount() < 2 || origin.fileCount() >= files.size()) {
+    Set<String> names = files.size() > 2 ? Set.copyOf(listSummedFileNames(load)) : Set.of();
+    if (names.isEmpty()) {
       return List.of();
     }
-    Set<String> names = Set.copyOf(origin.listFileNames());
     List<FileDigest> named =
-        summableFiles.stream().filter(file -> names.contains(file.name())).toList();
+        names.stream()
+            .map(filesByName::get)
+            .filter(file -> file != null && summableFiles.contains(file))
+            .toList();
     return sumDigests(named).equals(LoadDigests.computeContentDigest(load.digest()))
         ? named
+        : List.of();
+  }
+
+  /** Returns the names of the files of {@code load} if it has one digest for several, or none. */
+  static List<String> listSummedFileNames(LoadRecord load) {
+    LoadOrigin origin = load.origin();
+    LoadedFiles loadedFiles = load.files();
+    return origin != null
+            && origin.fileCount() > 1
+            && (loadedFiles == null || loadedFiles.entries().isEmpty())
+        ? origin.listFileNames()
         : List.of();
   }
 

@@ -40,16 +40,28 @@ class FileMatcherTest {
         .isEmpty();
   }
 
-  private static List<String> findNames(List<FileDigest> newFiles, List<FileDigest> loadedFiles) {
+  @Test
+  void listsNamesOnlyIfTheDigestCoversSeveralFiles() {
+    assertThat(FileMatcher.listSummedFileNames(createRecord(createFiles("f", 0, 1)))).isEmpty();
+    assertThat(FileMatcher.listSummedFileNames(createRecord(createFiles("f", 0, 2))))
+        .containsExactly("f0", "f1");
+  }
+
+  private static LoadRecord createRecord(List<FileDigest> loadedFiles) {
     LoadOrigin origin =
         LoadOrigin.of(null, null, null, Lists.transform(loadedFiles, FileDigest::name));
     String digest = sumDigests(loadedFiles);
-    LoadRecord load =
-        new LoadRecord(
-            "x", 1, digest, 1, 1, 1, 0, List.of(), false, 1, List.of(), false, null, origin, 0,
-            null, List.of(), Map.of(), null);
+    return new LoadRecord(
+        "x", 1, digest, 1, 1, 1, 0, List.of(), false, 1, List.of(), false, null, origin, 0, null,
+        List.of(), Map.of(), null);
+  }
+
+  private static List<String> findNames(List<FileDigest> newFiles, List<FileDigest> loadedFiles) {
     return new FileMatcher(newFiles, List.of(sumDigests(newFiles)))
-        .findMatches(load).stream().map(match -> match.file().name()).distinct().toList();
+        .findMatches(createRecord(loadedFiles)).stream()
+            .map(match -> match.file().name())
+            .distinct()
+            .toList();
   }
 
   private static String sumDigests(List<FileDigest> files) {
