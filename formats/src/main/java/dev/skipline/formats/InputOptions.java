@@ -78,7 +78,8 @@ public record InputOptions(
         removeValueOptions(
             dialect.isLenient() ? options : parquet,
             removeText(options, "timezone", "UTC"),
-            nullText);
+            nullText,
+            options.remove("partition_null"));
     TextEncoding encoding = findCharset(removeText(text, "encoding", "UTF-8"));
     int footerLength = Objects.requireNonNullElse(removeCount(parquet, "footer_length"), 0);
     if (!options.isEmpty()) {
@@ -105,20 +106,29 @@ public record InputOptions(
   }
 
   private static ValueOptions removeValueOptions(
-      Map<String, String> options, String timeZone, @Nullable String nullText) {
+      Map<String, String> options,
+      String timeZone,
+      @Nullable String nullText,
+      @Nullable String partitionNullText) {
     String zoneId = parseZoneId(timeZone);
-    String decimalSeparator = removeText(options, "decimal_separator", "");
-    if (!decimalSeparator.matches("[.,]?")) {
-      throw createValueError("decimal_separator", decimalSeparator, "\".\" or \",\"");
-    }
+    ColumnOptions columnOptions = ColumnOptions.removeOptions(options);
     return new ValueOptions(
         zoneId,
         removeEnum(
             options, "date_order", ValueOptions.DateOrder.class, ValueOptions.DateOrder.AUTO),
-        decimalSeparator,
+        checkDecimalSeparator(removeText(options, "decimal_separator", "")),
         removeUnit(options, "epoch_unit"),
         removeUnit(options, "duration_unit"),
-        nullText);
+        nullText,
+        partitionNullText,
+        columnOptions);
+  }
+
+  static String checkDecimalSeparator(String separator) {
+    if (!separator.matches("[.,]?")) {
+      throw createValueError("decimal_separator", separator, "\".\" or \",\"");
+    }
+    return separator;
   }
 
   private static String parseZoneId(String timeZone) {
@@ -215,7 +225,10 @@ public record InputOptions(
 
   private static <E extends Enum<E>> E removeEnum(
       Map<String, String> options, String name, Class<E> type, E defaultValue) {
-    String value = removeText(options, name, defaultValue.name());
+    return parseEnum(name, removeText(options, name, defaultValue.name()), type);
+  }
+
+  static <E extends Enum<E>> E parseEnum(String name, String value, Class<E> type) {
     try {
       return Enum.valueOf(type, value.toUpperCase(Locale.ROOT));
     } catch (IllegalArgumentException _) {
