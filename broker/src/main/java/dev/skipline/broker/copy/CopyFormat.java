@@ -8,6 +8,7 @@ import dev.skipline.broker.settings.SettingValues;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.type.ColumnListText;
+import dev.skipline.core.type.SpreadsheetText;
 import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlLimits;
 import java.util.Arrays;
@@ -23,12 +24,11 @@ import java.util.function.BiFunction;
 final class CopyFormat {
   private static final String ESCAPED_CHARACTERS = "\b\f\n\r\t\013\\";
   private static final String ESCAPE_LETTERS = "bfnrtv\\";
-  private static final String FORMULA_PREFIXES = "=+-@\t\r";
   private static final byte[] END_OF_DATA_MARKER = {'\\', '.'};
 
   final boolean hasHeader;
 
-  /** Whether text that a spreadsheet would evaluate gets a leading apostrophe. */
+  /** Whether text that a spreadsheet could run gets a leading apostrophe. */
   final boolean escapesFormulas;
 
   final byte delimiter;
@@ -125,7 +125,7 @@ final class CopyFormat {
 
   /** Like {@link #writeField} for a value of a text type. It may take two more bytes. */
   int writeText(byte[] text, int start, int end, boolean forceQuoted, byte[] line, int position) {
-    if (!escapesFormulas || start == end || FORMULA_PREFIXES.indexOf(text[start]) < 0) {
+    if (!escapesFormulas || !SpreadsheetText.isFormula(text, start, end)) {
       return writeField(text, start, end, forceQuoted, line, position);
     }
     byte[] escaped = Bytes.concat(new byte[] {'\''}, Arrays.copyOfRange(text, start, end));

@@ -2,12 +2,13 @@ package dev.skipline.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Bytes;
+import dev.skipline.core.type.SpreadsheetText;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +21,6 @@ final class CsvPrinter implements ResultPrinter {
 
   /** COPY FROM takes this for the end of the data unless it is quoted. */
   private static final byte[] END_OF_DATA_MARKER = {'\\', '.'};
-
-  /** Text that a spreadsheet would evaluate. A signed number, such as a phone number, is inert. */
-  private static final Pattern FORMULA_START =
-      Pattern.compile("(?![+-][0-9.]++(?:[eE][+-]?\\d++)?\\z)(?:[\\t\\r]|\\s*+[=+\\-@])");
 
   private final OutputStream output;
   private final boolean[] escapesFormulas;
@@ -93,10 +90,8 @@ final class CsvPrinter implements ResultPrinter {
   }
 
   private static byte[] escapeFormula(byte[] value) {
-    if (value.length == 0 || value[0] > '@' || Character.isDigit(value[0])) {
-      return value;
-    }
-    String text = new String(value, UTF_8);
-    return FORMULA_START.matcher(text).lookingAt() ? ("'" + text).getBytes(UTF_8) : value;
+    return SpreadsheetText.isFormula(value, 0, value.length)
+        ? Bytes.concat(new byte[] {'\''}, value)
+        : value;
   }
 }

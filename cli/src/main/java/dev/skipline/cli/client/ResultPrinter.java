@@ -9,7 +9,9 @@ interface ResultPrinter {
   enum ValueKind {
     NUMBER,
     BOOLEAN,
-    TEXT
+    TEXT,
+    /** A value of another type, such as an interval, in its text format. */
+    OTHER
   }
 
   record ResultColumn(String name, ValueKind kind) {}

@@ -74,7 +74,7 @@ public final class SqlCommand implements Callable<Integer> {
   @Option(
       names = "--no-escape-formulas",
       description =
-          "By default, CSV text that a spreadsheet would evaluate gets a leading apostrophe. This prints it unchanged.")
+          "By default, CSV text that a spreadsheet could run as a function or link gets a leading apostrophe. This prints it unchanged.")
   private boolean keepsFormulas;
 
   /** Unlike System.out, reports a full disk or a closed pipe. */
@@ -232,7 +232,8 @@ public final class SqlCommand implements Callable<Integer> {
                 Types.DOUBLE ->
                 ValueKind.NUMBER;
             case Types.BIT, Types.BOOLEAN -> ValueKind.BOOLEAN;
-            default -> ValueKind.TEXT;
+            case Types.CHAR, Types.VARCHAR -> ValueKind.TEXT;
+            default -> ValueKind.OTHER;
           };
       columns.add(new ResultColumn(metadata.getColumnLabel(column), kind));
     }

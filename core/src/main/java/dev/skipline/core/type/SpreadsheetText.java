@@ -1,0 +1,40 @@
+package dev.skipline.core.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.regex.Pattern;
+
+/** Recognizes the CSV fields that a spreadsheet could run as a function or link. */
+public final class SpreadsheetText {
+  /** The first UTF-8 byte of the full-width forms of ASCII, and of a byte order mark. */
+  private static final byte FULL_WIDTH_FIRST_BYTE = (byte) 0xEF;
+
+  /**
+   * An operator and an operand, after any characters that a spreadsheet may trim. East Asian
+   * spreadsheets also accept full-width operators.
+   */
+  private static final Pattern FORMULA_START =
+      Pattern.compile("[\\x00-\\x20\\x{FEFF}]*+[=+\\-@\\uFF1D\\uFF0B\\uFF0D\\uFF20](?s:.)");
+
+  /** A function, reference or link needs a name, which a number or phone number lacks. */
+  private static final Pattern SIGNED_DIGITS =
+      Pattern.compile("\\s*+[+-][0-9+\\-().,:/%\\s\\h\\p{Pd}]*+(?:(?<=[0-9.])[eE][+-]?\\d++)?");
+
+  private SpreadsheetText() {}
+
+  /** Returns whether the UTF-8 text {@code bytes[start..end)} needs a leading apostrophe. */
+  public static boolean isFormula(byte[] bytes, int start, int end) {
+    if (start == end || !mayStartFormula(bytes[start])) {
+      return false;
+    }
+    String text = new String(bytes, start, end - start, UTF_8);
+    return FORMULA_START.matcher(text).lookingAt() && !SIGNED_DIGITS.matcher(text).matches();
+  }
+
+  private static boolean mayStartFormula(byte first) {
+    return switch (first) {
+      case '=', '+', '-', '@', FULL_WIDTH_FIRST_BYTE -> true;
+      default -> first >= 0 && first <= ' ';
+    };
+  }
+}
