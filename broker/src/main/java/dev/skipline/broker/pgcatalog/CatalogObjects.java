@@ -62,6 +62,7 @@ public final class CatalogObjects {
   private static final long FIRST_USER_OID = 16384;
 
   private final Snapshot snapshot;
+  private final User user;
   private final SearchPath searchPath;
   private final BiFunction<Table, Projection.Rollup, Optional<String>> viewZoneFinder;
   private final Map<Long, CatalogRelation> relationsByOid = new LinkedHashMap<>();
@@ -70,12 +71,14 @@ public final class CatalogObjects {
   /** {@code viewDescriber} returns the columns of a materialized view. */
   public CatalogObjects(
       Snapshot snapshot,
+      User user,
       SearchPath searchPath,
       Collection<ComputedTable> computedTables,
       BiFunction<Table, Projection.Rollup, List<Column>> viewDescriber,
       BiFunction<Table, Projection.Rollup, Optional<String>> viewZoneFinder) {
     this.viewZoneFinder = viewZoneFinder;
     this.snapshot = snapshot;
+    this.user = user;
     this.searchPath = searchPath;
     for (ComputedTable table : computedTables) {
       addRelation(table.getFullName(), table::columns, null, null);
@@ -157,8 +160,12 @@ public final class CatalogObjects {
     return snapshot.getUsers().values().stream();
   }
 
+  /** The query of a view may have literals, which only a user who may read the rows can see. */
   @Nullable String formatDefinition(CatalogRelation relation) {
-    return relation.formatDefinition(searchPath);
+    return relation.kind() == RelationKind.MATERIALIZED_VIEW
+            && !user.hasPrivilege(User.Privilege.READ)
+        ? null
+        : relation.formatDefinition(searchPath);
   }
 
   @Nullable CatalogRelation findRelation(long oid) {

@@ -29,6 +29,7 @@ import dev.skipline.engine.plan.Plan;
 import dev.skipline.planner.binder.BindContext;
 import dev.skipline.planner.binder.BindingEnvironment;
 import dev.skipline.planner.binder.BoundQuery;
+import dev.skipline.planner.binder.DeclaredNumerics;
 import dev.skipline.planner.binder.NamedRelation;
 import dev.skipline.planner.binder.Parameters;
 import dev.skipline.planner.binder.RollupBinder;
@@ -61,6 +62,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   private final boolean executes;
   private final ExpressionFactory factory;
   private final Map<String, BrokerFunction> functions = new HashMap<>();
+  private final DeclaredNumerics declaredNumerics = new DeclaredNumerics();
   private final Instant statementTime;
   private @Nullable CatalogObjects catalog;
 
@@ -98,10 +100,15 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
             ChronoUnit.MICROS.between(Instant.EPOCH, transactionTime));
   }
 
-  /** A query that is ready to run. */
+  /**
+   * A query that is ready to run.
+   *
+   * @param declaredColumns gives {@code columns} with the modifiers of casts to a wide numeric
+   */
   public record PlannedQuery(
       StageScheduler.ExecutablePlan plan,
       List<Column> columns,
+      Supplier<List<Column>> declaredColumns,
       List<ColumnOrigin> origins,
       StageScheduler scheduler,
       MemoryBudget memory) {
@@ -140,6 +147,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
             : new StageScheduler.ExecutablePlan(
                 new StagedPlan(bound, context).buildFinalPlan(), context),
         binding.query().listColumns(),
+        () -> declaredNumerics.listColumns(binding.query()),
         ColumnOrigin.listOrigins(bound),
         scheduler,
         getMemory());
@@ -255,6 +263,11 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   }
 
   @Override
+  public DeclaredNumerics getDeclaredNumerics() {
+    return declaredNumerics;
+  }
+
+  @Override
   public MemoryBudget getMemory() {
     return statement.getContext().getMemory();
   }
@@ -270,6 +283,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
       catalog =
           new CatalogObjects(
               snapshot,
+              getUser(),
               searchPath,
               environment.getComputedTables().values(),
               this::describeView,

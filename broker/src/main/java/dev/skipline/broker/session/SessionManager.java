@@ -43,7 +43,7 @@ public final class SessionManager implements AutoCloseable {
   private static final long DROPPED_USER_DELAY_MILLIS = 5000;
 
   final Database database;
-  final SpillSpace spillSpace;
+  private final SpillSpace spillSpace;
   final QueryHistory history = new QueryHistory();
   final QueryLog log;
   final ClusterSessions cluster;
@@ -94,6 +94,10 @@ public final class SessionManager implements AutoCloseable {
             0,
             1,
             TimeUnit.MINUTES);
+  }
+
+  public SpillSpace getSpillSpace() {
+    return spillSpace;
   }
 
   /**

@@ -126,7 +126,7 @@ final class SessionStatements implements StatementOwner, QueryEnvironment {
 
   @Override
   public SpillSpace getSpillSpace() {
-    return manager.spillSpace;
+    return manager.getSpillSpace();
   }
 
   @Override

@@ -23,7 +23,6 @@ import dev.skipline.broker.transaction.TransactionStatus;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression.Constant;
-import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.User;
@@ -269,9 +268,7 @@ final class SqlSession implements Session {
         ? Ascii.toLowerCase(options.getOrDefault("format", ""))
         : "") {
       case "binary" -> new StatementResult.BinaryCopyOut(openRows(query, statement));
-      case "parquet" ->
-          new ParquetCopyResult(
-              openRows(query, statement), new MemoryReservation(control.getMemory()));
+      case "parquet" -> new ParquetCopyResult(query, statement, manager.getSpillSpace());
       default -> new CopyToResult(query, options, statement);
     };
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Cuts a result into the batches that a protocol sends. It charges the batch being sent and the
  * protocol's buffers, which stay in use for as long as the client takes to read them.
  */
-final class OutputCursor implements BatchCursor {
+public final class OutputCursor implements BatchCursor {
   private static final long MAX_BATCH_BYTES = 4 << 20;
 
   /** A row is formatted, escaped and framed in buffers of its own. */
@@ -27,7 +27,7 @@ final class OutputCursor implements BatchCursor {
   private long bufferBytes;
 
   /** The caller closes {@code memory} once the protocol has dropped the last batch. */
-  OutputCursor(BatchCursor input, MemoryReservation memory) {
+  public OutputCursor(BatchCursor input, MemoryReservation memory) {
     this.input = input;
     this.memory = memory;
   }

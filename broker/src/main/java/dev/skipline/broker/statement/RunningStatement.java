@@ -56,6 +56,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   private @Nullable User user;
 
   private @Nullable BatchCursor cursor;
+  private @Nullable Runnable resultCloser;
   private boolean logsSuccess = true;
   private boolean finished;
   private volatile boolean isSuspended;
@@ -236,13 +237,19 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
     }
   }
 
+  /** Runs {@code closer} when the statement ends, which it does at once if it is canceled. */
+  public void attachResult(Runnable closer) {
+    resultCloser = closer;
+    context.getCancellation().addListener(_ -> Thread.startVirtualThread(this::abandon));
+  }
+
   /**
    * Returns a cursor over {@code rows} that ends the statement when it ends, fails or is closed.
    */
   public BatchCursor attachCursor(BatchCursor rows) {
     MemoryReservation outputMemory = new MemoryReservation(owner.getSessionMemory());
     cursor = new OutputCursor(rows, outputMemory);
-    context.getCancellation().addListener(_ -> Thread.startVirtualThread(this::abandon));
+    attachResult(cursor::close);
     return new BatchCursor() {
 
       @Override
@@ -308,7 +315,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
         finished = true;
         logsSuccess &=
             settings.isEnabled(Setting.LOG_SYSTEM_QUERIES)
-                || cursor == null
+                || resultCloser == null
                 || context.getStatistics().getCount(QueryStatistics.Counter.ROWS_TOTAL) > 0;
         releaseResources();
         context
@@ -324,8 +331,9 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   }
 
   private void releaseResources() {
-    if (cursor != null) {
-      cursor.close();
+    if (resultCloser != null) {
+      resultCloser.run();
+      resultCloser = null;
       cursor = null;
     }
     if (timeout != null) {

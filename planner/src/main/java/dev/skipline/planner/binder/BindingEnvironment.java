@@ -35,4 +35,6 @@ public interface BindingEnvironment {
   Batch runPlan(Plan plan, PlanContext context);
 
   MemoryBudget getMemory();
+
+  DeclaredNumerics getDeclaredNumerics();
 }

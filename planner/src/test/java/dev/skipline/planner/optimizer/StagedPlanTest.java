@@ -17,6 +17,7 @@ import dev.skipline.engine.plan.JoinKind;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.planner.binder.BindContext;
 import dev.skipline.planner.binder.BindingEnvironment;
+import dev.skipline.planner.binder.DeclaredNumerics;
 import dev.skipline.planner.binder.NamedRelation;
 import dev.skipline.planner.binder.Parameters;
 import dev.skipline.planner.database.ColumnStatistics;
@@ -288,6 +289,11 @@ class StagedPlanTest implements BindingEnvironment {
   @Override
   public BrokerFunction findFunction(String name) {
     return null;
+  }
+
+  @Override
+  public DeclaredNumerics getDeclaredNumerics() {
+    return new DeclaredNumerics();
   }
 
   @Override

@@ -1,0 +1,2 @@
+/** Encodes query results as Parquet files. */
+package dev.skipline.formats.export;

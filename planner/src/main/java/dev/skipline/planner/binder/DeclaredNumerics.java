@@ -1,0 +1,86 @@
+package dev.skipline.planner.binder;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.Call;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.engine.plan.Plan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Finds the precision and scale of results that were cast to a numeric of over 18 digits. Such a
+ * cast rounds its operand, but its result has the type NUMERIC without modifiers.
+ */
+public final class DeclaredNumerics {
+  /** A cast of a constant leaves no call in the plan. */
+  private final Map<Expression, DataType> foldedCasts = new IdentityHashMap<>(0);
+
+  /** Returns {@code result}, the value of a cast to {@code type}. */
+  Expression recordCast(Expression result, DataType type) {
+    if (!(result instanceof Constant constant)) {
+      return result;
+    }
+    Constant copy = new Constant(constant.value(), constant.type());
+    foldedCasts.put(copy, type);
+    return copy;
+  }
+
+  /** Like {@link BoundQuery#listColumns}, with the modifiers that casts declare. */
+  public List<Column> listColumns(BoundQuery query) {
+    Map<Integer, DataType> types = new HashMap<>();
+    collectTypes(query.plan(), types);
+    List<Column> columns = new ArrayList<>();
+    for (Column column : query.listColumns()) {
+      DataType type = findType(query.plan().outputs().get(columns.size()), types);
+      columns.add(new Column(column.id(), column.name(), type));
+    }
+    return columns;
+  }
+
+  /** Adds the declared types of the columns of {@code plan} and of its inputs, by column ID. */
+  private void collectTypes(Plan plan, Map<Integer, DataType> types) {
+    plan.getInputs().forEach(input -> collectTypes(input, types));
+    List<? extends List<? extends Expression>> alternatives =
+        switch (plan) {
+          case Plan.Project project -> List.of(project.expressions());
+          case Plan.Aggregate aggregate -> List.of(aggregate.groups().keys());
+          case Plan.Values values -> values.rows();
+          case Plan.Union union -> union.branches().stream().map(Plan::outputs).toList();
+          default -> List.<List<Expression>>of();
+        };
+    for (int row = 0; row < alternatives.size(); row++) {
+      for (int index = 0; index < alternatives.get(row).size(); index++) {
+        ColumnReference output = plan.outputs().get(index);
+        DataType type = findType(alternatives.get(row).get(index), types);
+        boolean agrees = row == 0 || type.equals(types.get(output.column()));
+        types.put(output.column(), agrees ? type : output.type());
+      }
+    }
+  }
+
+  private DataType findType(Expression value, Map<Integer, DataType> types) {
+    if (!getScalarType(value.type()).equals(DataType.NUMERIC)) {
+      return value.type();
+    }
+    return switch (value) {
+      case ColumnReference reference -> types.getOrDefault(reference.column(), value.type());
+      case Call call
+          when call.function().equals("cast")
+              && getScalarType(call.arguments().getFirst().type()).kind() == TypeKind.NUMERIC ->
+          call.arguments().getFirst().type();
+      default -> foldedCasts.getOrDefault(value, value.type());
+    };
+  }
+
+  private static DataType getScalarType(DataType type) {
+    return Objects.requireNonNullElse(type.elementType(), type);
+  }
+}
