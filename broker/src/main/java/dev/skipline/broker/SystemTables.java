@@ -16,6 +16,7 @@ import dev.skipline.catalog.state.Removal;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.ingest.rewrite.Retention;
@@ -107,7 +108,23 @@ record SystemTables(CatalogClient catalog, FileClient files) {
               row -> file.apply(row).replicas().stream().map(Integer::longValue).toList());
     }
 
+    /** Builds a table that needs the READ or LOAD privilege, since it describes stored rows. */
     VirtualTable buildTable(String name, Function<CatalogState, Stream<R>> rows) {
+      VirtualTable table = buildPublicTable(name, rows);
+      return new VirtualTable(
+          table.schemaName(),
+          name,
+          columns,
+          (snapshot, user) -> {
+            if (!user.hasPrivilege(User.Privilege.LOAD)) {
+              user.checkPrivilege(User.Privilege.READ);
+            }
+            return table.source().listRows(snapshot, user);
+          });
+    }
+
+    /** Builds a table that every user may read. */
+    VirtualTable buildPublicTable(String name, Function<CatalogState, Stream<R>> rows) {
       return new VirtualTable(
           "system",
           name,
@@ -148,7 +165,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
         .addColumn("table_name", DataType.TEXT, table -> table.schema().name())
         .addColumn(
             "pending_merges", DataType.BIGINT, table -> CompactionPolicy.countPendingMerges(table))
-        .buildTable("compaction", state -> state.tables().values().stream());
+        .buildPublicTable("compaction", state -> state.tables().values().stream());
   }
 
   private VirtualTable defineNodes() {
@@ -173,7 +190,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
             row -> row.readMetric(metrics -> metrics.cpuCores() / metrics.processorCount()))
         .addColumn("stored_bytes", DataType.BIGINT, NodeRow::storedBytes)
         .addColumn("usable_bytes", DataType.BIGINT, row -> row.readMetric(NodeMetrics::usableBytes))
-        .buildTable(
+        .buildPublicTable(
             "nodes",
             state ->
                 catalog.fetchClusterHealth().nodes().stream()
@@ -201,7 +218,8 @@ record SystemTables(CatalogClient catalog, FileClient files) {
         .addColumn(
             "running_copy_count", DataType.INTEGER, status -> (long) status.runningCopyCount())
         .addColumn("copied_bytes", DataType.BIGINT, ReplicationStatus::copiedBytes)
-        .buildTable("replication", _ -> Stream.of(catalog.fetchClusterHealth().replication()));
+        .buildPublicTable(
+            "replication", _ -> Stream.of(catalog.fetchClusterHealth().replication()));
   }
 
   private static VirtualTable defineLoads() {
@@ -323,7 +341,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
   private static VirtualTable defineGracePeriod() {
     return new TableBuilder<CatalogState>()
         .addColumn("seconds", DataType.DOUBLE, state -> state.retained().gracePeriodMillis() / 1e3)
-        .buildTable("grace_period", Stream::of);
+        .buildPublicTable("grace_period", Stream::of);
   }
 
   private static VirtualTable defineParts() {
