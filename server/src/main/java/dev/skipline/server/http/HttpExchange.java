@@ -38,6 +38,14 @@ import java.util.function.BooleanSupplier;
 final class HttpExchange {
   private static final int MAX_BODY_BYTES = 8 << 20;
 
+  /** How the client finds the end of a response that is sent in pieces. */
+  enum Framing {
+    /** No header has been sent. */
+    UNDECIDED,
+    CHUNKS,
+    CONTENT_LENGTH
+  }
+
   final HttpRequest request;
   final HttpHeaders responseHeaders = new DefaultHttpHeaders();
   final InetAddress clientAddress;
@@ -45,10 +53,10 @@ final class HttpExchange {
   /** Completes if the connection closes before the response is complete. */
   final CompletableFuture<Boolean> disconnect = new CompletableFuture<>();
 
-  /** The type of a response that is sent in chunks. */
+  /** The type of a response that is sent in pieces. */
   String streamContentType = HttpService.JSON_TYPE;
 
-  /** Whether such a response ends with its error, if any, after a zero byte. */
+  /** Whether a chunked response ends with its error, if any, after a zero byte. */
   boolean hasErrorTrailer;
 
   /** The statement to which an error's position refers. */
@@ -57,7 +65,7 @@ final class HttpExchange {
   private final Channel channel;
   private final BooleanSupplier finisher;
   private final CompletableFuture<byte[]> body = new CompletableFuture<>();
-  private boolean isStreaming;
+  private Framing framing = Framing.UNDECIDED;
 
   // Confined to the event loop.
   private final ByteArrayOutputStream receivedBody = new ByteArrayOutputStream();
@@ -118,9 +126,8 @@ final class HttpExchange {
     return SqlException.joinFuture(body);
   }
 
-  /** Returns whether {@link #writeChunk} has sent the status. */
-  boolean isStreaming() {
-    return isStreaming;
+  Framing getFraming() {
+    return framing;
   }
 
   void sendResponse(int status, String contentType, byte[] content) {
@@ -134,19 +141,34 @@ final class HttpExchange {
     writeLastMessage(response);
   }
 
-  /** Sends part of a response with status 200, and waits until the socket has taken it. */
-  void writeChunk(byte[] content) throws IOException {
-    if (!isStreaming) {
-      isStreaming = true;
-      HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-      setHeaders(response, streamContentType);
-      HttpUtil.setTransferEncodingChunked(response, supportsKeepAlive());
-      writeMessage(response);
-    }
+  /** Sends status 200 for a body of unknown length. Requires {@link #supportsChunks}. */
+  void beginChunkedBody() throws IOException {
+    framing = Framing.CHUNKS;
+    HttpResponse response = createStreamHeader();
+    HttpUtil.setTransferEncodingChunked(response, true);
+    writeMessage(response);
+  }
+
+  /** Sends status 200 for a body of {@code contentLength} bytes. */
+  void beginSizedBody(long contentLength) throws IOException {
+    framing = Framing.CONTENT_LENGTH;
+    HttpResponse response = createStreamHeader();
+    HttpUtil.setContentLength(response, contentLength);
+    writeMessage(response);
+  }
+
+  private HttpResponse createStreamHeader() {
+    HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    setHeaders(response, streamContentType);
+    return response;
+  }
+
+  /** Sends a piece of the body, and waits until the socket has taken it. */
+  void writeContent(byte[] content) throws IOException {
     writeMessage(new DefaultHttpContent(Unpooled.wrappedBuffer(content)));
   }
 
-  void writeLastChunk(byte[] content) {
+  void writeLastContent(byte[] content) {
     writeLastMessage(new DefaultLastHttpContent(Unpooled.wrappedBuffer(content)));
   }
 
@@ -154,12 +176,14 @@ final class HttpExchange {
     var _ = channel.close();
   }
 
-  private boolean supportsKeepAlive() {
-    return request.decoderResult().isSuccess() && request.protocolVersion().isKeepAliveDefault();
+  /** Chunks and persistent connections both begin with HTTP/1.1. */
+  boolean supportsChunks() {
+    return request.decoderResult().isSuccess()
+        && request.protocolVersion().compareTo(HttpVersion.HTTP_1_1) >= 0;
   }
 
   private boolean keepsAlive() {
-    return supportsKeepAlive() && HttpUtil.isKeepAlive(request);
+    return supportsChunks() && HttpUtil.isKeepAlive(request);
   }
 
   private void setHeaders(HttpResponse response, String contentType) {

@@ -229,14 +229,15 @@ public final class HttpService implements AutoCloseable {
 
   private static void sendError(HttpExchange exchange, SqlException error) throws IOException {
     byte[] body = formatError(exchange.sql, error);
-    if (exchange.isStreaming() && exchange.hasErrorTrailer) {
-      exchange.writeLastChunk(Bytes.concat(new byte[] {0}, body));
-      return;
+    if (exchange.getFraming() == HttpExchange.Framing.CHUNKS) {
+      if (exchange.hasErrorTrailer) {
+        exchange.writeLastContent(Bytes.concat(new byte[] {0}, body));
+        return;
+      }
+      exchange.writeContent(Bytes.concat(new byte[] {'\n'}, body));
     }
-    if (exchange.isStreaming()) {
-      // The response lacks its final chunk, so every HTTP client reports a failure.
-      exchange.writeChunk(new byte[] {'\n'});
-      exchange.writeChunk(body);
+    if (exchange.getFraming() != HttpExchange.Framing.UNDECIDED) {
+      // The body lacks its final chunk or is shorter than announced, so the client fails.
       exchange.closeConnection();
       return;
     }

@@ -64,10 +64,11 @@ public final class QueryEndpoint {
       QueryRequest request = QueryRequest.read(exchange);
       exchange.sql = requireNonNull(request.sql());
       exchange.hasErrorTrailer = Boolean.TRUE.equals(request.errorTrailer());
+      DeferredResponse response =
+          new DeferredResponse(exchange, services.sessions().getSpillSpace());
       try (Session session = services.sessions().openSession(user, request.getSettings())) {
         var _ = exchange.disconnect.thenRun(session::cancelStatement);
         session.getControl().addTerminationListener(_ -> exchange.closeConnection());
-        DeferredResponse response = new DeferredResponse(exchange);
         long startNanos = System.nanoTime();
         ParsedStatement statement = parseStatement(session, request);
         if (request.isCsv()) {
@@ -78,6 +79,8 @@ public final class QueryEndpoint {
         }
         services.metrics().recordSuccess(startNanos);
         response.finishResponse();
+      } finally {
+        response.releaseSpillFile();
       }
     } catch (JacksonIOException disconnect) {
       throw requireNonNull(disconnect.getCause());
