@@ -10,7 +10,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.skipline</groupId>
-      <artifactId>skipline-storage</artifactId>
+      <artifactId>skipline-engine</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -46,7 +46,7 @@ final class WordBuffer implements ValueBuffer {
 
   @Override
   public long computePlainBytes(int start, int end) {
-    long count = end - start;
+    long count = (long) end - start;
     return switch (type) {
       case BOOLEAN -> Math.ceilDiv(count, Byte.SIZE);
       case INT32, FLOAT -> count * Integer.BYTES;

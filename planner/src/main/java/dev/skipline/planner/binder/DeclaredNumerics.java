@@ -21,7 +21,7 @@ import java.util.Objects;
  */
 public final class DeclaredNumerics {
   /** A cast of a constant leaves no call in the plan. */
-  private final Map<Expression, DataType> foldedCasts = new IdentityHashMap<>(0);
+  private final IdentityHashMap<Expression, DataType> foldedCasts = new IdentityHashMap<>(0);
 
   /** Returns {@code result}, the value of a cast to {@code type}. */
   Expression recordCast(Expression result, DataType type) {
