@@ -134,7 +134,7 @@ public final class ParquetExport implements AutoCloseable {
     List<ColumnChunk> chunks = new ArrayList<>();
     for (ColumnBuffer buffer : buffers) {
       try (MemoryReservation memory = new MemoryReservation(budget)) {
-        chunks.add(new ChunkEncoder(buffer, output, memory).writeChunk());
+        chunks.add(new ColumnChunkEncoder(buffer, output, memory).writeChunk());
       }
     }
     long uncompressedBytes =

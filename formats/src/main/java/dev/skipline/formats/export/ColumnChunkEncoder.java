@@ -21,7 +21,7 @@ import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes one column chunk as version 1 pages that are compressed with Zstandard. */
-final class ChunkEncoder {
+final class ColumnChunkEncoder {
   private static final int PAGE_BYTES = 512 << 10;
   private static final int MAX_PAGE_ENTRY_COUNT = 1 << 16;
   private static final int MAX_DICTIONARY_SIZE = 1 << 16;
@@ -44,7 +44,7 @@ final class ChunkEncoder {
   private long uncompressedBytes;
 
   /** Charges {@code memory} for working arrays, which are garbage after {@link #writeChunk}. */
-  ChunkEncoder(ColumnBuffer column, OutputQueue output, MemoryReservation memory) {
+  ColumnChunkEncoder(ColumnBuffer column, OutputQueue output, MemoryReservation memory) {
     this.column = column;
     this.output = output;
     this.memory = memory;
@@ -200,7 +200,8 @@ final class ChunkEncoder {
 
   private void writePage(ByteBuffer page, int count, Encoding encoding, HeaderWriter headerWriter) {
     Cancellation.checkCurrent();
-    byte[] compressed = new ZstdCompressor().compress(page.array(), 0, page.capacity());
+    byte[] compressed =
+        new ZstdCompressor().compress(page.array(), page.arrayOffset(), page.capacity());
     CRC32 checksum = new CRC32();
     checksum.update(compressed);
     ThriftCompactWriter writer = new ThriftCompactWriter();
