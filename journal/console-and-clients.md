@@ -15,7 +15,7 @@ zigzag through several series and the chart of raw rows.
 ## Logins
 
 Keeping the password in `sessionStorage` was the least work. A token signed with the user's SCRAM server key needs no state,
-works on every broker, and ends with a change of password. It cannot be revoked otherwise, so it lasts 12 hours.
+works on every broker, and ends with a change of password. It lasts 12 hours. [Logouts](bugs/K12-logout-and-metadata.md) later added a list of revoked tokens.
 
 ## Errors late in a result
 
@@ -51,4 +51,4 @@ A kind of their own would have added a case to some 60 switches that treat them 
 
 parquet-java is in the benchmark already, but would put a dozen more jars on every server. Hardwood 1.1 has a writer, and
 the loader uses Hardwood. The upgrade removed two internal classes that the loader had used, for `DELTA_BYTE_ARRAY` and
-Hadoop's LZ4 framing, and each became 15 lines here.
+Hadoop's LZ4 framing, and each became 15 lines here. Its writer was later [replaced](bugs/K10-parquet-export-memory.md).

@@ -1,6 +1,9 @@
 // The tab keeps a token that expires, never the password.
 const SESSION_KEY = "skipline.session";
+const WARNING_KEY = "skipline.logOutWarning";
 const MONITOR_TIMEOUT_MILLISECONDS = 4000;
+const LOG_OUT_TIMEOUT_MILLISECONDS = 10_000;
+const UNAUTHORIZED = 401;
 
 /** Precedes an error that arose after the response had begun. No value contains it. */
 const ERROR_SEPARATOR = "\0";
@@ -10,11 +13,20 @@ const MAX_ERROR_BYTES = 1 << 20;
 
 export class QueryError extends Error {
   /** `position` counts the statement's code points from 1, and may be undefined. */
-  constructor({ message, sqlstate, position }) {
+  constructor({ message, sqlstate, position }, status) {
     super(`${message} (SQLSTATE ${sqlstate})`);
     this.position = position;
+    this.status = status;
   }
 }
+
+/** A duplicated tab has a copy of the session, which must end with the original. */
+const logOutChannel = new BroadcastChannel("skipline.logOut");
+logOutChannel.addEventListener("message", ({ data: token }) => {
+  if (token === getSession()?.token) {
+    eraseSession();
+  }
+});
 
 /** Returns {user, token}, or null before a login. */
 export function getSession() {
@@ -28,10 +40,37 @@ export async function logIn(user, password) {
   sessionStorage.setItem(SESSION_KEY, JSON.stringify({ user, token }));
 }
 
-/** Leaving the page closes its connections, which stops their statements. */
-export function logOut() {
+/** Revokes the token, and erases the tab's data even if that fails. */
+export async function logOut() {
+  const { token } = getSession();
   sessionStorage.clear();
-  location.reload();
+  document.body.hidden = true;
+  logOutChannel.postMessage(token);
+  let warning = "";
+  try {
+    const signal = AbortSignal.timeout(LOG_OUT_TIMEOUT_MILLISECONDS);
+    await postRequest("v1/logout", `Bearer ${token}`, undefined, signal);
+  } catch (error) {
+    if (error.status !== UNAUTHORIZED) {
+      warning = `This tab is logged out, but its token stays valid until it expires or the password changes: ${error.message}`;
+    }
+  }
+  eraseSession(warning);
+}
+
+/** Returns the warning of the logout that led to this page, or an empty string. */
+export function getLogOutWarning() {
+  return sessionStorage.getItem(WARNING_KEY) ?? "";
+}
+
+/**
+ * Erases the token, draft and history, and loads a new page. That closes the connections, which
+ * stops their statements. Unlike a reload, it restores no form field.
+ */
+function eraseSession(warning = "") {
+  sessionStorage.clear();
+  sessionStorage.setItem(WARNING_KEY, warning);
+  location.replace(location.pathname);
 }
 
 async function postRequest(path, authorization, body, signal) {
@@ -41,13 +80,13 @@ async function postRequest(path, authorization, body, signal) {
     headers: { Authorization: authorization, "Content-Type": "application/json" },
     body: JSON.stringify(body),
     signal,
+    keepalive: body === undefined,
   });
-  if (response.status === 401 && getSession()) {
-    sessionStorage.removeItem(SESSION_KEY);
-    location.reload();
+  if (response.status === UNAUTHORIZED && getSession()) {
+    eraseSession();
   }
   if (!response.ok) {
-    throw new QueryError((await response.json()).error);
+    throw new QueryError((await response.json()).error, response.status);
   }
   return response;
 }

@@ -4,6 +4,7 @@ import { createElement, createTable, formatBytes, formatCount, getElement } from
 const NORMAL_STATES = new Set(["up", "leader", "follower"]);
 const MAX_DETAILED_NODE_COUNT = 36;
 const MAX_NAMED_NODE_COUNT = 10;
+const FORBIDDEN = 403;
 
 /** A hot spot is this busy, and this many times the mean of the other nodes of its role. */
 const HOT_UTILIZATION = 0.4;
@@ -13,11 +14,25 @@ export async function refreshCluster() {
   const [nodes, [replication], loads] = await Promise.all([
     queryObjects("SELECT * FROM system.nodes ORDER BY storage_node_id, address"),
     queryObjects("SELECT * FROM system.replication"),
-    runMonitorQuery("SELECT * FROM system.loads ORDER BY load_version DESC LIMIT 24"),
+    fetchRecentLoads(),
   ]);
   showHealth(nodes, replication);
   showHeatMap(nodes);
-  getElement("loads").replaceChildren(createTable(loads));
+  getElement("loads").replaceChildren(loads);
+}
+
+/** Returns a table, or the reason why this user may not see it. */
+async function fetchRecentLoads() {
+  try {
+    return createTable(
+      await runMonitorQuery("SELECT * FROM system.loads ORDER BY load_version DESC LIMIT 24"),
+    );
+  } catch (error) {
+    if (error.status === FORBIDDEN) {
+      return error.message;
+    }
+    throw error;
+  }
 }
 
 export function showUnknownHealth() {

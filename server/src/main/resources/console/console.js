@@ -1,8 +1,9 @@
 import { refreshActivity } from "./activity.js";
-import { getSession, logIn, logOut } from "./api.js";
+import { getLogOutWarning, getSession, logIn, logOut } from "./api.js";
 import { refreshCluster, showUnknownHealth } from "./cluster.js";
 import { getElement, handleClick, handleSubmit } from "./elements.js";
 import { startQueryPage } from "./query.js";
+import { eraseStoredHistories } from "./storage.js";
 
 const REFRESH_INTERVAL_MILLISECONDS = 2000;
 
@@ -67,8 +68,13 @@ handleSubmit("login", async () => {
     getElement("login-error").textContent = error.message;
   }
 });
+// The browser's back button may restore a page from before a logout.
+window.addEventListener("pageshow", (event) => event.persisted && location.reload());
+eraseStoredHistories();
 if (getSession()) {
   startConsole();
 } else {
+  getElement("login-error").textContent = getLogOutWarning();
+  sessionStorage.clear();
   getElement("login").hidden = false;
 }

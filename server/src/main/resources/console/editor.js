@@ -1,4 +1,5 @@
 import { getElement } from "./elements.js";
+import { storeText } from "./storage.js";
 
 const DRAFT_KEY = "skipline.draft";
 
@@ -40,7 +41,7 @@ export function startEditor(listCompletions) {
   });
   editor.on("change", () => {
     clearErrorMarker();
-    sessionStorage.setItem(DRAFT_KEY, editor.getValue());
+    storeText(DRAFT_KEY, editor.getValue());
   });
 }
 

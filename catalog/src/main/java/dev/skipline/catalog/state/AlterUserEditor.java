@@ -27,7 +27,8 @@ final class AlterUserEditor {
             user.name(),
             user.id(),
             Objects.requireNonNullElse(change.verifier(), user.verifier()),
-            Set.copyOf(privileges)));
+            Set.copyOf(privileges),
+            user.revokedTokens()));
     roles.checkAdministratorRemains();
   }
 }

@@ -73,6 +73,7 @@ public final class CatalogCodec {
           Map.entry(SchemaChange.CreateUser.class, "create_user"),
           Map.entry(SchemaChange.AlterUser.class, "alter_user"),
           Map.entry(SchemaChange.DropUser.class, "drop_user"),
+          Map.entry(SchemaChange.RevokeToken.class, "revoke_token"),
           Map.entry(SchemaChange.CreateWorkloadGroup.class, "create_workload_group"),
           Map.entry(SchemaChange.DropWorkloadGroup.class, "drop_workload_group"),
           Map.entry(SchemaChange.SetWorkloadGroup.class, "set_workload_group"),

@@ -24,6 +24,7 @@ final class SchemaEditor {
           CreateProjectionEditor.applyChange(editor, create);
       case SchemaChange.CreateTable create -> CreateTableEditor.applyChange(editor, create);
       case SchemaChange.CreateUser create -> CreateUserEditor.applyChange(editor, create);
+      case SchemaChange.RevokeToken revoke -> RevokeTokenEditor.applyChange(editor, revoke);
       case SchemaChange.CreateWorkloadGroup create ->
           CreateWorkloadGroupEditor.applyChange(editor, create);
       case SchemaChange.DropProjection drop -> DropProjectionEditor.applyChange(editor, drop);

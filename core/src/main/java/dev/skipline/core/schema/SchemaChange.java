@@ -91,4 +91,8 @@ public sealed interface SchemaChange {
       Map<String, String> defaults,
       List<String> resetNames)
       implements SchemaChange {}
+
+  /** Ends an HTTP token of a user. Needs {@link RevokedTokens#FEATURE_LEVEL}. */
+  @Tag(150)
+  record RevokeToken(String userName, RevokedTokens.TokenId token) implements SchemaChange {}
 }

@@ -3,7 +3,9 @@ package dev.skipline.core.schema;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A login.
@@ -11,8 +13,14 @@ import java.util.Set;
  * @param id distinguishes the user from dropped users of the same name; 0 for the first
  *     administrator and for users that were stored without an ID
  * @param verifier PostgreSQL's {@code SCRAM-SHA-256$iterations:salt$storedKey:serverKey}
+ * @param revokedTokens null until the first logout
  */
-public record User(String name, long id, String verifier, Set<Privilege> privileges) {
+public record User(
+    String name,
+    long id,
+    String verifier,
+    Set<Privilege> privileges,
+    @Nullable RevokedTokens revokedTokens) {
   /** A cluster-wide right. ADMIN implies the others. */
   public enum Privilege {
     @Tag(1)
@@ -21,6 +29,19 @@ public record User(String name, long id, String verifier, Set<Privilege> privile
     LOAD,
     @Tag(3)
     ADMIN
+  }
+
+  public User(String name, long id, String verifier, Set<Privilege> privileges) {
+    this(name, id, verifier, privileges, null);
+  }
+
+  public boolean hasRevokedToken(RevokedTokens.TokenId token) {
+    return revokedTokens != null && revokedTokens.containsToken(token);
+  }
+
+  public User withRevokedToken(RevokedTokens.TokenId token) {
+    RevokedTokens previous = Objects.requireNonNullElse(revokedTokens, RevokedTokens.NONE);
+    return new User(name, id, verifier, privileges, previous.addToken(token));
   }
 
   public boolean hasPrivilege(Privilege privilege) {

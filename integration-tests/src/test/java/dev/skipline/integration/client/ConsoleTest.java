@@ -1,5 +1,6 @@
 package dev.skipline.integration.client;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -109,6 +110,51 @@ class ConsoleTest {
     findElement("#password").sendKeys("wrong" + Keys.ENTER);
     awaitText("#login-error", "password authentication failed");
     assertThat(findElement("#run").isDisplayed()).isFalse();
+  }
+
+  @Test
+  void logoutRevokesOnlyItsTokenOnEveryBroker() throws Exception {
+    String token = readToken();
+    logIn();
+    String revokedToken = readToken();
+    findElement("#log-out").click();
+    awaitText("#login", "Log in");
+    assertThat(findElement("#login-error").getText()).isEmpty();
+    // A later change of the user must keep its revocations.
+    cluster.executeSql("GRANT READ TO admin");
+    for (String brokerId : List.of("broker-1", "broker-2")) {
+      browser.get(getUrl(brokerId));
+      assertThat(fetchStatus(revokedToken)).as(brokerId).isEqualTo(401L);
+      assertThat(fetchStatus(token)).as(brokerId).isEqualTo(200L);
+    }
+  }
+
+  @Test
+  void leavesNoStatementInTheBrowserAfterALogin() throws Exception {
+    browser.executeScript("localStorage.setItem('skipline.history.ann', '[]')");
+    runQuery("SELECT 'private' AS value");
+    awaitText("#rows", "private");
+    setText("CREATE USER ann PASSWORD 'hidden'");
+    assertThat(readStorage()).contains("private").doesNotContain("hidden");
+    findElement("#run").click();
+    awaitText("#summary", "CREATE ROLE");
+    findElement("#log-out").click();
+    awaitText("#login", "Log in");
+    assertThat(readStorage()).isEqualTo("[{},{}]");
+
+    findElement("#user").clear();
+    findElement("#user").sendKeys("ann");
+    findElement("#password").sendKeys("hidden" + Keys.ENTER);
+    awaitText("#schema", "bucket");
+    findElement("#cluster-link").click();
+    awaitText("#loads", "permission denied");
+    awaitText("#heat-map", "storage nodes up");
+    findElement("#query-link").click();
+    runQuery("ALTER USER ann PASSWORD 'changed'");
+    awaitText("#login", "Log in");
+    assertThat(readStorage()).isEqualTo("[{},{}]");
+    findElement("#password").sendKeys(cluster.getLocalCluster().readPassword() + Keys.ENTER);
+    awaitText("#sql", "FROM numbers");
   }
 
   @Test
@@ -288,6 +334,30 @@ class ConsoleTest {
     assertThat(findElement("#heat-map").getSize().height)
         .isLessThan(browser.manage().window().getSize().height);
     saveScreenshot("tiles");
+  }
+
+  private static String readToken() {
+    return String.valueOf(
+        browser.executeScript(
+            "return JSON.parse(sessionStorage.getItem('skipline.session')).token"));
+  }
+
+  private static String readStorage() {
+    return String.valueOf(
+        browser.executeScript("return JSON.stringify([sessionStorage, localStorage])"));
+  }
+
+  /** Returns the HTTP status of a query on the broker of the current page. */
+  private static Object fetchStatus(String token) {
+    return requireNonNull(
+        browser.executeAsyncScript(
+            """
+            const [token, done] = arguments;
+            const headers = { Authorization: 'Bearer ' + token, 'Content-Type': 'application/json' };
+            fetch('v1/query', { method: 'POST', credentials: 'omit', headers, body: '{"sql": "SELECT 1"}' })
+              .then(response => done(response.status))\
+            """,
+            token));
   }
 
   private static String getUrl(String brokerId) {

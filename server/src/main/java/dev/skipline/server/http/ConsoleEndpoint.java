@@ -25,6 +25,7 @@ public final class ConsoleEndpoint {
           "console/pruning.js",
           "console/query.js",
           "console/schema.js",
+          "console/storage.js",
           ACE + "css/ace.css",
           ACE + "src-min-noconflict/ace.js",
           ACE + "src-min-noconflict/ext-language_tools.js",

@@ -24,6 +24,11 @@ final class HttpCredentials {
         : authenticator.authenticateToken(exchange.clientAddress, token);
   }
 
+  /** Revokes the request's bearer token, or throws unless it has a valid one. */
+  static void revokeToken(HttpExchange exchange, Authenticator authenticator) {
+    authenticator.revokeToken(exchange.clientAddress, getCredentials(exchange, "Bearer "));
+  }
+
   /** Returns the user that Basic authentication proves, or throws. */
   static User authenticatePassword(HttpExchange exchange, Authenticator authenticator) {
     BasicCredentials credentials = parseBasicCredentials(exchange);

@@ -47,6 +47,7 @@ public final class QueryEndpoint {
     QueryEndpoint endpoint = new QueryEndpoint(services);
     http.addRoute("POST", "/v1/query", endpoint::handleRequest);
     http.addRoute("POST", "/v1/token", endpoint::sendToken);
+    http.addRoute("POST", "/v1/logout", endpoint::revokeToken);
   }
 
   /** Needs the password, so that a token cannot extend its own life. */
@@ -55,6 +56,12 @@ public final class QueryEndpoint {
     String token = services.authenticator().createToken(user, Instant.now().plus(TOKEN_LIFETIME));
     exchange.sendResponse(
         200, HttpService.JSON_TYPE, JsonMapper.shared().writeValueAsBytes(Map.of("token", token)));
+  }
+
+  private void revokeToken(HttpExchange exchange) {
+    HttpCredentials.revokeToken(exchange, services.authenticator());
+    exchange.sendResponse(
+        200, HttpService.JSON_TYPE, JsonMapper.shared().writeValueAsBytes(Map.of()));
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {

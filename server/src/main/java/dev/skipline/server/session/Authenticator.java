@@ -5,19 +5,22 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import dev.skipline.broker.FeatureLevels;
 import dev.skipline.core.auth.ScramVerifier;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.schema.Authorization;
+import dev.skipline.core.schema.RevokedTokens;
+import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
 import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.Snapshot;
 import java.net.InetAddress;
-import java.security.MessageDigest;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
@@ -26,14 +29,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Checks logins against the credentials in the catalog. */
 public final class Authenticator {
-  private static final Pattern TOKEN_FORMAT =
-      Pattern.compile("(((?:[\\w-]{4}){0,100}(?:[\\w-]{2}==|[\\w-]{3}=)?)\\.(\\d{1,18}))\\.(.+)");
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Database database;
   private final LoginThrottle throttle = new LoginThrottle();
@@ -102,40 +102,47 @@ public final class Authenticator {
     return requireNonNull(account.user());
   }
 
-  /**
-   * Returns {@code name in base 64 URL form . expiry in epoch seconds . signature}. Every broker
-   * accepts it until it expires or the password changes.
-   */
+  /** Every broker accepts the token until it expires or is revoked, or the password changes. */
   public String createToken(User user, Instant expiry) {
-    String claims =
-        Base64.getUrlEncoder().encodeToString(user.name().getBytes(UTF_8))
-            + "."
-            + expiry.getEpochSecond();
-    return claims + "." + signClaims(ScramVerifier.parse(user.verifier()), claims);
+    long nonce = supportsRevocation() ? RANDOM.nextLong(1, BearerToken.NONCE_BOUND) : 0;
+    return new BearerToken(user.name(), new RevokedTokens.TokenId(expiry.getEpochSecond(), nonce))
+        .formatSigned(ScramVerifier.parse(user.verifier()));
   }
 
   /** Returns the user of a token from {@link #createToken}, or throws. */
   public User authenticateToken(InetAddress address, String token) {
-    Matcher fields = TOKEN_FORMAT.matcher(token);
-    if (!fields.matches() || Long.parseLong(fields.group(3)) <= Instant.now().getEpochSecond()) {
-      throw new SqlException(
-          SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the token is malformed or has expired");
-    }
-    String userName = new String(Base64.getUrlDecoder().decode(fields.group(2)), UTF_8);
-    Account account = readAccount(userName);
-    byte[] expected = signClaims(account.verifier(), fields.group(1)).getBytes(UTF_8);
+    BearerToken claims = BearerToken.parseClaims(token);
+    Account account = readAccount(claims.userName());
     checkCredentials(
         address,
-        userName,
-        () ->
-            MessageDigest.isEqual(expected, fields.group(4).getBytes(UTF_8))
-                && account.user() != null);
-    return requireNonNull(account.user());
+        claims.userName(),
+        () -> claims.matchesSigned(token, account.verifier()) && account.user() != null);
+    User user = requireNonNull(account.user());
+    if (user.hasRevokedToken(claims.id())) {
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the token was revoked by a logout");
+    }
+    return user;
   }
 
-  /** No SCRAM exchange signs a message with this prefix. */
-  private static String signClaims(ScramVerifier verifier, String claims) {
-    return verifier.signMessage("HTTP token " + claims);
+  /** Returns once no broker accepts {@code token}, which must be valid. */
+  public void revokeToken(InetAddress address, String token) {
+    User user = authenticateToken(address, token);
+    if (!supportsRevocation()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a token cannot be revoked before every node is upgraded; change the password instead");
+    }
+    QueryContext context = createContext();
+    context.addAuthorization(Authorization.of(user, null));
+    database.changeSchema(
+        new SchemaChange.RevokeToken(user.name(), BearerToken.parseClaims(token).id()), context);
+  }
+
+  private boolean supportsRevocation() {
+    try (Snapshot snapshot = openSnapshot(database)) {
+      return FeatureLevels.getFeatureLevel(snapshot) >= RevokedTokens.FEATURE_LEVEL;
+    }
   }
 
   /** Returns normally only if the client is not throttled and {@code credentialCheck} passes. */
@@ -149,7 +156,10 @@ public final class Authenticator {
 
   /** Opens a snapshot outside any statement. */
   public static Snapshot openSnapshot(Database database) {
-    return database.openSnapshot(
-        new QueryContext(true, true, new MemoryBudget("catalog read", 1 << 20, null)));
+    return database.openSnapshot(createContext());
+  }
+
+  private static QueryContext createContext() {
+    return new QueryContext(true, true, new MemoryBudget("catalog read", 1 << 20, null));
   }
 }
