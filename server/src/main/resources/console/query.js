@@ -35,10 +35,14 @@ export async function startQueryPage() {
   handleClick("next-page", () => showRows(shown.firstRow + PAGE_ROW_COUNT));
   handleClick("clear-history", clearHistory);
   getElement("schema-filter").addEventListener("input", showSchema);
-  await loadSchema().catch((error) => getElement("schema").replaceChildren(error.message));
+  await refreshSchema();
   if (getStatement().sql === "" && getFirstTableName()) {
     replaceText(`SELECT * FROM ${getFirstTableName()} LIMIT 100`);
   }
+}
+
+function refreshSchema() {
+  return loadSchema().catch((error) => getElement("schema").replaceChildren(error.message));
 }
 
 /** Runs one request at a time. `action` takes an abort signal and returns the summary. */
@@ -103,7 +107,7 @@ function showResult(result) {
     showRows(0);
     showChart(result);
   } else {
-    loadSchema();
+    refreshSchema();
   }
   showPruning(result.statistics);
   const outcome =
