@@ -87,7 +87,10 @@ class ParquetCopyTest {
         "SELECT id::numeric(22, 3) AS v FROM numbers WHERE id = 1 UNION SELECT bucket::numeric(22, 3) FROM numbers WHERE id = 1; DECIMAL(22,3)|1.000",
         "SELECT id::numeric(22, 3) AS v FROM numbers WHERE id = 1 UNION SELECT bucket::numeric(22, 1) FROM numbers WHERE id = 1; DECIMAL(38,20)|1.00000000000000000000",
         "SELECT ARRAY[id]::numeric(25, 2)[] AS v FROM numbers WHERE id = 1; DECIMAL(25,2)[]|[1.00]",
-        "SELECT id::numeric(20, 1) / 4 AS v FROM numbers WHERE id = 1; DECIMAL(38,20)|0.25000000000000000000"
+        "SELECT id::numeric(20, 1) / 4 AS v FROM numbers WHERE id = 1; DECIMAL(38,20)|0.25000000000000000000",
+        "SELECT 1.5::numeric(20, 2) AS v; DECIMAL(20,2)|1.50",
+        "SELECT * FROM (VALUES (NULL::numeric(30, 25))) t(v); DECIMAL(30,25)|null",
+        "SELECT (SELECT max(id) FROM numbers)::numeric(21, 1) AS v; DECIMAL(21,1)|199999.0"
       })
   void followsACastToAWideNumeric(String query, String expected) throws Exception {
     exportQuery(cluster, query, file);

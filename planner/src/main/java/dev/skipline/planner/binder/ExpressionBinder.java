@@ -526,13 +526,20 @@ final class ExpressionBinder {
       // The array parser neither rounds a NUMERIC nor truncates a varchar; an element cast does.
       DataType baseType = Parameters.removeModifiers(type);
       Expression array = context.createCast(context.createCast(operand, baseType), type);
-      return elementType.kind() == TypeKind.NUMERIC ? context.createCast(array, baseType) : array;
+      return elementType.kind() == TypeKind.NUMERIC
+          ? context
+              .environment
+              .getDeclaredNumerics()
+              .recordCast(context.createCast(array, baseType), type)
+          : array;
     }
     if (type.kind() == TypeKind.NUMERIC) {
       // The modifiers apply to this conversion alone.
-      return context.createCast(
-          context.createCast(context.createCast(operand, DataType.NUMERIC), type),
-          DataType.NUMERIC);
+      Expression rounded = context.createCast(context.createCast(operand, DataType.NUMERIC), type);
+      return context
+          .environment
+          .getDeclaredNumerics()
+          .recordCast(context.createCast(rounded, DataType.NUMERIC), type);
     }
     return context.createCast(operand, type);
   }
