@@ -51,5 +51,6 @@ is deleted. A storage node refuses such a shard from a broker of the previous re
 before the wait. The broker now waits before it asks for the COPY's data, so the end of that COPY shows that the client is alive.
 
 **Tests.** `LoadOutcomeTest.shardThatCommitsWithoutAwaitingTheOthersIsRefused` and
-`silentShardWithCommitInTheSameMessageDoesNotJoinTheRerun` failed without the fix. The tests and the fault workload that sent plain
+`silentShardWithCommitInTheSameMessageDoesNotJoinTheRerun`. Their statements, sent with psql, committed on the
+previous release, and doubled a row in the second case. The tests and the fault workload that sent plain
 shards now send `AWAIT_SHARDS`, with the same faults, limits and assertions.
