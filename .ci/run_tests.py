@@ -28,8 +28,6 @@ OUTPUT_DIRECTORY = ROOT / "target/test-run"
 CLASS_PATH_FILE = "target/test-class-path.txt"
 CLASS_ARCHIVE_DIRECTORY = OUTPUT_DIRECTORY / "class-archive"
 MAVEN = ["./mvnw", "--batch-mode", "--quiet"]
-# Error Prone runs long enough to gain from C2, which .mvn/jvm.config disables.
-LINT_OPTIONS = f"MAVEN_OPTS={os.getenv('MAVEN_OPTS', '')} -XX:TieredStopAtLevel=4 -Xms2g"
 # A job that mostly waits still has bursts of CPU use.
 MIN_LOAD = 1.0
 
@@ -113,9 +111,7 @@ def main() -> int:
         3,
     )
     # These two compile into output directories of their own.
-    lint = create_command_job(
-        "lint", ["env", LINT_OPTIONS, *MAVEN, "--threads=1C", "-Plint", "test-compile"], 4
-    )
+    lint = create_command_job("lint", [*MAVEN, "--threads=1C", "-Plint", "test-compile"], 2.5)
     package = create_command_job("package", ["bin/package"], 2)
     java_format = create_command_job("format", [*MAVEN, "spotless:check"], 1.5)
     class_archive = create_command_job(

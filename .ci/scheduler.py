@@ -14,7 +14,7 @@ from pathlib import Path
 # and tests have time limits, so the rest is left as slack.
 TARGET_UTILIZATION = 0.9
 MEMORY_BYTES_PER_JOB = 5 << 30
-EXCLUSIVE_CORE_COUNT = 12
+EXCLUSIVE_CORE_COUNT = 8
 # Most jobs begin with a burst of JVM starts, which should not coincide.
 START_INTERVAL_SECONDS = 0.5
 POLL_INTERVAL_SECONDS = 0.1

@@ -59,6 +59,7 @@ public record CommandResult(int exitStatus, String output, String errors) {
     if (isBenchmark || arguments[0].equals("server")) {
       command.add("--add-modules=jdk.incubator.vector");
     }
+    command.addAll(ClassArchive.JVM_OPTIONS);
     Collections.addAll(
         command,
         "--enable-native-access=ALL-UNNAMED",

@@ -42,12 +42,6 @@ public final class TestCluster implements AutoCloseable {
           "-XX:ActiveProcessorCount=2",
           "-ea:dev.skipline...");
 
-  /** Makes a node's start cheaper. A full run of bin/test builds the archive. */
-  private static final List<String> CLASS_ARCHIVE_OPTIONS =
-      Stream.ofNullable(System.getProperty("skipline.classArchive"))
-          .map(archive -> "-XX:SharedArchiveFile=" + archive)
-          .toList();
-
   private static final List<String> SERVER_OPTIONS = List.of("--warm-up-seconds=0");
 
   static {
@@ -102,7 +96,7 @@ public final class TestCluster implements AutoCloseable {
             brokerCount,
             0,
             ports.getFirstPort(),
-            Stream.of(JVM_OPTIONS, CLASS_ARCHIVE_OPTIONS, jvmOptions)
+            Stream.of(JVM_OPTIONS, ClassArchive.JVM_OPTIONS, jvmOptions)
                 .flatMap(List::stream)
                 .toList(),
             Stream.concat(SERVER_OPTIONS.stream(), serverOptions.stream()).toList());

@@ -6,16 +6,24 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.IdentityCipherSuiteFilter;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a connection. It copies each payload once, into an array of its final size. */
@@ -23,6 +31,9 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
   /** Runs blocking handlers and decodes large frames. */
   static final Executor WORKERS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("rpc-worker-", 0).daemon().factory());
+
+  private static final String TLS_PROTOCOL = "TLSv1.3";
+  private static final List<String> TLS_CIPHERS = List.of("TLS_AES_128_GCM_SHA256");
 
   /** Keeps a burst of handshakes from delaying established connections, such as Raft's. */
   private static final Executor HANDSHAKES =
@@ -46,12 +57,37 @@ abstract class FrameHandler extends SimpleChannelInboundHandler<ByteBuf> {
     try {
       return builder
           .sslProvider(SslProvider.JDK)
-          .protocols("TLSv1.3")
-          .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
+          .protocols(TLS_PROTOCOL)
+          .ciphers(TLS_CIPHERS)
           .trustManager(secret.getTrustManager())
           .build();
     } catch (SSLException failure) {
       throw new UncheckedIOException(failure);
+    }
+  }
+
+  /**
+   * Avoids {@link SslContextBuilder#forServer}, whose first use costs about a second of CPU: Netty
+   * probes the JDK by loading a sample key through Bouncy Castle into a PKCS #12 store.
+   */
+  static SslContext buildServerTlsContext(ClusterSecret secret) {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(
+          new KeyManager[] {secret.getKeyManager()},
+          new TrustManager[] {secret.getTrustManager()},
+          null);
+      return new JdkSslContext(
+          context,
+          /* isClient= */ false,
+          TLS_CIPHERS,
+          IdentityCipherSuiteFilter.INSTANCE,
+          ApplicationProtocolConfig.DISABLED,
+          ClientAuth.REQUIRE,
+          new String[] {TLS_PROTOCOL},
+          /* startTls= */ false);
+    } catch (GeneralSecurityException failure) {
+      throw new IllegalStateException("cannot create the TLS context", failure);
     }
   }
 

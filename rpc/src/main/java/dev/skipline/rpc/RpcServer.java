@@ -11,9 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Set;
@@ -60,10 +58,7 @@ public final class RpcServer implements AutoCloseable {
   /** Creates a server whose tasks get their usual share of {@code heapBytes}. */
   RpcServer(ClusterSecret secret, long heapBytes) {
     admission = new TaskAdmission(heapBytes);
-    tls =
-        FrameHandler.buildTlsContext(
-            SslContextBuilder.forServer(secret.getKeyManager()).clientAuth(ClientAuth.REQUIRE),
-            secret);
+    tls = FrameHandler.buildServerTlsContext(secret);
     register(RpcMethod.PING, CompletableFuture::completedFuture);
     allowAnyIncarnation(RpcMethod.PING);
   }
