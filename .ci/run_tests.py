@@ -27,6 +27,17 @@ from test_report import TestReport
 OUTPUT_DIRECTORY = ROOT / "target/test-run"
 CLASS_PATH_FILE = "target/test-class-path.txt"
 CLASS_ARCHIVE_DIRECTORY = OUTPUT_DIRECTORY / "class-archive"
+# The flags of integration tests, and of the nodes and commands that they start.
+STARTUP_OPTIONS = [
+    f"-XX:SharedArchiveFile={CLASS_ARCHIVE_DIRECTORY}/classes.jsa",
+    # A command has other modules than a node. It uses the archive, but would log the difference.
+    "-Xlog:cds=off",
+    # Compiles the JDK and the libraries later, since most of their code is hot only during a start.
+    # The two factors cancel, so the product's methods reach C1 and C2 at the usual counts.
+    "-XX:CompileThresholdScaling=8",
+    "-XX:CompileCommand=quiet",
+    "-XX:CompileCommand=CompileThresholdScaling,dev.skipline.*::*,0.125",
+]
 MAVEN = ["./mvnw", "--batch-mode", "--quiet"]
 # A job that mostly waits still has bursts of CPU use.
 MIN_LOAD = 1.0
@@ -67,8 +78,7 @@ def build_junit_command(batch: list[TestClass], report_directory: Path) -> list[
     if uses_class_archive(batch[0]):
         # The class path of an archive must be a prefix of the JVM's.
         class_path = [(CLASS_ARCHIVE_DIRECTORY / "class-path.txt").read_text(), own_classes[0]]
-        archive = CLASS_ARCHIVE_DIRECTORY / "classes.jsa"
-        options += [f"-XX:SharedArchiveFile={archive}", f"-Dskipline.classArchive={archive}"]
+        options += [*STARTUP_OPTIONS, "-Dskipline.startupOptions=" + "\n".join(STARTUP_OPTIONS)]
     return [
         f"{os.environ['JAVA_HOME']}/bin/java",
         f"@{ROOT}/server/src/main/resources/jvm.options",

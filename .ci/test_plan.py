@@ -12,7 +12,7 @@ STRUCTURE_CHECKS = {"ArchitectureTest", "DocumentationLinkTest", "WireSchemaTest
 SHARED_CLUSTER_MARKERS = ("SharedCluster.getCluster", "extends DifferentialTestBase")
 # A larger batch pays less often for the JIT compiler and for its cluster, but ends later.
 UNIT_BATCH_SECONDS = 60
-SHARED_CLUSTER_BATCH_SECONDS = 200
+SHARED_CLUSTER_BATCH_SECONDS = 250
 
 
 @dataclass(frozen=True)

@@ -59,7 +59,7 @@ public record CommandResult(int exitStatus, String output, String errors) {
     if (isBenchmark || arguments[0].equals("server")) {
       command.add("--add-modules=jdk.incubator.vector");
     }
-    command.addAll(ClassArchive.JVM_OPTIONS);
+    command.addAll(StartupOptions.VALUE);
     Collections.addAll(
         command,
         "--enable-native-access=ALL-UNNAMED",

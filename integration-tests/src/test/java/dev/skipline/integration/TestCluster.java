@@ -96,9 +96,7 @@ public final class TestCluster implements AutoCloseable {
             brokerCount,
             0,
             ports.getFirstPort(),
-            Stream.of(JVM_OPTIONS, ClassArchive.JVM_OPTIONS, jvmOptions)
-                .flatMap(List::stream)
-                .toList(),
+            Stream.of(JVM_OPTIONS, StartupOptions.VALUE, jvmOptions).flatMap(List::stream).toList(),
             Stream.concat(SERVER_OPTIONS.stream(), serverOptions.stream()).toList());
     Path directory = Files.createTempDirectory("skipline-" + findCallerName() + "-");
     TestCluster cluster = new TestCluster(ports, LocalCluster.configure(directory, options));

@@ -1,25 +1,10 @@
 package dev.skipline.integration;
 
-import java.util.List;
-import java.util.Optional;
+/** The training run of {@code .ci/build-class-archive}. */
+final class ClassListRecorder {
+  private ClassListRecorder() {}
 
-/** The class data archive that a full run of bin/test builds to make a JVM's start cheaper. */
-final class ClassArchive {
-  /**
-   * Empty if there is no archive. A JVM whose modules differ from a node's still uses the archive,
-   * but would log errors to its standard output.
-   */
-  static final List<String> JVM_OPTIONS =
-      Optional.ofNullable(System.getProperty("skipline.classArchive"))
-          .map(archive -> List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:cds=off"))
-          .orElse(List.of());
-
-  private ClassArchive() {}
-
-  /**
-   * The training run of {@code .ci/build-class-archive}. Takes the directory to which each node
-   * writes the list of the classes that it loads.
-   */
+  /** Takes the directory to which each node writes the list of the classes that it loads. */
   static void main(String[] arguments) throws Exception {
     try (TestCluster cluster =
         TestCluster.start(1, 1, "-XX:DumpLoadedClassList=" + arguments[0] + "/%p.classlist")) {
