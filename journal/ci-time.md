@@ -25,6 +25,33 @@ The wrong guess was that class loading dominates. Two thirds of a start is the J
 (the class file API, elliptic curves, method handles), spread over many packages. Stopping nodes at C1 would save more, but
 C2 has miscompiled the product before (jvm-flags.md), and the tests must be able to see that.
 
+A profile of the main thread then showed a quarter of all samples in Netty's `SslContextBuilder.forServer`. Its first use probes the JDK
+by loading a sample key through Bouncy Castle into a PKCS #12 store. The RPC server now builds its `SSLContext` directly, which also
+shortens the start of real nodes.
+
+Next, each storage node of one cluster got other flags. All had the archive and the TLS change. CPU seconds (user and system) in two runs:
+
+| Flags | Ready | After 12 loads and queries | Verdict |
+|---|---|---|---|
+| None (two nodes) | 3.3 to 4.2 | 5.6 to 6.9 | |
+| The archive at a fixed address | 4.0; 3.4 | 6.5; 6.4 | No gain. |
+| C2's thresholds times 8 | 3.3; 2.9 | 4.9; 5.1 | Less of the product would reach C2. |
+| All thresholds times 4, except the product's | 3.2; 2.8 | 5.8; 4.5 | |
+| **Times 8, except the product's** | 3.0; 2.7 | 4.7; 4.5 | Chosen. |
+| Times 16, except the product's | 2.8; 2.5 | 4.6; 4.7 | No further gain. |
+| C1 only | 2.6; 2.0 | 4.4; 3.5 | The lower bound. |
+
+With `-Xbatch -XX:+PrintCompilation`, a method in `dev.skipline` reached tiers 3 and 4 at the same counts with and without the chosen
+flags. Unit tests and the exclusive tests run without them. Together with the TLS change, they took `CatalogLossTest` from 244 to 154 CPU s,
+`StorageNodeIdentityTest` from 531 to 315, and `MemoryLimitTest` from 341 to 201.
+
+Excluding the JDK's start-up packages from C2 with a compiler directive gained nothing measurable (5.5 against 5.4 s).
+
+## Lint
+
+Error Prone took 498 CPU s under C1, with the format check, and 738 with C2 enabled, both on a saturated machine. It stays on C1.
+CPU seconds depend on the load: the same job took 251 beside fewer others.
+
 ## Scheduling
 
 | Option | Verdict |
@@ -41,6 +68,16 @@ The tests that extend `SqlTestBase` keep a cluster per class: several pause or k
 
 ## The exclusive tests
 
-`FaultInjectionTest`'s two runs take 150 s each and keep six cores busy on average. Running both at once on the 12 exclusive cores would
-use those better. In the one trial, on cores that other processes also used, both runs failed: a distributed join of 11 and 14 s
-found a file on none of its three replicas. The runs therefore stay serial, as before.
+`FaultInjectionTest`'s two runs take 150 s each and keep six cores busy on average. Running both at once on 12 exclusive cores would
+use those better. It passed once in 199 s. In another trial, on cores that other processes also used, both runs failed: a distributed
+join of 11 and 14 s found a file on none of its three replicas. The cause has not been found. The runs stay serial, on 8 cores, where they took 281 s.
+
+## Result
+
+The first full run with the scheduler, the archive and the shared differential cluster took 777 s and 18,658 CPU s, while other builds used
+about a sixth of the machine. Nine classes ended early because of an unrelated defect. The cores were over 90% busy for most of the run, so
+the bound is total CPU time: 583 s on 32 cores. That led to the TLS change and the compiler thresholds.
+
+Each of the 256 earlier classes reported as many test cases as under Surefire (1,908 in all), except one that had gained a test.
+A planted failed assertion, a failing `@AfterAll`, and a JVM that halted with status 0 beside a running cluster each failed the run, and no process
+remained.
