@@ -27,9 +27,18 @@ from test_report import TestReport
 OUTPUT_DIRECTORY = ROOT / "target/test-run"
 CLASS_PATH_FILE = "target/test-class-path.txt"
 CLASS_ARCHIVE_DIRECTORY = OUTPUT_DIRECTORY / "class-archive"
+# The flags of integration tests, and of the nodes and commands that they start.
+STARTUP_OPTIONS = [
+    f"-XX:SharedArchiveFile={CLASS_ARCHIVE_DIRECTORY}/classes.jsa",
+    # A command has other modules than a node. It uses the archive, but would log the difference.
+    "-Xlog:cds=off",
+    # Compiles the JDK and the libraries later, since most of their code is hot only during a start.
+    # The two factors cancel, so the product's methods reach C1 and C2 at the usual counts.
+    "-XX:CompileThresholdScaling=8",
+    "-XX:CompileCommand=quiet",
+    "-XX:CompileCommand=CompileThresholdScaling,dev.skipline.*::*,0.125",
+]
 MAVEN = ["./mvnw", "--batch-mode", "--quiet"]
-# Error Prone runs long enough to gain from C2, which .mvn/jvm.config disables.
-LINT_OPTIONS = f"MAVEN_OPTS={os.getenv('MAVEN_OPTS', '')} -XX:TieredStopAtLevel=4 -Xms2g"
 # A job that mostly waits still has bursts of CPU use.
 MIN_LOAD = 1.0
 
@@ -69,8 +78,7 @@ def build_junit_command(batch: list[TestClass], report_directory: Path) -> list[
     if uses_class_archive(batch[0]):
         # The class path of an archive must be a prefix of the JVM's.
         class_path = [(CLASS_ARCHIVE_DIRECTORY / "class-path.txt").read_text(), own_classes[0]]
-        archive = CLASS_ARCHIVE_DIRECTORY / "classes.jsa"
-        options += [f"-XX:SharedArchiveFile={archive}", f"-Dskipline.classArchive={archive}"]
+        options += [*STARTUP_OPTIONS, "-Dskipline.startupOptions=" + "\n".join(STARTUP_OPTIONS)]
     return [
         f"{os.environ['JAVA_HOME']}/bin/java",
         f"@{ROOT}/server/src/main/resources/jvm.options",
@@ -113,9 +121,7 @@ def main() -> int:
         3,
     )
     # These two compile into output directories of their own.
-    lint = create_command_job(
-        "lint", ["env", LINT_OPTIONS, *MAVEN, "--threads=1C", "-Plint", "test-compile"], 4
-    )
+    lint = create_command_job("lint", [*MAVEN, "--threads=1C", "-Plint", "test-compile"], 2.5)
     package = create_command_job("package", ["bin/package"], 2)
     java_format = create_command_job("format", [*MAVEN, "spotless:check"], 1.5)
     class_archive = create_command_job(
