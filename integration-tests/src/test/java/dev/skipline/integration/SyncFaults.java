@@ -7,19 +7,23 @@ import com.google.common.io.Resources;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Makes {@code fsync} fail with EIO, or block, in chosen nodes of a cluster. */
 record SyncFaults(TestCluster cluster) {
   /**
-   * Restarts the running nodes with {@code sync-fault.c} preloaded, and waits until they are ready.
+   * Restarts the running nodes with {@code sync-fault.c} preloaded, waits until they are ready, and
+   * returns their processes by node ID.
    */
-  void restartWithLibrary(String... nodeIds) throws Exception {
+  Map<String, Process> restartWithLibrary(String... nodeIds) throws Exception {
     var local = cluster.getLocalCluster();
     Path library = local.getDirectory().resolve("sync-fault.so");
     CommandResult.run(
             new ProcessBuilder("gcc", "-shared", "-fPIC", "-xc", "-", "-o", library.toString()),
             Resources.toString(Resources.getResource("sync-fault.c"), UTF_8))
         .assertSuccess();
+    Map<String, Process> processes = new HashMap<>();
     for (String nodeId : nodeIds) {
       var node = local.getNode(nodeId);
       long pid = local.findProcess(node).orElseThrow().pid();
@@ -34,10 +38,12 @@ record SyncFaults(TestCluster cluster) {
       builder.environment().put("LD_PRELOAD", library.toString());
       builder.environment().put("SYNC_FAULT_FILE", getFaultFile().toString());
       builder.environment().put("SYNC_STALL_FILE", getStallFile(nodeId).toString());
-      Files.writeString(
-          local.getDirectory().resolve("run", nodeId + ".pid"), builder.start().pid() + "\n");
+      Process process = builder.start();
+      processes.put(nodeId, process);
+      Files.writeString(local.getDirectory().resolve("run", nodeId + ".pid"), process.pid() + "\n");
     }
     cluster.startNodes(nodeIds);
+    return processes;
   }
 
   void beginFault() throws IOException {
@@ -50,6 +56,11 @@ record SyncFaults(TestCluster cluster) {
 
   void beginStall(String nodeId) throws IOException {
     Files.createFile(getStallFile(nodeId));
+  }
+
+  /** Like {@link #beginStall}, and also blocks the writes to the node's log. */
+  void beginStallWithLog(String nodeId) throws IOException {
+    Files.writeString(getStallFile(nodeId), "log");
   }
 
   void endStall(String nodeId) throws IOException {

@@ -7,6 +7,7 @@ import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.storage.io.DurableFiles;
+import dev.skipline.storage.io.WriteGate;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -51,6 +52,9 @@ public final class QueryLog implements AutoCloseable {
   private final Path runningPath;
   private final long maxFileBytes;
 
+  /** Ends the writes of other threads before {@link #close} makes the last one. */
+  private final WriteGate writeGate;
+
   /** Lines that wait for the next sync, so that a stalled file system delays no statement. */
   private final Queue<byte[]> pendingLines = new ConcurrentLinkedQueue<>();
 
@@ -83,6 +87,7 @@ public final class QueryLog implements AutoCloseable {
   QueryLog(QueryLogArchive archive, long maxBacklogBytes) {
     this.archive = archive;
     this.maxBacklogBytes = maxBacklogBytes;
+    writeGate = new WriteGate(archive.directory());
     path = archive.directory().resolve("queries.jsonl");
     rotationTime = Files.exists(path) ? Instant.EPOCH : Instant.now();
     maxFileBytes = Math.min(MAX_FILE_BYTES, archive.maxBytes() / 16);
@@ -125,7 +130,10 @@ public final class QueryLog implements AutoCloseable {
       if (backlogWriter == null || !backlogWriter.isAlive()) {
         progressNanos = System.nanoTime();
         backlogWriter =
-            Thread.ofPlatform().name("query-log-writer").daemon().start(this::writePendingLines);
+            Thread.ofPlatform()
+                .name("query-log-writer")
+                .daemon()
+                .start(() -> writeGate.runIfOpen(this::writePendingLines));
       }
       return backlogWriter;
     }
@@ -221,7 +229,7 @@ public final class QueryLog implements AutoCloseable {
 
   /** Rotates a file of an earlier day or process, and then compresses and expires rotated files. */
   public void archiveFiles(Instant now) {
-    try {
+    try (var _ = writeGate.acquirePermit()) {
       synchronized (this) {
         writePendingLines();
         if (now.isAfter(rotationTime.plus(ROTATION_INTERVAL))) {
@@ -236,7 +244,7 @@ public final class QueryLog implements AutoCloseable {
 
   /** Makes the appended lines durable, without blocking appends while the disk works. */
   public void syncLines() {
-    try {
+    try (var _ = writeGate.acquirePermit()) {
       if (flushLines()) {
         forceFile();
       }
@@ -254,7 +262,7 @@ public final class QueryLog implements AutoCloseable {
    * #syncLines} and store them after it, so that a statement that ends meanwhile is not lost.
    */
   public void storeRunning(List<QueryRecord> records) {
-    try {
+    try (var _ = writeGate.acquirePermit()) {
       if (!records.isEmpty()) {
         createDirectory();
         hasRunningFile = true;
@@ -293,12 +301,15 @@ public final class QueryLog implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
-    writePendingLines();
-    try {
-      closeFile();
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+  public void close() {
+    writeGate.close();
+    synchronized (this) {
+      writePendingLines();
+      try {
+        closeFile();
+      } catch (IOException failure) {
+        throw new UncheckedIOException(failure);
+      }
     }
   }
 }

@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +18,9 @@ public final class FatalErrors {
   /** With more of the heap live, an allocation may have failed in any thread. */
   private static final double EXHAUSTED_HEAP_RATIO = 0.8;
 
+  /** Bounds the wait for the log, which may be on a hung disk. */
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(FatalErrors.class);
 
   /** False in client commands and in tests that embed a node. */
@@ -28,6 +32,7 @@ public final class FatalErrors {
   public static void enableExit() {
     // Loads the classes of the check while there is memory for them.
     var _ = isHeapExhausted();
+    ExitTimer.installHandler();
     isExitEnabled = true;
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
       if (failure instanceof OutOfMemoryError) {
@@ -53,6 +58,9 @@ public final class FatalErrors {
   /** Halts without shutdown hooks, which may need memory or a thread that has died. */
   public static void exitProcess(Throwable failure) {
     try {
+      if (isExitEnabled) {
+        ExitTimer.startTimer(EXIT_TIMEOUT);
+      }
       LOGGER.error("Fatal error in thread {}", Thread.currentThread().getName(), failure);
     } finally {
       if (isExitEnabled) {

@@ -25,9 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.Deque;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,9 +43,6 @@ public final class ServerCommand implements Callable<Integer> {
 
   @Mixin private ServerOptions options;
 
-  /** Closed on shutdown, the most recently started first. */
-  private final Deque<AutoCloseable> services = new ConcurrentLinkedDeque<>();
-
   /** Never closed: the lock must last as long as any thread of this process can write. */
   private @Nullable FileChannel lockFile;
 
@@ -56,12 +51,12 @@ public final class ServerCommand implements Callable<Integer> {
     NodeConfig config = options.createNodeConfig();
     HostRequirements.checkHost(options.role, options.maxConnections);
     FatalErrors.enableExit();
+    ShutdownHook shutdown = ShutdownHook.install();
     PauseMonitor.start();
     lockDataDirectory();
     if (options.readyFile != null) {
       Files.deleteIfExists(options.readyFile);
     }
-    Runtime.getRuntime().addShutdownHook(new Thread(this::closeServices, "shutdown"));
     SSLContext tlsContext = options.loadClientTlsContext();
     HttpService http =
         HttpService.start(
@@ -71,22 +66,22 @@ public final class ServerCommand implements Callable<Integer> {
             options.getStallTimeout());
     MetricsEndpoint.register(http, options.readMetricsToken(), null);
     if (options.role == Role.BROKER) {
-      startBroker(config, http, tlsContext);
+      startBroker(config, http, tlsContext, shutdown);
     } else if (options.role == Role.STORAGE) {
       DiskScheduler.SHARED.setLimits(options.getDiskLimits());
       DiskMetrics.registerMetrics(DiskScheduler.SHARED);
       StorageNode node =
           StorageNode.start(config, options.createSpillSpace(), options.getWarmUpLimit());
 
-      services.push(node);
+      shutdown.addService(node);
       node.warmUp(config);
       http.setReadinessCheck(node::checkReady);
     } else {
       CatalogNode node = CatalogNode.start(config, options.createAdminUser(), options.replicaCount);
-      services.push(node);
+      shutdown.addService(node);
       http.setReadinessCheck(node::checkReady);
     }
-    services.push(() -> http.markUnavailable("the node is shutting down"));
+    shutdown.addService(() -> http.markUnavailable("the node is shutting down"));
     if (options.readyFile != null) {
       Files.writeString(options.readyFile, "");
     }
@@ -95,13 +90,14 @@ public final class ServerCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void startBroker(NodeConfig config, HttpService http, @Nullable SSLContext tlsContext)
+  private void startBroker(
+      NodeConfig config, HttpService http, @Nullable SSLContext tlsContext, ShutdownHook shutdown)
       throws IOException, InterruptedException {
     SpillSpace spillSpace = options.createSpillSpace();
     Broker broker = Broker.start(config, spillSpace);
-    services.push(broker);
+    shutdown.addService(broker);
     QueryWarmUp warmUp = new QueryWarmUp(config.dataDirectory(), options.getWarmUpLimit());
-    services.push(warmUp);
+    shutdown.addService(warmUp);
     SessionManager sessions =
         new SessionManager(
             broker,
@@ -113,7 +109,7 @@ public final class ServerCommand implements Callable<Integer> {
                 config.dataDirectory().resolve("query-log"),
                 Duration.ofDays(options.queryLogDays),
                 (long) options.queryLogMebibytes << 20));
-    services.push(sessions);
+    shutdown.addService(sessions);
     broker.listenForPeers();
     Authenticator authenticator = new Authenticator(broker);
     BrokerServices brokerServices =
@@ -132,9 +128,9 @@ public final class ServerCommand implements Callable<Integer> {
                 options.getLoginTimeout(),
                 options.getStallTimeout()),
             brokerServices);
-    services.push(http);
-    services.push(postgres);
-    services.push(() -> http.beginDrain(PostgresServer.DRAIN_TIMEOUT));
+    shutdown.addService(http);
+    shutdown.addService(postgres);
+    shutdown.addService(() -> http.beginDrain(PostgresServer.DRAIN_TIMEOUT));
     PrometheusRegistry.defaultRegistry.register(
         new BrokerMetrics(broker, postgres, brokerServices.sessions()));
     MetricsEndpoint.register(http, options.readMetricsToken(), authenticator);
@@ -183,16 +179,6 @@ public final class ServerCommand implements Callable<Integer> {
         throw new IOException("another process is using " + options.dataDirectory);
       }
       Thread.sleep(50);
-    }
-  }
-
-  private void closeServices() {
-    for (AutoCloseable service : services) {
-      try {
-        service.close();
-      } catch (Exception failure) {
-        getLogger().warn("Cannot close {}", service.getClass().getSimpleName(), failure);
-      }
     }
   }
 
