@@ -94,6 +94,11 @@ final class InventoryTracker {
             .count();
   }
 
+  boolean areLiveNodesVerified(CatalogState state) {
+    return state.nodes().values().stream()
+        .allMatch(node -> !node.isLive() || isVerified(state, node.id()));
+  }
+
   /** Returns whether the node was checked after its last restart, damage or kept file. */
   boolean isVerified(CatalogState state, int nodeId) {
     return findValidCheck(state, nodeId) != null;

@@ -72,7 +72,7 @@ final class ReplicaMaintainer {
     this.detector = detector;
     inventories = new InventoryTracker(term, rpc, detector);
     copies = new CopyScheduler(term, rpc, inventories);
-    status = new ReplicationStatus(0, 0, 0, 1, 0, 0);
+    status = new ReplicationStatus(0, 0, 0, 1, 0, 0, false);
   }
 
   /**
@@ -80,8 +80,8 @@ final class ReplicaMaintainer {
    */
   ReplicationStatus getStatus() {
     CatalogState state = term.getState();
-    int unverifiedCount =
-        Math.max(inventories.countUnverifiedNodes(state), countChangedNodes(state));
+    int changedCount = countChangedNodes(state);
+    int unverifiedCount = Math.max(inventories.countUnverifiedNodes(state), changedCount);
     ReplicationStatus last = status;
     return new ReplicationStatus(
         last.fileCount(),
@@ -89,7 +89,8 @@ final class ReplicaMaintainer {
         last.unavailableFileCount(),
         Math.max(unverifiedCount, last.unverifiedNodeCount()),
         last.runningCopyCount(),
-        last.copiedBytes());
+        last.copiedBytes(),
+        last.areCountsCurrent() && changedCount == 0 && inventories.areLiveNodesVerified(state));
   }
 
   private int countChangedNodes(CatalogState state) {
@@ -142,7 +143,8 @@ final class ReplicaMaintainer {
               plan.unavailableFileCount,
               inventories.countUnverifiedNodes(state),
               copies.getPendingCount(),
-              copies.getCopiedBytes());
+              copies.getCopiedBytes(),
+              inventories.areLiveNodesVerified(state));
       countedState = state;
       acceptNewDisks(view, plan);
     }

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,12 +50,14 @@ public final class AdminCommand {
           node.state());
     }
     ReplicationStatus replication = health.replication();
+    LongFunction<String> formatCount =
+        count -> Objects.toString(replication.filterKnownCount(count), "unknown");
     System.out.printf(
         Locale.ROOT,
-        "%nFiles: %d, under-replicated: %d, unavailable: %d. Pending copies: %d. Unverified nodes: %d.%n",
-        replication.fileCount(),
-        replication.underReplicatedFileCount(),
-        replication.unavailableFileCount(),
+        "%nFiles: %s, under-replicated: %s, unavailable: %s. Pending copies: %d. Unverified nodes: %d.%n",
+        formatCount.apply(replication.fileCount()),
+        formatCount.apply(replication.underReplicatedFileCount()),
+        formatCount.apply(replication.unavailableFileCount()),
         replication.runningCopyCount(),
         replication.unverifiedNodeCount());
   }
