@@ -2,11 +2,14 @@ package dev.skipline.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import dev.skipline.core.codec.EncodedMessage;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.task.TaskUsage;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -23,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +44,10 @@ final class ClientConnection extends FrameHandler {
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
 
   private record PendingCall<R>(
-      RpcMethod<?, R> method, CompletableFuture<R> result, long deadlineNanos) {
+      RpcMethod<?, R> method,
+      CompletableFuture<R> result,
+      long deadlineNanos,
+      @Nullable Consumer<TaskUsage> usageListener) {
     /** Returns whether {@code frame} is a response that has reached the caller. */
     boolean completeWith(Frame frame) {
       try {
@@ -65,6 +72,13 @@ final class ClientConnection extends FrameHandler {
 
   /** The requests of large tasks that wait for the peer's PROCEED. */
   private final Map<Long, EncodedMessage> withheldRequests = new HashMap<>();
+
+  /** By call ID, for the report that follows a CANCEL frame or crosses it. */
+  private final Cache<Long, Consumer<TaskUsage>> canceledUsageListeners =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .expireAfterWrite(Duration.ofNanos(CLOSE_AFTER_NANOS))
+          .build();
 
   private boolean hasReceivedHello;
 
@@ -121,9 +135,14 @@ final class ClientConnection extends FrameHandler {
       String incarnationId,
       Frame.@Nullable TaskHeader task,
       EncodedMessage request,
-      Duration timeout) {
+      Duration timeout,
+      @Nullable Consumer<TaskUsage> usageListener) {
     PendingCall<R> call =
-        new PendingCall<>(method, new CompletableFuture<>(), System.nanoTime() + timeout.toNanos());
+        new PendingCall<>(
+            method,
+            new CompletableFuture<>(),
+            System.nanoTime() + timeout.toNanos(),
+            usageListener);
     if (trafficClass == TrafficClass.TRANSFER) {
       transferCount.incrementAndGet();
       var _ = call.result().whenComplete((_, _) -> transferCount.decrementAndGet());
@@ -204,6 +223,9 @@ final class ClientConnection extends FrameHandler {
           if (call.result().isDone()) {
             pendingCalls.remove(callId);
             withheldRequests.remove(callId);
+            if (call.usageListener() != null) {
+              canceledUsageListeners.put(callId, call.usageListener());
+            }
             var _ = writer.dropFrames(callId);
             writer.addFrame(Frame.createEmpty(Frame.CANCEL, callId));
           }
@@ -229,6 +251,10 @@ final class ClientConnection extends FrameHandler {
       handleFirstFrame(channel, frame);
       return;
     }
+    if (frame.type() == Frame.USAGE) {
+      deliverUsage(RecordCodec.decode(Frame.UsageReport.class, frame.payload()));
+      return;
+    }
     EncodedMessage request = withheldRequests.remove(frame.callId());
     if (frame.type() == Frame.PROCEED) {
       PendingCall<?> admitted = pendingCalls.get(frame.callId());
@@ -252,6 +278,15 @@ final class ClientConnection extends FrameHandler {
                   () -> writer.addFrame(Frame.createEmpty(Frame.CANCEL, frame.callId())));
             }
           });
+    }
+  }
+
+  private void deliverUsage(Frame.UsageReport report) {
+    PendingCall<?> call = pendingCalls.get(report.callId());
+    Consumer<TaskUsage> listener =
+        call == null ? canceledUsageListeners.getIfPresent(report.callId()) : call.usageListener();
+    if (listener != null) {
+      listener.accept(report.usage());
     }
   }
 

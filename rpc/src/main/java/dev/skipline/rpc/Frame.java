@@ -2,6 +2,7 @@ package dev.skipline.rpc;
 
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.task.TaskContext;
+import dev.skipline.core.task.TaskUsage;
 import java.nio.ByteBuffer;
 
 /**
@@ -30,11 +31,23 @@ record Frame(int type, long callId, ByteBuffer payload) {
   /** Names the catalog incarnation for which the client sends its later requests, in UTF-8. */
   static final int INCARNATION = -8;
 
+  /**
+   * Holds a {@link UsageReport}, which the server sends while a task runs and before it ends. Its
+   * call ID is 0, so that it is not dropped with the frames of a canceled call.
+   */
+  static final int USAGE = -9;
+
+  /** The first protocol version whose clients accept USAGE frames. */
+  static final int USAGE_VERSION = 5;
+
   static final int HEADER_BYTES = 16;
   static final int MAX_INLINE_BYTES = 256 << 10;
 
   /** The payload of a FAILURE frame. */
   record Failure(SqlState state, String message) {}
+
+  /** The payload of a USAGE frame. */
+  record UsageReport(long callId, TaskUsage usage) {}
 
   /**
    * The payload of a TASK frame.

@@ -14,7 +14,7 @@ public record ProtocolVersion(int oldest, int latest) {
   /** The first version with tagged messages. */
   public static final int OLDEST = 4;
 
-  public static final int LATEST = 4;
+  public static final int LATEST = 5;
 
   /** Not a constant, so that callers see the range of the loaded class. */
   public static final ProtocolVersion SUPPORTED = new ProtocolVersion(OLDEST, LATEST);
@@ -39,13 +39,17 @@ public record ProtocolVersion(int oldest, int latest) {
         | latest;
   }
 
+  /** Returns the range of the peer whose first frame is {@code frame}. */
+  static ProtocolVersion decodeVersions(Frame frame) {
+    int peerLatest = (int) frame.callId() & 0xFF;
+    return frame.type() == Frame.HELLO
+        ? new ProtocolVersion(peerLatest - (byte) (frame.callId() >> Byte.SIZE), peerLatest)
+        : WITHOUT_HELLO;
+  }
+
   /** Returns why the peer whose first frame is {@code frame} is refused, or null if it is not. */
   @Nullable String findMismatch(Frame frame) {
-    int peerLatest = (int) frame.callId() & 0xFF;
-    ProtocolVersion peer =
-        frame.type() == Frame.HELLO
-            ? new ProtocolVersion(peerLatest - (byte) (frame.callId() >> Byte.SIZE), peerLatest)
-            : WITHOUT_HELLO;
+    ProtocolVersion peer = decodeVersions(frame);
     if (Math.max(oldest, peer.oldest) > Math.min(latest, peer.latest)) {
       return "nodes with the protocol versions %s and %s cannot communicate; upgrade the older one"
           .formatted(peer, this);

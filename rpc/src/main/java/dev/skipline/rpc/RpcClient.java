@@ -4,6 +4,7 @@ import dev.skipline.core.codec.EncodedMessage;
 import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.task.TaskContext;
+import dev.skipline.core.task.TaskUsage;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.time.Duration;
@@ -12,7 +13,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Calls other nodes over persistent connections, which it opens on demand. Thread-safe. */
 public final class RpcClient implements AutoCloseable {
@@ -43,7 +46,7 @@ public final class RpcClient implements AutoCloseable {
       NodeAddress address, RpcMethod<Q, R> method, Q request, Duration timeout) {
     EncodedMessage payload = RecordCodec.encodeMessage(method.requestType(), request);
     return chooseConnection(address, method.trafficClass())
-        .startCall(method, getIncarnationId.get(), null, payload, timeout);
+        .startCall(method, getIncarnationId.get(), null, payload, timeout, null);
   }
 
   /**
@@ -52,10 +55,23 @@ public final class RpcClient implements AutoCloseable {
    */
   public <R> CompletableFuture<R> callTask(
       NodeAddress address, TaskRequest<R> request, TaskContext context, Duration timeout) {
+    return callTask(address, request, context, timeout, null);
+  }
+
+  /**
+   * Also passes the task's usage to {@code usageListener}: periodically, before the future
+   * completes, and shortly after a cancellation. The listener runs on an event loop.
+   */
+  public <R> CompletableFuture<R> callTask(
+      NodeAddress address,
+      TaskRequest<R> request,
+      TaskContext context,
+      Duration timeout,
+      @Nullable Consumer<TaskUsage> usageListener) {
     EncodedMessage message = request.message();
     var task = new Frame.TaskHeader(context, message.byteCount() + message.decodedBytes());
     return chooseConnection(address, request.method().trafficClass())
-        .startCall(request.method(), getIncarnationId.get(), task, message, timeout);
+        .startCall(request.method(), getIncarnationId.get(), task, message, timeout, usageListener);
   }
 
   /** Makes calls name the catalog incarnation that {@code source} gives; it must not block. */

@@ -14,6 +14,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.TaskContext;
+import dev.skipline.core.task.TaskUsage;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import java.io.IOException;
@@ -34,6 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ServerConnection extends FrameHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerConnection.class);
+  private static final long USAGE_INTERVAL_MILLIS = 250;
 
   /** Ends every task, so it is created once: its stack trace would cost more than a short call. */
   private final SqlException endReason =
@@ -56,6 +58,8 @@ final class ServerConnection extends FrameHandler {
   private long lastTaskId;
 
   private boolean isVersionChecked;
+  private boolean acceptsUsageReports;
+  private boolean isUsageReportScheduled;
   private @Nullable String versionMismatch;
   private volatile String callerIncarnationId = "";
 
@@ -78,6 +82,7 @@ final class ServerConnection extends FrameHandler {
     private volatile @Nullable NodeTask task;
     private boolean hasTaskHeader;
     private boolean hasResponse;
+    private TaskUsage reportedUsage = TaskUsage.NONE;
 
     private Call(long id) {
       this.id = id;
@@ -113,6 +118,7 @@ final class ServerConnection extends FrameHandler {
     if (!isVersionChecked) {
       isVersionChecked = true;
       versionMismatch = server.getProtocolVersion().findMismatch(frame);
+      acceptsUsageReports = ProtocolVersion.decodeVersions(frame).latest() >= Frame.USAGE_VERSION;
       if (frame.type() == Frame.HELLO) {
         answerHello(TrafficClass.fromHello(frame));
         return;
@@ -125,6 +131,8 @@ final class ServerConnection extends FrameHandler {
     if (frame.type() == Frame.CANCEL) {
       Call call = calls.get(frame.callId());
       if (call != null && !writer.dropFrames(call.id)) {
+        queueUsageReport(call);
+        writer.writeFrames();
         endCall(call);
       }
       reportResponseLoss(frame.callId(), call == null ? null : call.task);
@@ -197,6 +205,7 @@ final class ServerConnection extends FrameHandler {
     }
     NodeTask task = admission.createTask(context);
     call.attachTask(task);
+    scheduleUsageReports();
     if (context.remainingMillis() != TaskContext.NO_DEADLINE) {
       var timer =
           channel
@@ -227,6 +236,40 @@ final class ServerConnection extends FrameHandler {
                   }
                 },
                 channel.eventLoop());
+  }
+
+  /** One timer serves all tasks of the connection, so a short task schedules nothing. */
+  private void scheduleUsageReports() {
+    if (acceptsUsageReports && !isUsageReportScheduled && !calls.isEmpty()) {
+      isUsageReportScheduled = true;
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(this::sendUsageReports, USAGE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void sendUsageReports() {
+    isUsageReportScheduled = false;
+    if (channel.isWritable()) {
+      calls.values().forEach(this::queueUsageReport);
+      writer.writeFrames();
+    }
+    scheduleUsageReports();
+  }
+
+  /** The report leaves with the next frame that the writer sends. */
+  private void queueUsageReport(Call call) {
+    if (!acceptsUsageReports || !call.hasTaskHeader || call.hasResponse || call.task == null) {
+      return;
+    }
+    TaskUsage usage = call.getTask().getAccount().getUsage();
+    if (!usage.equals(call.reportedUsage)) {
+      call.reportedUsage = usage;
+      var report = new Frame.UsageReport(call.id, usage);
+      writer.addLeadingFrame(
+          new Frame(Frame.USAGE, 0, RecordCodec.encode(Frame.UsageReport.class, report)));
+    }
   }
 
   private static SqlException createDeadlineError() {
@@ -282,6 +325,7 @@ final class ServerConnection extends FrameHandler {
 
   private void sendResponse(Call call, EncodedMessage response) {
     if (!call.end.isDone()) {
+      queueUsageReport(call);
       call.hasResponse = true;
       NodeTask task = call.task;
       if (task != null && task.hasResponseLossListener()) {
@@ -306,6 +350,7 @@ final class ServerConnection extends FrameHandler {
     } catch (SqlException reason) {
       error = reason;
     }
+    queueUsageReport(call);
     endCall(call);
     reportResponseLoss(call.id, task);
     if (error.getState() == SqlState.INTERNAL_ERROR) {

@@ -189,7 +189,7 @@ class RpcTest {
       Frame reply = readFrame(socket);
       assertThat(reply.type()).isEqualTo(Frame.FAILURE);
       assertThat(RecordCodec.decode(Frame.Failure.class, reply.payload()).message())
-          .contains("versions " + version + " and " + ProtocolVersion.LATEST);
+          .contains("versions " + version + " and " + ProtocolVersion.SUPPORTED);
     }
   }
 
@@ -213,7 +213,7 @@ class RpcTest {
             version > 1 ? version : ProtocolVersion.LATEST);
         assertThatThrownBy(call::join)
             .cause()
-            .hasMessageContaining("versions " + version + " and " + ProtocolVersion.LATEST)
+            .hasMessageContaining("versions " + version + " and " + ProtocolVersion.SUPPORTED)
             .extracting("state")
             .isEqualTo(SqlState.CLUSTER_UNAVAILABLE);
         client.close();

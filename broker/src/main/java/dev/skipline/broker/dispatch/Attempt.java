@@ -12,6 +12,7 @@ final class Attempt<T> {
   final RoutedNode node;
   final List<DispatchedTask<T>> tasks = new ArrayList<>();
   @Nullable CompletableFuture<ReadProtocol.Reply> reply;
+  @Nullable RequestMeter meter;
   ReadProtocol.@Nullable RetainedResult held;
   long requestBytes;
   long fetchBytes;

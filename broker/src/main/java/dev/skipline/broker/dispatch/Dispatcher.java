@@ -79,7 +79,7 @@ public final class Dispatcher<T> implements AutoCloseable {
   private final Protocol<T> protocol;
   private final QueryContext context;
   private final Hedger<T> hedger;
-  private final StageRecorder recorder;
+  private final StageClient client;
 
   private final Set<Attempt<T>> running = new LinkedHashSet<>();
   private final Deque<Attempt<T>> unsent = new ArrayDeque<>();
@@ -99,7 +99,7 @@ public final class Dispatcher<T> implements AutoCloseable {
     this.maxRequestCount = maxRequestCount;
     this.context = context;
     hedger = new Hedger<>(router);
-    recorder = new StageRecorder(context.getStatistics());
+    client = new StageClient(router.getClient(), context);
   }
 
   /** Assigns tasks to nodes; {@link #awaitReply} sends them. */
@@ -232,15 +232,13 @@ public final class Dispatcher<T> implements AutoCloseable {
       context.getMemory().reserveBytes(request.ownBytes());
       attempt.requestBytes = request.ownBytes();
     }
-    CompletableFuture<Reply> reply =
-        router
-            .getClient()
-            .callTask(node.getAddress(), request, context.createTaskContext(), REQUEST_TIMEOUT);
+    StageClient.Call call = client.sendRequest(node, request);
+    CompletableFuture<Reply> reply = call.reply();
     running.add(attempt);
     node.beginRequest();
     attempt.reply = reply;
-    var _ =
-        recorder.recordRequest(node, request, reply).whenComplete((_, _) -> replied.add(attempt));
+    attempt.meter = call.meter();
+    var _ = call.recordedReply().whenComplete((_, _) -> replied.add(attempt));
     var _ =
         reply.whenComplete((result, _) -> {
           node.endRequest();
@@ -312,7 +310,6 @@ public final class Dispatcher<T> implements AutoCloseable {
     try {
       Reply reply = requireNonNull(attempt.reply).join();
       usage = usage.plus(reply.usage());
-      context.getStatistics().addCount(Counter.STORAGE_CPU_NANOS, reply.usage().cpuNanos());
       body = reply.body();
     } catch (CompletionException failure) {
       SqlException error = SqlException.from(failure);
@@ -400,7 +397,13 @@ public final class Dispatcher<T> implements AutoCloseable {
     }
   }
 
+  /** Ends an attempt whose reads count through its accepted result or through another attempt. */
   private void endAttempt(Attempt<T> attempt) {
+    requireNonNull(attempt.meter).withdrawReads();
+    releaseAttempt(attempt);
+  }
+
+  private void releaseAttempt(Attempt<T> attempt) {
     running.remove(attempt);
     CompletableFuture<Reply> reply = requireNonNull(attempt.reply);
     reply.cancel(false);
@@ -420,6 +423,6 @@ public final class Dispatcher<T> implements AutoCloseable {
 
   @Override
   public void close() {
-    List.copyOf(running).forEach(this::endAttempt);
+    List.copyOf(running).forEach(this::releaseAttempt);
   }
 }

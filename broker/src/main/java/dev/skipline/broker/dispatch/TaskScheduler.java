@@ -93,7 +93,7 @@ public final class TaskScheduler implements AutoCloseable {
   private final Router router;
   private final QueryContext context;
   private final Work work;
-  private final StageRecorder recorder;
+  private final StageClient client;
   private final List<RemoteResult> sources;
   private final Set<Integer> avoidedNodeIds;
   private final LinkFailures linkFailures;
@@ -125,7 +125,7 @@ public final class TaskScheduler implements AutoCloseable {
     this.router = router;
     this.context = context;
     this.work = work;
-    recorder = new StageRecorder(context.getStatistics());
+    client = new StageClient(router.getClient(), context);
     this.sources = sources;
     this.avoidedNodeIds = avoidedNodeIds;
     linkFailures = new LinkFailures(tasks.size());
@@ -272,27 +272,15 @@ public final class TaskScheduler implements AutoCloseable {
   private void startAttempt(Task task, RoutedNode node) {
     TaskRequest<ReadProtocol.Reply> request = work.createRequest(task.index);
     context.getMemory().reserveBytes(request.ownBytes());
-    Attempt attempt =
-        new Attempt(
-            task,
-            node,
-            router
-                .getClient()
-                .callTask(
-                    node.getAddress(),
-                    request,
-                    context.createTaskContext(),
-                    Dispatcher.REQUEST_TIMEOUT),
-            request.ownBytes(),
-            System.nanoTime());
+    StageClient.Call call = client.sendRequest(node, request);
+    Attempt attempt = new Attempt(task, node, call.reply(), request.ownBytes(), System.nanoTime());
     running.add(attempt);
     runningByNodeId.add(node.getId());
     startedByNodeId.add(node.getId());
     node.beginRequest();
 
     var _ =
-        recorder
-            .recordRequest(node, request, attempt.reply)
+        call.recordedReply()
             .whenComplete((reply, _) -> {
               node.endRequest();
               if (reply != null) {
@@ -309,9 +297,7 @@ public final class TaskScheduler implements AutoCloseable {
     Task task = attempt.task;
     ReadProtocol.Body body;
     try {
-      ReadProtocol.Reply reply = attempt.reply.join();
-      context.getStatistics().addCount(Counter.STORAGE_CPU_NANOS, reply.usage().cpuNanos());
-      body = reply.body();
+      body = attempt.reply.join().body();
     } catch (CompletionException failure) {
       SqlException error = SqlException.from(failure);
       attempt.node.recordFailure(error);

@@ -1,6 +1,8 @@
 package dev.skipline.core.task;
 
 import dev.skipline.core.error.FatalErrors;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CpuScheduler {
   private static final ScopedValue<Runner> CURRENT = ScopedValue.newInstance();
+  private static final ThreadMXBean THREAD_CLOCKS = ManagementFactory.getThreadMXBean();
   private static final CpuScheduler SHARED =
       new CpuScheduler(Runtime.getRuntime().availableProcessors());
 
@@ -60,8 +63,26 @@ public final class CpuScheduler {
     long grantNanos;
     long chargedUntilNanos;
 
+    /** The thread's CPU clock when it was last charged. Guarded by the runner. */
+    private long chargedCpuNanos;
+
     Runner(ResourceAccount account) {
       this.account = account;
+    }
+
+    synchronized void attachCurrentThread() {
+      thread = Thread.currentThread();
+      chargedCpuNanos = THREAD_CLOCKS.getCurrentThreadCpuTime();
+    }
+
+    /** Takes a system call, so a thread charges itself outside the scheduler's monitor. */
+    synchronized void chargeCpuTime() {
+      // The clock of a virtual thread reads -1.
+      long nanos = thread == null ? -1 : THREAD_CLOCKS.getThreadCpuTime(thread.threadId());
+      if (nanos > chargedCpuNanos) {
+        account.addCpuNanos(nanos - chargedCpuNanos);
+        chargedCpuNanos = nanos;
+      }
     }
 
     CpuScheduler getScheduler() {
@@ -132,13 +153,14 @@ public final class CpuScheduler {
       return work.get();
     }
     Runner runner = new Runner(account);
-    runner.thread = Thread.currentThread();
+    runner.attachCurrentThread();
     synchronized (this) {
       addRunner(runner);
     }
     try {
       return ScopedValue.where(CURRENT, runner).call(work::get);
     } finally {
+      runner.chargeCpuTime();
       Runnable dispatch;
       synchronized (this) {
         runners.remove(runner);
@@ -175,15 +197,10 @@ public final class CpuScheduler {
     return competitorCount < coreCount;
   }
 
-  /** Brings the calling thread's account up to date, which otherwise lags by a slice. */
+  /** Brings the CPU time of the calling thread's account up to date, which lags by a slice. */
   public static void chargeCurrentSlice() {
     if (CURRENT.isBound()) {
-      Runner runner = CURRENT.get();
-      synchronized (runner.getScheduler()) {
-        if (runner.state != State.DETACHED) {
-          runner.getScheduler().chargeRunner(runner, System.nanoTime());
-        }
-      }
+      CURRENT.get().chargeCpuTime();
     }
   }
 
@@ -206,7 +223,7 @@ public final class CpuScheduler {
       Runner runner = CURRENT.get();
       synchronized (runner.getScheduler()) {
         if (runner.state == State.DETACHED) {
-          runner.getScheduler().assignCore(runner, runner.account.getCpuNanos());
+          runner.getScheduler().assignCore(runner, runner.account.getCoreNanos());
         }
       }
     }
@@ -223,6 +240,7 @@ public final class CpuScheduler {
   }
 
   private void awaitTurn(Runner runner, Cancellation cancellation) {
+    runner.chargeCpuTime();
     Runnable dispatch;
     synchronized (this) {
       releaseCore(runner, System.nanoTime());
@@ -294,10 +312,11 @@ public final class CpuScheduler {
 
   /** Runs tasks on one thread until the next waiter has its own thread or may not start. */
   private void runTasks(Runner runner, Task firstTask) {
-    runner.thread = Thread.currentThread();
+    runner.attachCurrentThread();
     Task task = firstTask;
     while (true) {
       boolean hasWork = task.runSlice(System.nanoTime() + CpuPolicy.SLICE_NANOS);
+      runner.chargeCpuTime();
       Runnable dispatch;
       synchronized (this) {
         releaseCore(runner, System.nanoTime());
@@ -353,7 +372,7 @@ public final class CpuScheduler {
   private void chargeRunner(Runner runner, long nowNanos) {
     long nanos = Math.max(0, nowNanos - runner.chargedUntilNanos);
     runner.chargedUntilNanos = nowNanos;
-    runner.account.addCpuNanos(nanos);
+    runner.account.addCoreNanos(nanos);
     queue.chargeService(runner.account.getGroup(), runner.attainedNanos, nanos);
   }
 
@@ -402,11 +421,13 @@ public final class CpuScheduler {
       return true;
     }
     if (!runner.isRunnable()) {
-      releaseCore(runner, nowNanos);
+      if (releaseCore(runner, nowNanos)) {
+        runner.chargeCpuTime();
+      }
       return false;
     }
     if (runner.state == State.DETACHED) {
-      assignCore(runner, runner.account.getCpuNanos());
+      assignCore(runner, runner.account.getCoreNanos());
       return true;
     }
     chargeRunner(runner, nowNanos);
@@ -416,6 +437,9 @@ public final class CpuScheduler {
       runner.state = State.UNPREEMPTIBLE;
       runningCount--;
       unpreemptibleCount++;
+    }
+    if (runner.state == State.UNPREEMPTIBLE) {
+      runner.chargeCpuTime();
     }
     return true;
   }

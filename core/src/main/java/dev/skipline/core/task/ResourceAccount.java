@@ -5,11 +5,19 @@ import java.util.concurrent.atomic.AtomicLong;
 /** The service that one request or statement has had on this node. Thread-safe. */
 public final class ResourceAccount {
   private final WorkloadGroup group;
+  private final AtomicLong coreNanos = new AtomicLong();
   private final AtomicLong cpuNanos = new AtomicLong();
   private final AtomicLong diskNanos = new AtomicLong();
   private final long createdNanos = System.nanoTime();
   private final WaitTimer cpuWait = new WaitTimer();
   private final WaitTimer diskWait = new WaitTimer();
+
+  // Guarded by this.
+  private long chunksRead;
+  private long rowsRead;
+  private long bytesRead;
+  private long diskBytes;
+  private long diskReads;
 
   public ResourceAccount(WorkloadGroup group) {
     this.group = group;
@@ -19,7 +27,19 @@ public final class ResourceAccount {
     return group;
   }
 
-  /** Returns the time for which its threads held a core of the {@link CpuScheduler}. */
+  /**
+   * Returns the time for which its threads held a core of the {@link CpuScheduler}, which orders
+   * the run queue. It includes pauses, and the time in which the kernel ran other threads.
+   */
+  long getCoreNanos() {
+    return coreNanos.get();
+  }
+
+  void addCoreNanos(long nanos) {
+    coreNanos.addAndGet(nanos);
+  }
+
+  /** Returns the CPU time that the kernel has measured for its scheduled work. */
   public long getCpuNanos() {
     return cpuNanos.get();
   }
@@ -35,6 +55,22 @@ public final class ResourceAccount {
 
   public void addDiskNanos(long nanos) {
     diskNanos.addAndGet(nanos);
+  }
+
+  public synchronized void addScanReads(long chunkCount, long rowCount, long byteCount) {
+    chunksRead += chunkCount;
+    rowsRead += rowCount;
+    bytesRead += byteCount;
+  }
+
+  public synchronized void addDiskReads(long readCount, long byteCount) {
+    diskReads += readCount;
+    diskBytes += byteCount;
+  }
+
+  public synchronized TaskUsage getUsage() {
+    return new TaskUsage(
+        getCpuNanos(), chunksRead, rowsRead, bytesRead, diskBytes, diskReads, diskWait.getNanos());
   }
 
   public long getElapsedNanos() {

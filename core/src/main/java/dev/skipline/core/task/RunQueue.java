@@ -47,7 +47,7 @@ final class RunQueue<T> {
   void add(ResourceAccount account, T work) {
     Entry<T> entry =
         new Entry<>(
-            work, account.getGroup(), account.getCpuNanos(), nextSequence++, account.getCpuWait());
+            work, account.getGroup(), account.getCoreNanos(), nextSequence++, account.getCpuWait());
     entry.timer.beginWait();
     if (entry.attainedNanos < CpuPolicy.LONG_REQUEST_NANOS) {
       newRequests.add(entry.group);

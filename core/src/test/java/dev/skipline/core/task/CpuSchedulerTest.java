@@ -35,7 +35,7 @@ class CpuSchedulerTest {
 
   private static ResourceAccount createAccount(WorkloadGroup group, long cpuNanos) {
     ResourceAccount account = new ResourceAccount(group);
-    account.addCpuNanos(cpuNanos);
+    account.addCoreNanos(cpuNanos);
     return account;
   }
 
@@ -114,10 +114,11 @@ class CpuSchedulerTest {
                   spinWithChecks();
                   return true;
                 }));
-    while (single.getCpuNanos() < 3 * ONE_SECOND) {
+    while (single.getCoreNanos() < 3 * ONE_SECOND) {
       Thread.sleep(20);
     }
-    long crowdNanos = crowd.stream().mapToLong(account -> account.getCpuNanos() - ONE_SECOND).sum();
+    long crowdNanos =
+        crowd.stream().mapToLong(account -> account.getCoreNanos() - ONE_SECOND).sum();
     assertThat(crowdNanos).isBetween(ONE_SECOND / 4, 2 * ONE_SECOND);
     assertThat(scheduler.getLoad()).isGreaterThan(5);
   }

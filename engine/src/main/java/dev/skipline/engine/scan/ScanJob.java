@@ -93,6 +93,7 @@ final class ScanJob {
     private @Nullable ResultGroup group;
     private ResultGroup.@Nullable Assignment assignment;
     private ResultBuilder.@Nullable Collector collector;
+    private ScanStatistics chargedReads = ScanStatistics.ZERO;
 
     boolean hasEnded() {
       return result.isDone();
@@ -225,6 +226,17 @@ final class ScanJob {
         chunks.recordRemainder(work, selection);
       }
       reader.endChunk(0);
+      chargeReads();
+    }
+
+    /** Keeps the account current, for the figures of a request that is running or is canceled. */
+    private void chargeReads() {
+      ScanStatistics total = reader.getStatistics();
+      account.addScanReads(
+          total.chunksRead() - chargedReads.chunksRead(),
+          total.rowsRead() - chargedReads.rowsRead(),
+          total.bytesRead() - chargedReads.bytesRead());
+      chargedReads = total;
     }
 
     private void leaveGroup(ResultGroup exhausted) {

@@ -61,12 +61,16 @@ public final class StageProfile {
     this.statementStartNanos = statementStartNanos;
   }
 
+  /** Counts the CPU time of a request, whether or not it is answered. */
+  public synchronized void addCpuNanos(long nanos) {
+    cpuNanos += nanos;
+  }
+
   public synchronized void addRequest(Request request) {
     endNanos = System.nanoTime();
     requestCount++;
     queueNanos += request.queueNanos;
     diskWaitNanos += request.diskWaitNanos;
-    cpuNanos += request.cpuNanos;
     int index = 0;
     for (;
         index < slowestRequests.size()

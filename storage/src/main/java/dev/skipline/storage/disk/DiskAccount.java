@@ -74,6 +74,7 @@ public final class DiskAccount {
 
   synchronized void addUsage(DiskUsage added) {
     usage = usage.plus(added);
+    resources.addDiskReads(added.readCount(), added.byteCount());
     scheduler.addUsage(purpose, added);
   }
 

@@ -1,0 +1,71 @@
+package dev.skipline.broker.dispatch;
+
+import dev.skipline.broker.routing.RoutedNode;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.StageProfile;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.TaskRequest;
+import dev.skipline.worker.read.ReadProtocol;
+import dev.skipline.worker.read.ReadProtocol.Reply;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the requests of one stage, and adds their times and usage to its statement's statistics.
+ * Only the query's thread uses it.
+ */
+final class StageClient {
+  /**
+   * One request.
+   *
+   * @param reply cancelling it cancels the request
+   * @param recordedReply completes after {@code reply}, once the request's times are recorded
+   */
+  record Call(
+      CompletableFuture<Reply> reply, CompletableFuture<Reply> recordedReply, RequestMeter meter) {}
+
+  private final RpcClient client;
+  private final QueryContext context;
+  private @Nullable StageProfile profile;
+
+  StageClient(RpcClient client, QueryContext context) {
+    this.client = client;
+    this.context = context;
+  }
+
+  Call sendRequest(RoutedNode node, TaskRequest<Reply> request) {
+    QueryStatistics statistics = context.getStatistics();
+    if (profile == null) {
+      String method = request.method().name();
+      profile = statistics.beginStage(method.substring(method.indexOf('.') + 1));
+    }
+    StageProfile stage = profile;
+    RequestMeter meter = new RequestMeter(statistics, stage);
+    long startNanos = System.nanoTime();
+    statistics.addContactedNode(node.getId());
+    CompletableFuture<Reply> reply =
+        client.callTask(
+            node.getAddress(),
+            request,
+            context.createTaskContext(),
+            Dispatcher.REQUEST_TIMEOUT,
+            meter::recordUsage);
+    CompletableFuture<Reply> recordedReply =
+        reply.whenComplete((result, _) -> {
+          ReadProtocol.Usage usage = result == null ? ReadProtocol.Usage.NONE : result.usage();
+          // A node of protocol version 4 reports its CPU time only in the reply.
+          meter.recordCpuNanos(usage.cpuNanos());
+          stage.addRequest(
+              new StageProfile.Request(
+                  node.getName(),
+                  result != null,
+                  System.nanoTime() - startNanos,
+                  usage.elapsedNanos(),
+                  usage.cpuWaitNanos(),
+                  usage.diskWaitNanos(),
+                  usage.cpuNanos()));
+        });
+    return new Call(reply, recordedReply, meter);
+  }
+}
