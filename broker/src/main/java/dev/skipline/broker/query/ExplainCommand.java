@@ -7,6 +7,7 @@ import com.google.common.base.Joiner;
 import dev.skipline.broker.settings.SettingValues;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -49,6 +50,7 @@ public record ExplainCommand(boolean analyze, boolean json) {
     if (analyze) {
       figures.put("load_version", statement.getLoadVersion());
       figures.put("rows_returned", countRows(query));
+      CpuScheduler.chargeCurrentSlice();
       figures.putAll(statistics.listFigures());
       figures.put("total_ms", QueryStatistics.toMillis(statement.getElapsedNanos()));
     }

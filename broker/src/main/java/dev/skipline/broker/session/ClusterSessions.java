@@ -1,5 +1,6 @@
 package dev.skipline.broker.session;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import dev.skipline.broker.pgcatalog.ComputedTable;
 import dev.skipline.core.codec.Tag;
@@ -79,8 +80,9 @@ final class ClusterSessions {
   }
 
   /**
-   * Defines a table of the rows that {@code localRows} gives on each broker. Its last column,
-   * {@code broker}, is added to both the list and the rows.
+   * Defines a table of the rows that {@code localRows} gives on each broker. Those rows omit the
+   * column {@code broker text} of {@code columnList}. Brokers of two releases exchange rows by
+   * position, so a new column must come last; it is NULL in the rows of an older broker.
    */
   ComputedTable defineTable(
       String schema,
@@ -89,26 +91,28 @@ final class ClusterSessions {
       Function<Caller, Stream<List<@Nullable Object>>> localRows) {
     RpcMethod<Caller, Rows> method =
         new RpcMethod<>("session.list." + name, Caller.class, Rows.class).asBulk();
+    List<String> columns = Splitter.on(',').trimResults().splitToList(columnList);
+    int brokerIndex = columns.indexOf("broker text");
     Function<Caller, Stream<List<@Nullable Object>>> addressedRows =
         caller ->
             localRows
                 .apply(caller)
                 .map(row -> {
                   List<@Nullable Object> addressed = new ArrayList<>(row);
-                  addressed.add(peers.getLocalAddress());
+                  addressed.add(brokerIndex, peers.getLocalAddress());
                   return addressed;
                 });
     ComputedTable table =
         ComputedTable.define(
             schema,
             name,
-            columnList.strip() + ", broker text",
+            columnList,
             session -> {
               Caller caller = Caller.of(session.getUser());
               return Stream.concat(
                   addressedRows.apply(caller),
                   peers.callPeers(method, caller, LISTING_TIMEOUT).stream()
-                      .flatMap(rows -> streamRows(rows.batch)));
+                      .flatMap(rows -> streamRows(rows.batch, columns.size())));
             });
     peers.registerHandler(
         method,
@@ -120,11 +124,14 @@ final class ClusterSessions {
     return table;
   }
 
-  private static Stream<List<@Nullable Object>> streamRows(Batch batch) {
+  private static Stream<List<@Nullable Object>> streamRows(Batch batch, int columnCount) {
     return IntStream.range(0, batch.rowCount())
         .mapToObj(row -> {
-          List<@Nullable Object> values = new ArrayList<>(batch.columns().size());
-          batch.columns().forEach(column -> values.add(column.getValue(row)));
+          List<@Nullable Object> values = new ArrayList<>(columnCount);
+          for (int column = 0; column < columnCount; column++) {
+            values.add(
+                column < batch.columns().size() ? batch.getColumn(column).getValue(row) : null);
+          }
           return values;
         });
   }

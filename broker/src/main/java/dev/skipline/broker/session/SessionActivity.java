@@ -87,7 +87,7 @@ final class SessionActivity {
         backend_start timestamptz, xact_start timestamptz, query_start timestamptz,
         state_change timestamptz, wait_event_type text, wait_event text, state text,
         backend_xid bigint, backend_xmin bigint, query_id bigint, query text, backend_type text,
-        workload_group text
+        workload_group text, broker text
         """,
         caller ->
             manager

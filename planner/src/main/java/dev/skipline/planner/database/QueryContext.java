@@ -24,7 +24,7 @@ public final class QueryContext {
   private final boolean pruningEnabled;
   private final boolean cacheEnabled;
   private final MemoryBudget memory;
-  private final QueryStatistics statistics = new QueryStatistics();
+  private final QueryStatistics statistics;
   private final Queue<String> notices = new ConcurrentLinkedQueue<>();
   private final Cancellation cancellation = new Cancellation();
   private final long startNanos = System.nanoTime();
@@ -45,6 +45,7 @@ public final class QueryContext {
       long timeoutMillis,
       WorkloadGroup group) {
     account = new ResourceAccount(group);
+    statistics = new QueryStatistics(account::getCpuNanos);
     this.timeoutMillis = timeoutMillis;
     this.pruningEnabled = pruningEnabled;
     this.cacheEnabled = pruningEnabled && cacheEnabled;

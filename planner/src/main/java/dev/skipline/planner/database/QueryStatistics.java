@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 
 /**
  * The figures of EXPLAIN ANALYZE and the query log, summed over a statement's table reads.
@@ -48,7 +49,9 @@ public final class QueryStatistics {
     QUEUED_NANOS,
     CATALOG_READ_NANOS,
     BROKER_QUEUE_NANOS,
-    PLANNING_NANOS
+    PLANNING_NANOS,
+    /** Is read from the statement's account, so it cannot be added to. */
+    BROKER_CPU_NANOS
   }
 
   /** Bounds the memory of the query history. Later stages share one further profile. */
@@ -58,10 +61,19 @@ public final class QueryStatistics {
   private final long queryId = ThreadLocalRandom.current().nextLong(1, 1L << 53);
 
   private final long startNanos = System.nanoTime();
+  private final LongSupplier brokerCpuNanos;
   private final List<StageProfile> stages = new ArrayList<>();
   private final Map<Counter, Long> counts = new EnumMap<>(Counter.class);
   private final BitSet contactedNodes = new BitSet();
   private final Set<String> projections = new LinkedHashSet<>();
+
+  public QueryStatistics() {
+    this(() -> 0);
+  }
+
+  QueryStatistics(LongSupplier brokerCpuNanos) {
+    this.brokerCpuNanos = brokerCpuNanos;
+  }
 
   /** Returns the random number that identifies the statement on every node. */
   public long getQueryId() {
@@ -97,7 +109,9 @@ public final class QueryStatistics {
   }
 
   public synchronized long getCount(Counter counter) {
-    return counts.getOrDefault(counter, 0L);
+    return counter == Counter.BROKER_CPU_NANOS
+        ? brokerCpuNanos.getAsLong()
+        : counts.getOrDefault(counter, 0L);
   }
 
   public synchronized void addContactedNode(int nodeId) {

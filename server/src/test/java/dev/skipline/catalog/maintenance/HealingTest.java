@@ -7,6 +7,7 @@ import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.InProcessCluster;
 import dev.skipline.catalog.OpenWrite;
+import dev.skipline.catalog.ReplicationStatus;
 import dev.skipline.catalog.TestCatalog;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.files.LocalFile;
@@ -30,6 +31,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +82,23 @@ class HealingTest {
     Files.delete(getPath(file, file.replicas().get(1)));
     waitUntil("the scrub finds and repairs both copies", this::areAllReplicasIntact);
     assertThat(readState().nodes()).hasSize(6);
+  }
+
+  @Test
+  void newLeaderNeverReportsUncheckedFilesAsAvailable() throws Exception {
+    commitLoad(5);
+    IntStream.rangeClosed(1, 6).forEach(nodeId -> cluster.stopNodes("storage-" + nodeId));
+    cluster.stopNodes(cluster.findLeaderName());
+
+    waitUntil(
+        "the files are unavailable",
+        () -> {
+          ReplicationStatus status = client.fetchClusterHealth().replication();
+          assertThat(status.filterKnownCount(status.fileCount())).isNotEqualTo(0L);
+          Long unavailableCount = status.filterKnownCount(status.unavailableFileCount());
+          assertThat(unavailableCount).isNotEqualTo(0L);
+          return unavailableCount != null;
+        });
   }
 
   @Test
