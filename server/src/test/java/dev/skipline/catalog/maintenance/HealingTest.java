@@ -94,9 +94,9 @@ class HealingTest {
         "the files are unavailable",
         () -> {
           ReplicationStatus status = client.fetchClusterHealth().replication();
-          assertThat(status.filterKnownCount(status.fileCount())).isNotEqualTo(0L);
           Long unavailableCount = status.filterKnownCount(status.unavailableFileCount());
-          assertThat(unavailableCount).isNotEqualTo(0L);
+          assertThat(Arrays.asList(status.filterKnownCount(status.fileCount()), unavailableCount))
+              .doesNotContain(0L);
           return unavailableCount != null;
         });
   }
