@@ -7,7 +7,7 @@ directory of a stopped node was copied.
 once a quorum has its marker, so the test could stop a node whose `marker.write` handler was still running. N158 had blamed the
 announcer and the verifier, without reproducing the failure, and made `close` wait only for those two.
 
-The same held for uploads, deletions, identity files, drive probes, the directories of write sessions, the `warm-up` file and a
+The same held for uploads, deletions, identity files, drive probes, the directories of write sessions, the `warm-up` file, the query log and a
 catalog member's background snapshot. A real process also released `process.lock` in its shutdown hook, so a successor could open
 the directory while such a write ran.
 
@@ -23,7 +23,8 @@ The lock file now stays open until the process ends. Spill files need no gate, s
 
 **Tests.** `MarkerServiceTest.closeWaitsForMarkerWriteOfRpcHandler` closes the service when the temporary file of a 32 MiB marker
 appears. Without the fix, the directory then held `.3134066592455876275.tmp`, as in CI. It replaces the test of N158, whose wait is gone.
-`refusesWritesAfterClose` and both tests of `DriveCloseTest` also failed without the fix. No test covers the snapshot or the `warm-up` file.
+`refusesWritesAfterClose` and both tests of `DriveCloseTest` also failed without the fix. `closeWaitsForRunningUpload` has since changed its assertion.
+No test covers the snapshot, the query log or the `warm-up` file.
 
 **Cost.** An uncontended read lock per write. A hung disk delays each close by 5 s, down from 10 s.
 
