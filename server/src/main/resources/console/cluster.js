@@ -56,11 +56,15 @@ function showHealth(nodes, replication) {
     ...describeCount(replication.under_replicated_file_count, "file", "under-replicated"),
   ];
   const repairs = describeCount(replication.running_copy_count, "file", "being repaired or moved");
-  const details = [...problems, ...repairs].join("; ");
+  const isUnknown = replication.unavailable_file_count === null;
+  const checks = isUnknown ? ["the catalog leader is checking the files"] : [];
+  const details = [...problems, ...checks, ...repairs].join("; ");
   if (Number(replication.unavailable_file_count) > 0) {
     setHealth("error", `Failing: ${details}.`);
   } else if (problems.length > 0) {
     setHealth("warning", `Degraded: ${details}.`);
+  } else if (isUnknown) {
+    setHealth("warning", `Unknown: ${details}.`);
   } else {
     const files = `${formatCount(replication.file_count, "file")}, all fully replicated`;
     setHealth("healthy", `Healthy: ${[files, ...repairs].join("; ")}.`);
@@ -109,6 +113,7 @@ function isUp(node) {
 
 function createNodeTile(node, isHot) {
   const load = `${Math.min(100, Math.round(100 * node.cpu_utilization))}%`;
+  const loadLabel = node.cpu_utilization === null ? "unknown" : load;
   const storedBytes = node.stored_bytes === null ? "" : ` · ${formatBytes(node.stored_bytes)}`;
   const details = `${node.zone} · ${node.state}${storedBytes}`;
   const tile = createElement(
@@ -116,7 +121,7 @@ function createNodeTile(node, isHot) {
     `node${isUp(node) ? "" : " down"}${isHot ? " hot" : ""}`,
     node.storage_node_id === null ? "" : `#${node.storage_node_id} `,
     createElement("span", "", node.address),
-    createElement("strong", "", isUp(node) ? load : "down"),
+    createElement("strong", "", isUp(node) ? loadLabel : "down"),
     createElement("span", "", details),
   );
   tile.title = `${node.address} · ${details}`;

@@ -204,13 +204,16 @@ record SystemTables(CatalogClient catalog, FileClient files) {
 
   private VirtualTable defineReplication() {
     return new TableBuilder<ReplicationStatus>()
-        .addColumn("file_count", DataType.BIGINT, ReplicationStatus::fileCount)
+        .addColumn(
+            "file_count", DataType.BIGINT, status -> status.filterKnownCount(status.fileCount()))
         .addColumn(
             "under_replicated_file_count",
             DataType.BIGINT,
-            ReplicationStatus::underReplicatedFileCount)
+            status -> status.filterKnownCount(status.underReplicatedFileCount()))
         .addColumn(
-            "unavailable_file_count", DataType.BIGINT, ReplicationStatus::unavailableFileCount)
+            "unavailable_file_count",
+            DataType.BIGINT,
+            status -> status.filterKnownCount(status.unavailableFileCount()))
         .addColumn(
             "unverified_node_count",
             DataType.INTEGER,
