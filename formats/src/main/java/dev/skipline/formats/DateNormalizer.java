@@ -37,7 +37,7 @@ final class DateNormalizer {
 
   /** Matches yyyymmddhh, yyyymmddhhmm, and yyyymmddhhmmss with the digits of a fraction. */
   private static final Pattern OTHER_CALENDAR_DIGITS =
-      Pattern.compile(EpochNumbers.COMPACT_DATE + "(?:\\d{2}|\\d{4}|\\d{9}|\\d{12})");
+      Pattern.compile(EpochNumbers.COMPACT_DATE + "(?:\\d{2}|\\d{4}|\\d{7,15})");
 
   private static final int COMPACT_TIMESTAMP_LENGTH = "yyyymmddhhmmss".length();
   private static final Pattern CLOCK_TIME =

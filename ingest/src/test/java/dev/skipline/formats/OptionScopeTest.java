@@ -26,6 +26,8 @@ class OptionScopeTest {
     "20260304144832, us, '', 2026-03-04 14:48:32",
     "20260304144832.5, ns, '', 2026-03-04 14:48:32.5",
     "20260304144832123, us, '', 2026-03-04 14:48:32.123",
+    "202603041448325, ms, '', 2026-03-04 14:48:32.5",
+    "2026030414483225, us, '', 2026-03-04 14:48:32.25",
     "202603041448, ms, '', 2026-03-04 14:48:00",
     "2026030414, s, '', 2026-03-04 14:00:00",
     "20260304, s, '', 2026-03-04 00:00:00",
@@ -93,6 +95,14 @@ class OptionScopeTest {
           dl ! epoch_unit=ms ! a,b~20516,1772635712000~         ! another unit
           ll ! epoch_unit=ms ! a,b~260304144832,1772635712000~  ! calendar date
           ll ! epoch_unit=ms ! a,b~04032026144832,0~            ! calendar date
+          ll ! epoch_unit=ms ! a,b~033126144832,0~              ! calendar date
+          ll ! epoch_unit=ms ! a,b~20260304240000,0~            ! calendar date
+          ll ! epoch_unit=ms ! a,b~99991231235959,0~            ! calendar date
+          ll ! epoch_unit=ms ! a,b~00010101000000,0~            ! calendar date
+          dl ! epoch_unit=s ! a,b~99991231,0~                   ! calendar date
+          dl ! epoch_unit=s ! a,b~2026063,0~                    ! calendar date
+          ll ! epoch_unit=s ! a,b~2603041448,0~                 ! calendar date
+          ll ! epoch_unit=s ! a,b~20260304.144832,0~            ! calendar date
           ll ! epoch_unit=b=ms ! a,b~1772635712,0~              ! --epoch-unit
           ll ! epoch_unit=c=ms ! a,b~0,0~                       ! the column "c"
           ll ! epoch_unit=a=ms,a=s ! a,b~0,0~                   ! distinct columns
