@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -149,6 +150,8 @@ final class Compactor {
     Set<Long> reservedLoads = state.collectReservedLoads();
     for (Table table : state.tables().values()) {
       long tableId = table.schema().id();
+      Predicate<Part> isMergeable =
+          Retention.selectPendingParts(table, parts -> areReadable(parts, state)).negate();
       table
           .getParts(Projection.BASE_ID)
           .getPartsByDay()
@@ -170,7 +173,7 @@ final class Compactor {
                 .forEach((projectionId, parts) -> {
                   List<Part> merged =
                       CompactionPolicy.selectMerge(
-                          parts.getDayParts(day),
+                          parts.getDayParts(day).stream().filter(isMergeable).toList(),
                           Duration.ofNanos(nowNanos - activity.changeNanos)
                               .multipliedBy(CLOCK_RATE),
                           activity.getLoadInterval().multipliedBy(CLOCK_RATE));

@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,23 @@ public final class Retention {
   /** Returns whether {@code load} has lost rows, or expired rows that a resend would add. */
   public static boolean isIncomplete(Table table, LoadRecord load) {
     return load.incomplete() || lacksKeptRows(table, load);
+  }
+
+  /**
+   * Returns the parts of {@code table} that the next expiry removes or divides. A merge of one
+   * would fail that commit, and frequent loads cause a merge during every attempt. Returns none
+   * while a stray part that it must read is not {@code isReadable}.
+   */
+  static Predicate<Part> selectPendingParts(Table table, Predicate<List<Part>> isReadable) {
+    Expiry expiry = Expiry.find(table);
+    if (expiry == null || !isReadable.test(expiry.strayParts)) {
+      return _ -> false;
+    }
+    Set<Long> changedLoads = Part.collectLoadNumbers(expiry.strayParts);
+    return part ->
+        part.isStray()
+            ? part.loadNumbers().stream().anyMatch(changedLoads::contains)
+            : hasExpired(table.schema(), part);
   }
 
   /**
