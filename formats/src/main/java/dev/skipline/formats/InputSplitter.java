@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Cuts a COPY input into {@linkplain InputSplit splits} on the broker, without decoding its values.
@@ -27,6 +28,7 @@ public final class InputSplitter {
   /**
    * Reads {@code input} and passes its splits to {@code sink}.
    *
+   * @param observeDecompressed wraps the decompressed bytes of {@code input}, if it is compressed
    * @param footer the Parquet footer that preceded {@code input}, or no bytes
    * @param scratchDirectory holds a Parquet file while its footer is awaited
    * @param memory is charged for decompression and metadata until its owner closes it
@@ -34,6 +36,7 @@ public final class InputSplitter {
    */
   public static void splitInput(
       InputStream input,
+      UnaryOperator<InputStream> observeDecompressed,
       byte[] footer,
       List<Column> columns,
       InputOptions options,
@@ -50,7 +53,11 @@ public final class InputSplitter {
         case BINARY -> BinarySplitter.splitRecords(input, columns, options, report, sink);
         case CSV, TEXT ->
             TextSplitter.splitRecords(
-                openText(input, options, memory), columns, options, report, sink);
+                openText(input, observeDecompressed, options, memory),
+                columns,
+                options,
+                report,
+                sink);
       }
     } catch (EOFException _) {
       throw InputErrors.createFileError(options.fileName(), "the file is truncated");
@@ -79,15 +86,20 @@ public final class InputSplitter {
   /**
    * Returns {@code input} as UTF-8. A lenient input may be compressed and have a byte order mark.
    */
-  private static InputStream openText(InputStream input, InputOptions options, MemoryBudget memory)
+  private static InputStream openText(
+      InputStream input,
+      UnaryOperator<InputStream> observeDecompressed,
+      InputOptions options,
+      MemoryBudget memory)
       throws IOException {
     TextEncoding encoding = options.encoding();
     PeekingStream text = new PeekingStream(input);
     if (options.dialect().isLenient()) {
-      text =
-          new PeekingStream(
-              Decompression.openStream(
-                  text, text.peekBytes(Decompression.SIGNATURE_BYTES), memory));
+      InputStream content =
+          Decompression.openStream(text, text.peekBytes(Decompression.SIGNATURE_BYTES), memory);
+      if (!content.equals(text)) {
+        text = new PeekingStream(observeDecompressed.apply(content));
+      }
       if (text.startsWith(new byte[] {'P', 'K', 3, 4})) {
         throw InputErrors.createFileError(
             options.fileName(),

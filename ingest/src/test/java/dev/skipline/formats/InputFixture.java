@@ -107,6 +107,7 @@ public final class InputFixture implements SplitSink {
     InputFixture fixture = new InputFixture(columns);
     InputSplitter.splitInput(
         input,
+        decompressed -> decompressed,
         new byte[0],
         columns,
         InputOptions.parse(optionsByName),

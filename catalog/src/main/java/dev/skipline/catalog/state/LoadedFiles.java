@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies the files of a load, so that another load of one of them is recognized. Each file has
- * an <i>entry</i> of 32 hexadecimal digits: the first 24 of the digest of its bytes and partition
- * values, which are its <i>key</i>, and the first 8 of the digest that covers its options too.
+ * an <i>entry</i> of 32 hexadecimal digits: the first 24 of the digest of its decompressed bytes
+ * and partition values, which are its <i>key</i>, and the first 8 of the digest that covers its
+ * options too.
  *
  * @param entries the concatenated entries of the load's files that have rows
  * @param supersededEntries those of the other loads that have had its ID

@@ -1,9 +1,11 @@
 package dev.skipline.ingest.coordinator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +15,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the XXH3-128 digest by which the retry of a load is told from other content. */
 final class DigestingStream extends InputStream {
@@ -27,6 +30,8 @@ final class DigestingStream extends InputStream {
   private final String interpretation;
   private final List<String> legacyInterpretations;
   private final Map<String, HashStream128> legacyHashes = new HashMap<>();
+
+  private @Nullable DigestingStream decompressed;
 
   /**
    * @param interpretation a description of how the bytes are to be read
@@ -47,18 +52,42 @@ final class DigestingStream extends InputStream {
     return formatDigest(hash);
   }
 
+  /** Returns a stream of {@code content}, which is decompressed from this one, and digests it. */
+  InputStream digestDecompressed(InputStream content) {
+    decompressed = new DigestingStream(content, interpretation, List.of());
+    return decompressed;
+  }
+
+  /**
+   * Returns the entry in {@link LoadedFiles} of the finished input, whatever its compression, with
+   * {@code suffixes}.
+   */
+  String computeEntry(List<String> suffixes) {
+    String raw = requireNonNullElse(decompressed, this).computeRawDigest(suffixes);
+    return LoadedFiles.formatEntry(raw, addInterpretation(raw));
+  }
+
   /**
    * Reads the rest of the input and returns its digests. All but the legacy ones cover {@code
    * suffixes}.
    */
   Digests finishDigests(List<String> suffixes) throws IOException {
     transferTo(OutputStream.nullOutputStream());
-    suffixes.forEach(rawHash::putString);
-    String raw = formatDigest(rawHash);
-    List<String> variants = new ArrayList<>(List.of(hashStrings(List.of(raw, interpretation))));
+    String raw = computeRawDigest(suffixes);
+    List<String> variants = new ArrayList<>(List.of(addInterpretation(raw)));
     legacyInterpretations.forEach(
         legacy -> variants.add(formatDigest(requireNonNull(legacyHashes.get(legacy)))));
     return new Digests(new ContentDigest(variants), raw);
+  }
+
+  private String computeRawDigest(List<String> suffixes) {
+    HashStream128 hash = rawHash.copy();
+    suffixes.forEach(hash::putString);
+    return formatDigest(hash);
+  }
+
+  private String addInterpretation(String rawDigest) {
+    return hashStrings(List.of(rawDigest, interpretation));
   }
 
   private static String formatDigest(HashStream128 hash) {

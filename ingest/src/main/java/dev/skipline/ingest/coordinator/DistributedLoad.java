@@ -216,6 +216,7 @@ final class DistributedLoad implements TableLoad {
             try {
               InputSplitter.splitInput(
                   content,
+                  content::digestDecompressed,
                   InputSplitter.readFooter(input, inputOptions, context.getMemory()),
                   columns.isEmpty() ? job.getSchema().columns() : columns,
                   inputOptions,

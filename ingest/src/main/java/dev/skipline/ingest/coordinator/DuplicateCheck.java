@@ -36,6 +36,7 @@ final class DuplicateCheck {
     LOST,
     EXPIRED,
     OTHER_OPTIONS,
+    NEW_PARTITION_COLUMN,
     REMOVED
   }
 
@@ -97,7 +98,7 @@ final class DuplicateCheck {
       return load.withDuplicateCheck(createUniqueFile(load), null, null);
     }
     List<String> entries =
-        files.stream().map(FileDigest::formatEntry).filter(Objects::nonNull).distinct().toList();
+        files.stream().map(FileDigest::entry).filter(Objects::nonNull).distinct().toList();
     return load.withDuplicateCheck(
         null,
         entries.isEmpty() ? null : LoadedFiles.of(entries),
@@ -151,7 +152,10 @@ final class DuplicateCheck {
       FileMatcher.Match match, boolean hasExpiredRows, String loadId) {
     LoadRecord load = match.load();
     boolean hasSameRows =
-        match.hasSameOptions() || (policy.isPerFile() && !load.loadId().equals(loadId));
+        match.hasSameOptions()
+            || (policy.isPerFile()
+                && !match.lacksPartitionColumn()
+                && !load.loadId().equals(loadId));
     if (match.isSuperseded() || load.removed()) {
       return hasSameRows ? Status.REMOVED : null;
     }
@@ -159,7 +163,7 @@ final class DuplicateCheck {
       return Status.REPLACING;
     }
     if (!hasSameRows) {
-      return Status.OTHER_OPTIONS;
+      return match.lacksPartitionColumn() ? Status.NEW_PARTITION_COLUMN : Status.OTHER_OPTIONS;
     }
     return load.incomplete() ? Status.LOST : hasExpiredRows ? Status.EXPIRED : Status.PRESENT;
   }
@@ -245,6 +249,9 @@ final class DuplicateCheck {
       case OTHER_OPTIONS ->
           "which read it with other options; use --replace with its ID, or"
               + " --allow-identical-files to add the rows again";
+      case NEW_PARTITION_COLUMN ->
+          "which is older than a partition column in its path; use --replace with its ID to fill"
+              + " that column, or --allow-identical-files to add the rows again";
       case REMOVED ->
           "which was removed or replaced; restore that load, or use %s to add the rows again"
               .formatted(

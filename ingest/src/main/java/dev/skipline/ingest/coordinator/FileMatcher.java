@@ -1,5 +1,7 @@
 package dev.skipline.ingest.coordinator;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import dev.skipline.catalog.state.LoadDigests;
 import dev.skipline.catalog.state.LoadOrigin;
@@ -22,11 +24,23 @@ final class FileMatcher {
    * Says that {@code load} was read from {@code file}.
    *
    * @param isSuperseded whether that was an earlier load with the ID of {@code load}
+   * @param lacksPartitionColumn whether the path of {@code file} fills a column that is newer than
+   *     {@code load}
    */
-  record Match(FileDigest file, LoadRecord load, boolean hasSameOptions, boolean isSuperseded) {}
+  record Match(
+      FileDigest file,
+      LoadRecord load,
+      boolean hasSameOptions,
+      boolean isSuperseded,
+      boolean lacksPartitionColumn) {
+    Match(FileDigest file, LoadRecord load, boolean hasSameOptions, boolean isSuperseded) {
+      this(file, load, hasSameOptions, isSuperseded, false);
+    }
+  }
 
   private final List<FileDigest> files;
   private final Map<String, FileDigest> filesByKey = new HashMap<>();
+  private final Multimap<String, FileDigest> filesByEarlierKey = ArrayListMultimap.create();
 
   private final Map<String, FileDigest> filesByName = new HashMap<>();
 
@@ -42,8 +56,11 @@ final class FileMatcher {
    */
   FileMatcher(List<FileDigest> files, List<String> contentDigests) {
     this.files = files;
-    files.forEach(file -> filesByKey.put(LoadedFiles.getKey(file.digest()), file));
-    files.forEach(file -> filesByName.put(file.name(), file));
+    for (FileDigest file : files) {
+      file.listKeys().forEach(key -> filesByKey.put(key, file));
+      file.columnIdsByEarlierKey().keySet().forEach(key -> filesByEarlierKey.put(key, file));
+      filesByName.put(file.name(), file);
+    }
     summableFiles =
         files.stream().filter(file -> file.interpretedDigest() != null).collect(Collectors.toSet());
     Iterable<Set<FileDigest>> subsets =
@@ -85,9 +102,15 @@ final class FileMatcher {
   private void addEntryMatches(
       List<Match> matches, LoadRecord load, List<String> entries, boolean isSuperseded) {
     for (String entry : entries) {
-      FileDigest file = filesByKey.get(LoadedFiles.getKey(entry));
+      String key = LoadedFiles.getKey(entry);
+      FileDigest file = filesByKey.get(key);
       if (file != null) {
-        matches.add(new Match(file, load, entry.equals(file.formatEntry()), isSuperseded));
+        matches.add(new Match(file, load, entry.equals(file.entry()), isSuperseded));
+      }
+      for (FileDigest widened : filesByEarlierKey.get(key)) {
+        if (widened.columnIdsByEarlierKey().getOrDefault(key, 0) > load.lastColumnId()) {
+          matches.add(new Match(widened, load, false, isSuperseded, true));
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
+import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.formats.InputReport;
@@ -41,17 +42,34 @@ final class LoadInputs {
       boolean isRecorded)
       throws IOException {
     // Equal files in two partitions hold different rows.
-    List<String> partition = new ArrayList<>();
-    for (PartitionValue value : report.getPartitionValues()) {
-      partition.add(value.column().id() + "=" + value.text());
-    }
+    List<PartitionValue> values = report.getPartitionValues();
+    List<String> partition = formatPartition(values, Integer.MAX_VALUE);
     hasPartitionValues |= !partition.isEmpty();
     DigestingStream.Digests result = content.finishDigests(partition);
     digests.add(result.interpreted());
+    Map<String, Integer> columnIdsByEarlierKey = new HashMap<>();
+    for (PartitionValue value : values) {
+      int columnId = value.column().id();
+      columnIdsByEarlierKey.put(
+          LoadedFiles.getKey(content.computeEntry(formatPartition(values, columnId))), columnId);
+    }
     FileDigest file =
         new FileDigest(
-            fileName, result.raw(), !isUnique, result.interpreted().variants().getFirst());
+            fileName,
+            result.raw(),
+            !isUnique,
+            result.interpreted().variants().getFirst(),
+            content.computeEntry(partition),
+            columnIdsByEarlierKey);
     pendingInputs.add(new PendingInput(report, isUnique || isRecorded ? file : null));
+  }
+
+  /** Formats the {@code values} of the columns whose IDs are below {@code endColumnId}. */
+  private static List<String> formatPartition(List<PartitionValue> values, int endColumnId) {
+    return values.stream()
+        .filter(value -> value.column().id() < endColumnId)
+        .map(value -> value.column().id() + "=" + value.text())
+        .toList();
   }
 
   /** Finishes the reports of the inputs so far, all of whose splits must be decoded. */
@@ -79,15 +97,17 @@ final class LoadInputs {
   }
 
   static void checkDistinct(List<FileDigest> files) {
-    Map<String, String> namesByDigest = new HashMap<>();
+    Map<String, String> namesByKey = new HashMap<>();
     for (FileDigest file : files) {
-      String otherName = file.isRepeatable() ? null : namesByDigest.put(file.digest(), file.name());
-      if (otherName != null) {
-        throw SqlException.of(
-            SqlState.UNIQUE_VIOLATION,
-            "%s has the same content as %s; omit one, or use --allow-identical-files to load both",
-            file.name(),
-            otherName);
+      for (String key : file.listKeys()) {
+        String otherName = file.isRepeatable() ? null : namesByKey.put(key, file.name());
+        if (otherName != null) {
+          throw SqlException.of(
+              SqlState.UNIQUE_VIOLATION,
+              "%s has the same content as %s; omit one, or use --allow-identical-files to load both",
+              file.name(),
+              otherName);
+        }
       }
     }
   }

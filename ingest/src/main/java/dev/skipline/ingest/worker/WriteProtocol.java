@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -238,15 +240,28 @@ public final class WriteProtocol {
    * @param digest covers its bytes and its partition, whatever the options of its load
    * @param isRepeatable whether another input of the load may equal it
    * @param interpretedDigest covers its options too; null if a node of an earlier release sent it
+   * @param entry its entry in {@link LoadedFiles}; null likewise
+   * @param columnIdsByEarlierKey for each column that its path fills, the key that it would have
+   *     had before the table gained that column
    */
   public record FileDigest(
       String name,
       String digest,
       boolean isRepeatable,
-      @Tag(Tag.FIRST_HINT) @Nullable String interpretedDigest) {
-    /** Returns its entry in {@link LoadedFiles}, if its options are known. */
-    public @Nullable String formatEntry() {
-      return interpretedDigest == null ? null : LoadedFiles.formatEntry(digest, interpretedDigest);
+      @Tag(Tag.FIRST_HINT) @Nullable String interpretedDigest,
+      @Nullable String entry,
+      Map<String, Integer> columnIdsByEarlierKey) {
+    public FileDigest {
+      columnIdsByEarlierKey = Objects.requireNonNullElse(columnIdsByEarlierKey, Map.of());
+    }
+
+    /** Returns the keys of its bytes as they were sent and, if that differs, decompressed. */
+    public List<String> listKeys() {
+      return Stream.of(digest, entry)
+          .filter(Objects::nonNull)
+          .map(LoadedFiles::getKey)
+          .distinct()
+          .toList();
     }
   }
 

@@ -74,6 +74,7 @@ class FileMatcherTest {
 
   private static FileDigest createFile(String name, int contentId) {
     String digest = DigestingStream.hashStrings(List.of("content " + contentId));
-    return new FileDigest(name, digest, false, DigestingStream.hashStrings(List.of(digest)));
+    return new FileDigest(
+        name, digest, false, DigestingStream.hashStrings(List.of(digest)), null, Map.of());
   }
 }

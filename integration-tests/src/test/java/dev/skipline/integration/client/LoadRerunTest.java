@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +76,39 @@ class LoadRerunTest {
         .contains("Loaded 0 rows from 0 of 3 files", "skipped 3");
     assertThat(runLoad("rerun_mixed", directory).assertSuccess()).contains(SKIPPED);
     assertThat(listIds("rerun_mixed")).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void compressionDoesNotChangeTheContent() throws Exception {
+    cluster.executeSql("CREATE TABLE rerun_compressed (id int)");
+    Path first = writeIds("1.csv", 1);
+    Path second = writeIds("2.csv", 2);
+    assertRefused(runLoad("rerun_compressed", first, compressFile(first)), ALLOW_OPTION);
+    runLoad("rerun_compressed", first, compressFile(second)).assertSuccess();
+    assertThat(runLoad("rerun_compressed", compressFile(first), second).assertSuccess())
+        .contains(SKIPPED);
+    assertThat(runLoad("rerun_compressed", "--per-file", directory).assertSuccess())
+        .contains("skipped 4");
+    assertThat(listIds("rerun_compressed")).containsExactly("1", "2");
+  }
+
+  @Test
+  void newPartitionColumnDoesNotMakeAFileNew() throws Exception {
+    cluster.executeSql("CREATE TABLE rerun_widened (id int, site int)");
+    Files.createDirectories(directory.resolve("zone=7/site=1"));
+    Path file = writeIds("zone=7/site=1/1.csv", 1);
+    runLoad("rerun_widened", "--load-id=a", file).assertSuccess();
+    cluster.executeSql("ALTER TABLE rerun_widened ADD COLUMN zone int");
+    assertRefused(runLoad("rerun_widened", file), "partition column", "--replace");
+    assertRefused(runLoad("rerun_widened", "--per-file", file), "partition column");
+    runLoad("rerun_widened", "--replace=a", file).assertSuccess();
+    assertThat(runLoad("rerun_widened", file).assertSuccess()).contains(SKIPPED);
+
+    // Equal bytes in another partition are other rows.
+    Files.createDirectories(directory.resolve("zone=8/site=1"));
+    runLoad("rerun_widened", writeIds("zone=8/site=1/1.csv", 1)).assertSuccess();
+    assertThat(cluster.queryRows("SELECT zone FROM rerun_widened ORDER BY 1"))
+        .containsExactly("7", "8");
   }
 
   @Test
@@ -207,6 +241,14 @@ class LoadRerunTest {
       csv.append(id).append('\n');
     }
     return Files.writeString(directory.resolve(name), csv);
+  }
+
+  private static Path compressFile(Path file) throws IOException {
+    Path compressed = Path.of(file + ".gz");
+    try (var output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
+      Files.copy(file, output);
+    }
+    return compressed;
   }
 
   private static CommandResult runLoad(String table, Object... arguments) throws Exception {
