@@ -8,9 +8,9 @@ import static dev.skipline.core.type.DataType.UNKNOWN;
 
 import com.google.common.primitives.Longs;
 import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
-import dev.skipline.core.type.PostgresType;
 import dev.skipline.engine.plan.BrokerFunction;
 import dev.skipline.sql.Identifiers;
 import dev.skipline.sql.RelationKind;
@@ -37,18 +37,14 @@ public final class CatalogFunctions {
           BrokerFunction.of(BIGINT, arguments -> resolveOid(arguments.getText(0)), TEXT);
       case "to_regclass" ->
           BrokerFunction.of(BIGINT, arguments -> findOid(arguments.getText(0)), TEXT);
-      case "regclassout" ->
-          defineRelationFunction(
-              TEXT,
-              relation ->
-                  (isVisible(relation) ? "" : relation.schema() + ".")
-                      + Identifiers.quoteIdentifier(relation.name()));
+      case "regclassout" -> defineOutputFunction(this::findRelationName);
       case "regtypein", "to_regtype" ->
           BrokerFunction.of(
               BIGINT,
               arguments -> findTypeOid(arguments.getText(0), name.equals("regtypein")),
               TEXT);
-      case "regtypeout", "format_type" ->
+      case "regtypeout" -> defineOutputFunction(CatalogTypes::findTypeName);
+      case "format_type" ->
           BrokerFunction.of(
                   TEXT,
                   arguments ->
@@ -62,13 +58,8 @@ public final class CatalogFunctions {
               .withRequiredCount(1)
               .asNonStrict();
       case "regnamespacein" ->
-          BrokerFunction.of(
-              BIGINT, arguments -> CatalogObjects.NAMESPACE_OIDS.get(arguments.getText(0)), TEXT);
-      case "regnamespaceout" ->
-          BrokerFunction.of(
-              TEXT,
-              arguments -> CatalogObjects.NAMESPACE_OIDS.inverse().get(arguments.getLong(0)),
-              BIGINT);
+          BrokerFunction.of(BIGINT, arguments -> resolveNamespaceOid(arguments.getText(0)), TEXT);
+      case "regnamespaceout" -> defineOutputFunction(CatalogObjects.NAMESPACE_OIDS.inverse()::get);
       // Functions have no OIDs; pg_type.typinput holds names.
       case "regprocin" ->
           BrokerFunction.of(
@@ -126,6 +117,44 @@ public final class CatalogFunctions {
     };
   }
 
+  /** Defines the text form of an OID alias type. An OID without a name is printed as a number. */
+  private static BrokerFunction defineOutputFunction(Function<Long, @Nullable String> nameFinder) {
+    return BrokerFunction.of(
+        TEXT,
+        arguments -> {
+          long oid = arguments.getLong(0);
+          String name = nameFinder.apply(oid);
+          return name != null ? name : oid == 0 ? "-" : Long.toString(oid);
+        },
+        BIGINT);
+  }
+
+  private @Nullable String findRelationName(long oid) {
+    CatalogRelation relation = session.getCatalog().findRelation(oid);
+    return relation == null
+        ? null
+        : (isVisible(relation) ? "" : relation.schema() + ".")
+            + Identifiers.quoteIdentifier(relation.name());
+  }
+
+  /** Returns the OID that {@code text} spells as a number, or as "-" for 0, or else null. */
+  private static @Nullable Long parseOid(String text) {
+    return text.equals("-") ? Long.valueOf(0) : Longs.tryParse(text);
+  }
+
+  private static long resolveNamespaceOid(String oidOrName) {
+    Long oid = parseOid(oidOrName);
+    if (oid == null) {
+      oid =
+          CatalogObjects.NAMESPACE_OIDS.get(String.join(".", SqlParser.parseNames(oidOrName, ".")));
+    }
+    if (oid == null) {
+      throw SqlException.of(
+          SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist", oidOrName);
+    }
+    return oid;
+  }
+
   /** Defines a function of a relation's OID or name. */
   private BrokerFunction defineRelationFunction(
       DataType resultType, Function<CatalogRelation, @Nullable Object> body) {
@@ -150,7 +179,7 @@ public final class CatalogFunctions {
   }
 
   private @Nullable Long findOid(String oidOrName) {
-    Long oid = Longs.tryParse(oidOrName);
+    Long oid = parseOid(oidOrName);
     if (oid != null) {
       return oid;
     }
@@ -159,9 +188,10 @@ public final class CatalogFunctions {
     return relation == null ? null : relation.oid();
   }
 
-  private static @Nullable Integer findTypeOid(String name, boolean mustExist) {
+  private static @Nullable Long findTypeOid(String name, boolean mustExist) {
+    Long oid = parseOid(name);
     try {
-      return PostgresType.getOid(SqlParser.parseType(name).type());
+      return oid != null ? oid : CatalogTypes.resolveOid(SqlParser.parseType(name));
     } catch (SqlException unknownType) {
       if (mustExist) {
         throw unknownType;

@@ -3,6 +3,8 @@ package dev.skipline.broker.pgcatalog;
 import com.google.common.base.Ascii;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.PostgresType;
+import dev.skipline.sql.SqlErrors;
+import dev.skipline.sql.TypeName;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,31 @@ final class CatalogTypes {
         .filter(type -> type.getOid() == oid || type.getArrayOid() == oid)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns the OID of {@code type} itself, where values of it are sent under another. */
+  static long resolveOid(TypeName type) {
+    if (type.name().startsWith("reg") || type.name().equals("char")) {
+      throw SqlErrors.createUnsupportedError("the OID of type " + type.name());
+    }
+    PostgresType alias =
+        switch (type.name()) {
+          case "name" -> PostgresType.NAME;
+          case "oid" -> PostgresType.OID;
+          default -> null;
+        };
+    if (alias == null) {
+      return PostgresType.getOid(type.type());
+    }
+    return type.type().elementType() == null ? alias.getOid() : alias.getArrayOid();
+  }
+
+  /** Returns the text form of a regtype, or null if no type has {@code oid}. */
+  static @Nullable String findTypeName(long oid) {
+    if (oid == PostgresType.getOid(DataType.INT2_VECTOR)) {
+      return TypeName.INT2_VECTOR.name();
+    }
+    return findType(oid) == null ? null : formatType(oid, -1).replace("bpchar", "character");
   }
 
   /** Implements {@code format_type}. */

@@ -52,7 +52,10 @@ public record ComputedTable(
     for (String item : Splitter.on(',').trimResults().split(columnList)) {
       Matcher matcher = COLUMN.matcher(item);
       checkArgument(matcher.matches(), "malformed column definition: %s", item);
-      DataType type = SqlParser.parseType(matcher.group(2)).type();
+      DataType type =
+          matcher.group(2).equals("name")
+              ? DataType.NAME
+              : SqlParser.parseType(matcher.group(2)).type();
       columns.add(new Column(columns.size() + 1, matcher.group(1), type));
       constants.add(matcher.group(3) == null ? null : format.parseValue(type, matcher.group(3)));
     }

@@ -25,7 +25,7 @@ public final class InformationSchemaTables {
         ComputedTable.define(
             SCHEMA,
             "schemata",
-            "catalog_name text, schema_name text, schema_owner text",
+            "catalog_name name, schema_name name, schema_owner name",
             _ ->
                 CatalogObjects.NAMESPACE_OIDS.keySet().stream()
                     .map(
@@ -33,7 +33,7 @@ public final class InformationSchemaTables {
         ComputedTable.define(
             SCHEMA,
             "tables",
-            "table_catalog text, table_schema text, table_name text, table_type text, is_insertable_into text = NO",
+            "table_catalog name, table_schema name, table_name name, table_type text, is_insertable_into text = NO",
             session ->
                 streamTables(session)
                     .map(table ->
@@ -45,7 +45,7 @@ public final class InformationSchemaTables {
         ComputedTable.define(
             SCHEMA,
             "views",
-            "table_catalog text, table_schema text, table_name text, view_definition text",
+            "table_catalog name, table_schema name, table_name name, view_definition text",
             session ->
                 session
                     .getCatalog()
@@ -55,10 +55,10 @@ public final class InformationSchemaTables {
             SCHEMA,
             "columns",
             """
-            table_catalog text, table_schema text, table_name text, column_name text,
+            table_catalog name, table_schema name, table_name name, column_name name,
             ordinal_position int, data_type text, character_maximum_length int,
-            numeric_precision int, numeric_scale int, udt_name text, is_nullable text = YES,
-            udt_schema text = pg_catalog,
+            numeric_precision int, numeric_scale int, udt_name name, is_nullable text = YES,
+            udt_schema name = pg_catalog,
             column_default text, is_identity text = NO,
             is_generated text = NEVER
             """,
@@ -73,16 +73,16 @@ public final class InformationSchemaTables {
             SCHEMA,
             "table_constraints",
             """
-            constraint_catalog text, constraint_schema text, constraint_name text,
-            table_catalog text, table_schema text, table_name text, constraint_type text
+            constraint_catalog name, constraint_schema name, constraint_name name,
+            table_catalog name, table_schema name, table_name name, constraint_type text
             """,
             _ -> Stream.empty()),
         ComputedTable.define(
             SCHEMA,
             "key_column_usage",
             """
-            constraint_catalog text, constraint_schema text, constraint_name text,
-            table_catalog text, table_schema text, table_name text, column_name text,
+            constraint_catalog name, constraint_schema name, constraint_name name,
+            table_catalog name, table_schema name, table_name name, column_name name,
             ordinal_position int
             """,
             _ -> Stream.empty()));

@@ -60,7 +60,7 @@ public final class PgCatalogTables {
         defineTable(
             "pg_class",
             """
-            oid oid, relname text, relnamespace oid, relkind text, relowner oid, relam oid,
+            oid oid, relname name, relnamespace oid, relkind text, relowner oid, relam oid,
             reltuples real, relhasindex bool, relnatts int2, reloptions text[], relacl text[],
             reltype oid = 0,
             reloftype oid = 0, reltablespace oid = 0, relpages int = 0, reltoastrelid oid = 0,
@@ -74,7 +74,7 @@ public final class PgCatalogTables {
         defineTable(
             "pg_attribute",
             """
-            attrelid oid, attname text, atttypid oid, attlen int2, attnum int2, atttypmod int,
+            attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int,
             attnotnull bool = f, attacl text[],
             attstattarget int = -1, attndims int = 0, attstorage text = p, attcompression text =,
             atthasdef bool = f, attidentity text =, attgenerated text =,
@@ -103,7 +103,7 @@ public final class PgCatalogTables {
     return List.of(
         defineTable(
             "pg_tables",
-            "schemaname text, tablename text, tableowner text, tablespace text, hasindexes bool",
+            "schemaname name, tablename name, tableowner name, tablespace name, hasindexes bool",
             catalog ->
                 catalog
                     .streamRelations(RelationKind.TABLE)
@@ -116,7 +116,7 @@ public final class PgCatalogTables {
                             hasIndex(table)))),
         defineTable(
             "pg_stat_user_tables",
-            "relid oid, schemaname text, relname text, n_live_tup int8, n_dead_tup int8 = 0",
+            "relid oid, schemaname name, relname name, n_live_tup int8, n_dead_tup int8 = 0",
             catalog ->
                 catalog
                     .streamRelations(RelationKind.TABLE)
@@ -124,14 +124,14 @@ public final class PgCatalogTables {
                         createRow(table.oid(), table.schema(), table.name(), table.getRowCount()))),
         defineTable(
             "pg_views",
-            "schemaname text, viewname text, viewowner text, definition text",
+            "schemaname name, viewname name, viewowner name, definition text",
             catalog ->
                 catalog
                     .streamRelations(RelationKind.VIEW)
                     .map(view -> createRow(view.schema(), view.name(), CatalogObjects.OWNER_NAME))),
         defineTable(
             "pg_matviews",
-            "schemaname text, matviewname text, matviewowner text, ispopulated bool, definition text",
+            "schemaname name, matviewname name, matviewowner name, ispopulated bool, definition text",
             catalog ->
                 catalog
                     .streamRelations(RelationKind.MATERIALIZED_VIEW)
@@ -144,7 +144,7 @@ public final class PgCatalogTables {
                             catalog.formatDefinition(view)))),
         defineTable(
             "pg_indexes",
-            "schemaname text, tablename text, indexname text, tablespace text, indexdef text",
+            "schemaname name, tablename name, indexname name, tablespace name, indexdef text",
             catalog ->
                 catalog
                     .streamRelations(RelationKind.INDEX)
@@ -162,7 +162,7 @@ public final class PgCatalogTables {
         defineTable(
             "pg_extension",
             """
-            oid oid, extname text = skipline, extowner oid = 6171, extnamespace oid = 11,
+            oid oid, extname name = skipline, extowner oid = 6171, extnamespace oid = 11,
             extrelocatable bool = f, extversion text = 1, extconfig oid[], extcondition text[]
             """,
             _ -> Stream.of(createRow(EXTENSION_OID))),
@@ -206,7 +206,7 @@ public final class PgCatalogTables {
     return List.of(
         defineTable(
             "pg_namespace",
-            "oid oid, nspname text, nspowner oid = 6171, nspacl text[]",
+            "oid oid, nspname name, nspowner oid = 6171, nspacl text[]",
             _ ->
                 CatalogObjects.NAMESPACE_OIDS.entrySet().stream()
                     .map(schema -> createRow(schema.getValue(), schema.getKey()))),
@@ -225,14 +225,14 @@ public final class PgCatalogTables {
             RelationName.CATALOG_SCHEMA,
             "pg_roles",
             """
-            oid oid, rolname text, rolsuper bool, rolcanlogin bool, rolconnlimit int = -1,
+            oid oid, rolname name, rolsuper bool, rolcanlogin bool, rolconnlimit int = -1,
             rolinherit bool = t, rolcreaterole bool = f, rolcreatedb bool = f,
             rolreplication bool = f, rolvaliduntil timestamptz, rolbypassrls bool = f
             """,
             PgCatalogTables::describeRoles),
         defineTable(
             "pg_user",
-            "usename text, usesysid oid, usesuper bool, usecreatedb bool = f",
+            "usename name, usesysid oid, usesuper bool, usecreatedb bool = f",
             catalog ->
                 catalog
                     .streamUsers()
@@ -244,7 +244,7 @@ public final class PgCatalogTables {
         defineTable(
             "pg_type",
             """
-            oid oid, typname text, typlen int2, typelem oid, typarray oid, typinput text,
+            oid oid, typname name, typlen int2, typelem oid, typarray oid, typinput text,
             typdelim text, typreceive regproc, typsend regproc, typoutput regproc,
             typowner oid = 6171, typisdefined bool = t, typstorage text = p, typacl text[],
             typnamespace oid = 11, typtype text = b, typrelid oid = 0,
@@ -254,7 +254,7 @@ public final class PgCatalogTables {
             _ -> Arrays.stream(PostgresType.values()).flatMap(PgCatalogTables::describeType)),
         defineTable(
             "pg_am",
-            "oid oid, amname text, amtype text, amhandler text = skipline_handler",
+            "oid oid, amname name, amtype text, amhandler text = skipline_handler",
             _ ->
                 Stream.of(
                     createRow(TABLE_METHOD_OID, "columnar", "t"),
@@ -262,7 +262,7 @@ public final class PgCatalogTables {
         defineTable(
             "pg_database",
             """
-            datname text, datdba oid, oid oid = 5, encoding int = 6, datlocprovider text = c,
+            datname name, datdba oid, oid oid = 5, encoding int = 6, datlocprovider text = c,
             datistemplate bool = f, datallowconn bool = t, datconnlimit int = -1,
             dattablespace oid = 1663, datcollate text = C, datctype text = C, daticulocale text,
             datacl text[]
@@ -274,7 +274,7 @@ public final class PgCatalogTables {
             _ -> Identifiers.RESERVED_WORDS.stream().map(word -> createRow(word))),
         defineTable(
             "pg_tablespace",
-            "spcname text, oid oid = 1663",
+            "spcname name, oid oid = 1663",
             _ -> Stream.of(createRow("pg_default"))));
   }
 

@@ -31,6 +31,9 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   /** A bigint whose arrays clients see as oid[], which asyncpg needs to read the catalog. */
   public static final DataType OID = new DataType(TypeKind.BIGINT, -1, 0, null);
 
+  /** PostgreSQL's name, which clients see as text. Only its scale distinguishes it. */
+  public static final DataType NAME = new DataType(TypeKind.TEXT, 0, 2, null);
+
   /** A function's name. Only its scale distinguishes it from text. */
   public static final DataType REGPROC = new DataType(TypeKind.TEXT, 0, 9, null);
 

@@ -15,7 +15,7 @@ public enum PostgresType {
   TEXT(25, 1009, -1, DataType.TEXT),
   VARCHAR(1043, 1015, -1, DataType.UNLIMITED_VARCHAR),
   BPCHAR(1042, 1014, -1, DataType.UNLIMITED_CHAR),
-  NAME(19, 1003, 64, DataType.TEXT),
+  NAME(19, 1003, 64, DataType.NAME),
   OID(26, 1028, 4, DataType.INTEGER),
   DATE(1082, 1182, 4, DataType.DATE),
   TIME(1083, 1183, 8, DataType.TIME),

@@ -82,14 +82,29 @@ final class AggregateBinder {
         && call.arguments().getFirst() instanceof Node.RowConstructor(List<Node> fieldNodes)
         && (function == AggregateFunction.COUNT
             || function == AggregateFunction.APPROX_COUNT_DISTINCT)) {
-      List<Expression> fields = fieldNodes.stream().map(binder::bindValue).toList();
+      List<Expression> fields =
+          fieldNodes.stream().map(node -> bindComparand(node, binder)).toList();
       if (fields.stream().anyMatch(field -> field.type().kind() == TypeKind.ARRAY)) {
         throw SqlErrors.createUnsupportedError("an array in a row value");
       }
       return new ArrayList<>(List.of(RowKeys.createCall(fields)));
     }
-    return binder.bindAll(
-        call.arguments().equals(List.of(new Node.Star(null))) ? List.of() : call.arguments());
+    List<Node> nodes =
+        call.arguments().equals(List.of(new Node.Star(null))) ? List.of() : call.arguments();
+    if (function == AggregateFunction.STRING_AGG) {
+      return new ArrayList<>(binder.bindArguments(call.name(), nodes));
+    }
+    List<Expression> arguments =
+        binder.context.objectIdentifiers.convertArguments(call.name(), binder.bindAll(nodes));
+    if (!arguments.isEmpty()
+        && (call.distinct() || function == AggregateFunction.APPROX_COUNT_DISTINCT)) {
+      arguments.set(0, binder.context.strings.trimBpchar(nodes.getFirst(), arguments.getFirst()));
+    }
+    return arguments;
+  }
+
+  private static Expression bindComparand(Node node, ExpressionBinder binder) {
+    return binder.context.strings.trimBpchar(node, binder.bindValue(node));
   }
 
   static SqlException createNotAggregateError(Node.FunctionCall call) {
@@ -109,7 +124,7 @@ final class AggregateBinder {
       throw SqlErrors.createUnsupportedError("an ordered aggregate with OVER");
     }
     List<Expression> keys =
-        call.order().stream().map(item -> binder.bindValue(item.expression())).toList();
+        call.order().stream().map(item -> bindComparand(item.expression(), binder)).toList();
     OrderItem first = call.order().getFirst();
     Expression descending = first.descending() ? Expression.TRUE : Expression.FALSE;
     if (call.withinGroup()) {

@@ -34,6 +34,7 @@ public final class BindContext {
   final boolean executing;
   final CanonicalSyntax syntax;
   final ExpressionOrigins origins;
+  final ObjectIdentifiers objectIdentifiers = new ObjectIdentifiers(this);
   final StringOperands strings = new StringOperands(this);
 
   private final Counters counters;
@@ -102,11 +103,13 @@ public final class BindContext {
     return parameters.hasValues();
   }
 
-  /** Binds a statement's query, whose CHAR(n) results are padded to their length. */
+  /** Binds a statement's query. Its CHAR(n) results are padded, and OID aliases become names. */
   public BoundQuery bindQuery(Query query) {
     BoundQuery bound = new QueryBinder(this).bindQuery(query, EnclosingScope.NONE);
     List<Expression> values =
-        PlanExpressions.mapExpressions(bound.plan().outputs(), factory::padBlanks);
+        PlanExpressions.mapExpressions(
+            bound.plan().outputs(),
+            output -> factory.padBlanks(objectIdentifiers.convertToName(output)));
     return values.equals(bound.plan().outputs())
         ? bound
         : bound.withPlan(plans.createProject(bound.plan(), values));

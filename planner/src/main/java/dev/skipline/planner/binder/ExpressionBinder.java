@@ -42,6 +42,8 @@ final class ExpressionBinder {
     PROJECTION
   }
 
+  private static final int MAX_REPEATED_BPCHAR_NODES = 2000;
+
   final BindContext context;
 
   private final EnclosingScope enclosing;
@@ -206,7 +208,10 @@ final class ExpressionBinder {
       if (value.type().equals(DataType.UNKNOWN) || sharedOperands.containsKey(operand)) {
         continue;
       }
-      if (BrokerExpressions.isVolatile(value)) {
+      // A nullif of BPCHAR repeats its operand, so each level of nesting doubles the expression.
+      if (BrokerExpressions.isVolatile(value)
+          || (context.strings.getType(operand) == StringType.BPCHAR
+              && countNodes(value) > MAX_REPEATED_BPCHAR_NODES)) {
         Expression variable = BrokerExpressions.createVariable(variableCount++, value.type());
         valuesByVariable.put(variable, value);
         value = variable;
@@ -223,6 +228,12 @@ final class ExpressionBinder {
     return result;
   }
 
+  private static int countNodes(Expression expression) {
+    return expression instanceof Expression.Call call
+        ? 1 + call.arguments().stream().mapToInt(ExpressionBinder::countNodes).sum()
+        : 1;
+  }
+
   List<Expression> bindAll(List<Node> nodes) {
     List<Expression> expressions = new ArrayList<>(nodes.size());
     for (Node node : nodes) {
@@ -236,6 +247,7 @@ final class ExpressionBinder {
     return switch (node) {
       case Node.Placeholder(int number) -> StringType.of(context.parameters.getType(number));
       case Node.Cast cast when cast.target().name().equals("varchar") -> StringType.VARCHAR;
+      case Node.Cast cast when cast.target().name().equals("name") -> StringType.NAME;
       case Node.Operation(String name, List<Node> operands) ->
           strings.findResultType(name, operands, type);
       case Node.FunctionCall call when call.withinGroup() ->
@@ -261,8 +273,10 @@ final class ExpressionBinder {
     }
   }
 
-  private List<Expression> bindArguments(String name, List<Node> nodes) {
-    return context.strings.convertArguments(name, nodes, bindAll(nodes));
+  /** Binds {@code nodes}, with the conversions that a call of {@code name} implies. */
+  List<Expression> bindArguments(String name, List<Node> nodes) {
+    return context.strings.convertArguments(
+        name, nodes, context.objectIdentifiers.convertArguments(name, bindAll(nodes)));
   }
 
   private Expression bindCastOperand(Node.Cast cast) {
@@ -298,7 +312,7 @@ final class ExpressionBinder {
       operands.add(item);
     }
     if (nodes.stream().allMatch(node -> strings.getType(node) == StringType.NONE)) {
-      return context.createCall("in", operands);
+      return context.createCall("in", context.objectIdentifiers.convertArguments("in", operands));
     }
     StringType unifiedType = strings.findCommonType(unifiedNodes);
     // An untyped parameter keeps the type of its comparison with the unified items.
@@ -339,7 +353,7 @@ final class ExpressionBinder {
   /** The result keeps trailing spaces that the comparison ignores. */
   private Expression bindNullIf(List<Node> nodes) {
     StringOperands strings = context.strings;
-    List<Expression> values = bindAll(nodes);
+    List<Expression> values = context.objectIdentifiers.convertArguments("nullif", bindAll(nodes));
     List<Expression> operands = strings.convertArguments("=", nodes, values);
     StringType type = strings.getType(nodes.getFirst());
     StringType resultType = type.findComparisonType(strings.getType(nodes.getLast()));
@@ -487,7 +501,25 @@ final class ExpressionBinder {
             context.parameters.inferTypes(context.factory.createOutputText(arguments.get(index))));
       }
     }
-    return bindScalarFunction(call.name(), arguments);
+    if (call.name().equals("substring")
+        && arguments.size() == 3
+        && arguments.stream()
+            .allMatch(argument ->
+                argument.type().kind() == TypeKind.TEXT
+                    || argument.type().kind() == TypeKind.UNKNOWN)) {
+      // As in PostgreSQL, strings are a SIMILAR TO pattern and its escape, even if they are digits.
+      arguments =
+          List.of(
+              arguments.getFirst(),
+              bindScalarFunction("similar_to_escape", arguments.subList(1, 3)));
+    }
+    if (call.name().equals("array_remove")
+        && !arguments.isEmpty()
+        && StringType.of(arguments.getFirst().type()) == StringType.NONE) {
+      throw SqlErrors.createUnsupportedError("array_remove of an array that does not hold strings");
+    }
+    return context.objectIdentifiers.convertResult(
+        call.name(), bindScalarFunction(call.name(), arguments));
   }
 
   private Expression bindScalarFunction(String name, List<Expression> arguments) {
@@ -504,13 +536,20 @@ final class ExpressionBinder {
     return calls;
   }
 
-  private Expression bindCast(Expression operand, TypeName target) {
+  private Expression bindCast(Expression source, TypeName target) {
     DataType type = target.type();
-    if (target.name().startsWith("reg") && type.kind() != TypeKind.ARRAY) {
-      // There are no OID alias types: such a cast converts an OID to its name or a name to its OID.
-      return bindScalarFunction(
-          target.name() + (operand.type().kind().isInteger() ? "out" : "in"), List.of(operand));
+    Expression alias =
+        context.objectIdentifiers.bindCast(source, target.name(), type.kind() == TypeKind.ARRAY);
+    if (alias != null) {
+      return alias;
     }
+    if (type.equals(DataType.REGPROC)) {
+      return bindScalarFunction("regprocin", List.of(source));
+    }
+    Expression operand =
+        StringType.of(type) == StringType.NONE
+            ? source
+            : context.objectIdentifiers.convertToName(source);
     if (type.kind() == TypeKind.TEXT && CatalogVectors.isVector(operand)) {
       return context.createCast(CatalogVectors.bindText(operand, context), type);
     }

@@ -178,9 +178,11 @@ final class QueryBinder {
     boolean comparesOperands =
         operator != QueryBody.SetOperator.UNION && operator != QueryBody.SetOperator.UNION_ALL;
     // Operands are combined in pairs, and two untyped ones give text.
+    List<List<StringType>> sourceTypes =
+        operands.stream().map(QueryBinder::listStringTypes).toList();
+    List<StringType> leadingTypes = findStringTypes(sourceTypes.stream().limit(2).toList(), types);
     List<StringType> stringTypes =
-        findStringTypes(
-            operands.stream().limit(2).map(QueryBinder::listStringTypes).toList(), types);
+        findStringTypes(PlanExpressions.concatenate(List.of(leadingTypes), sourceTypes), types);
     List<Plan> branches = new ArrayList<>();
     for (BoundQuery operand : operands) {
       List<Expression> values =
@@ -264,9 +266,9 @@ final class QueryBinder {
     }
     SqlLimits.checkCount(width, SqlLimits.MAX_COLUMNS, "result columns");
     return IntStream.range(0, width)
-        .mapToObj(column ->
-            context.factory.findCommonType(
-                rows.stream().map(row -> row.get(column).type()).toList()))
+        .mapToObj(column -> rows.stream().map(row -> row.get(column).type()).toList())
+        .map(
+            types -> ObjectIdentifiers.findCommonType(types, context.factory.findCommonType(types)))
         .toList();
   }
 

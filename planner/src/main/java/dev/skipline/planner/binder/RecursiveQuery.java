@@ -57,7 +57,9 @@ final class RecursiveQuery {
     stringTypes = first.stringTypes();
     types =
         first.plan().outputs().stream()
-            .map(column -> Parameters.removeModifiers(column.type()))
+            .map(column -> column.type())
+            .map(type ->
+                ObjectIdentifiers.findCommonType(List.of(type), Parameters.removeModifiers(type)))
             .toList();
     checkRecursiveTerm();
   }

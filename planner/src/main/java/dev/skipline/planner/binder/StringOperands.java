@@ -1,6 +1,7 @@
 package dev.skipline.planner.binder;
 
 import static dev.skipline.planner.binder.StringType.BPCHAR;
+import static dev.skipline.planner.binder.StringType.NAME;
 import static dev.skipline.planner.binder.StringType.NONE;
 import static dev.skipline.planner.binder.StringType.TEXT;
 
@@ -9,6 +10,7 @@ import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TypeKind;
+import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.sql.Node;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
@@ -23,7 +25,16 @@ import java.util.Set;
 final class StringOperands {
   /** These convert their string arguments to a common type, which is that of the result. */
   private static final Set<String> UNIFYING_FUNCTIONS =
-      Set.of("case", "coalesce", "greatest", "least", "array", "array_cat", "lag", "lead");
+      Set.of(
+          "case",
+          "coalesce",
+          "greatest",
+          "least",
+          "array",
+          "array_cat",
+          "array_remove",
+          "lag",
+          "lead");
 
   /** The result has the string type of the first argument. */
   private static final Set<String> TYPE_PRESERVING_FUNCTIONS =
@@ -36,6 +47,19 @@ final class StringOperands {
           "nth_value",
           "arg_min",
           "arg_max");
+
+  private static final Set<String> NAME_FUNCTIONS =
+      Set.of(
+          "current_user",
+          "current_role",
+          "user",
+          "session_user",
+          "current_database",
+          "current_catalog",
+          "current_schema",
+          "current_schemas",
+          "pg_get_userbyid",
+          "pg_encoding_to_char");
 
   /** These accept a BPCHAR without converting it to TEXT. */
   private static final Set<String> NON_CONVERTING_FUNCTIONS =
@@ -93,17 +117,21 @@ final class StringOperands {
       return firstType;
     }
     return switch (name) {
-      case "nullif" -> firstType.findComparisonType(getType(arguments.getLast()));
+      case "nullif" ->
+          (firstType == NONE ? getType(arguments.getLast()) : firstType) == NAME
+              ? NAME
+              : firstType.findComparisonType(getType(arguments.getLast()));
       case "min", "max" -> firstType == BPCHAR || isArray ? firstType : TEXT;
-      default -> StringType.of(resultType);
+      default -> NAME_FUNCTIONS.contains(name) ? NAME : StringType.of(resultType);
     };
   }
 
   private StringType findUnifiedType(String name, List<Node> arguments) {
     // The ELSE result takes precedence.
-    return name.equals("case") && getType(arguments.getLast()) != NONE
-        ? getType(arguments.getLast())
-        : findCommonType(arguments);
+    return findCommonType(
+        name.equals("case")
+            ? PlanExpressions.concatenate(List.of(arguments.getLast()), arguments)
+            : arguments);
   }
 
   /** Converts {@code values}, the bound {@code nodes}, for a call of {@code name}. */
@@ -116,17 +144,19 @@ final class StringOperands {
       return convertOperands(name, getType(nodes.get(0)), getType(nodes.get(1)), values);
     }
     if (LENGTH_FUNCTIONS.contains(name) && values.size() == 1) {
-      StringType type = getType(nodes.getFirst());
-      return List.of(convertComparand(values.getFirst(), type, type));
+      return List.of(trimBpchar(nodes.getFirst(), values.getFirst()));
     }
-    if (name.equals("array_position") && values.size() == 2) {
+    if ((name.equals("array_position") || name.equals("array_remove")) && values.size() == 2) {
       StringType type = findCommonType(nodes);
       return List.of(
           convertArrayComparand(
               convertValue(values.get(0), getType(nodes.get(0)), type), type, type),
           convertComparand(convertValue(values.get(1), getType(nodes.get(1)), type), type, type));
     }
-    boolean unifies = UNIFYING_FUNCTIONS.contains(name);
+    boolean unifies =
+        UNIFYING_FUNCTIONS.contains(name)
+            || (name.equals("||")
+                && values.stream().anyMatch(value -> value.type().kind() == TypeKind.ARRAY));
     StringType target = unifies ? findUnifiedType(name, nodes) : TEXT;
     List<Expression> converted = new ArrayList<>(values.size());
     for (Expression value : values) {
@@ -136,6 +166,11 @@ final class StringOperands {
               : value);
     }
     return converted;
+  }
+
+  /** Prepares {@code value}, the bound {@code node}, for comparisons with its other rows. */
+  Expression trimBpchar(Node node, Expression value) {
+    return getType(node) == BPCHAR ? trimSpaces(value) : value;
   }
 
   private List<Expression> convertOperands(

@@ -14,6 +14,7 @@ enum StringType {
   TEXT(DataType.TEXT),
   VARCHAR(DataType.UNLIMITED_VARCHAR),
   BPCHAR(DataType.UNLIMITED_CHAR),
+  NAME(DataType.NAME),
   /** An untyped literal or parameter, or a value that is no string. */
   NONE(DataType.TEXT);
 
@@ -29,20 +30,33 @@ enum StringType {
     if (scalarType.kind() != TypeKind.TEXT) {
       return NONE;
     }
+    if (scalarType.equals(NAME.dataType)) {
+      return NAME;
+    }
     if (scalarType.hasBlankPadding()) {
       return BPCHAR;
     }
     return scalarType.precision() > 0 || scalarType.equals(VARCHAR.dataType) ? VARCHAR : TEXT;
   }
 
-  /** All string types convert to each other implicitly, so the first of {@code types} wins. */
+  /**
+   * The first of {@code types} wins, unless another does not convert to it implicitly, as NAME does
+   * not to VARCHAR or BPCHAR.
+   */
   static StringType findCommonType(List<StringType> types) {
-    return types.stream().filter(type -> type != NONE).findFirst().orElse(TEXT);
+    StringType first = types.stream().filter(type -> type != NONE).findFirst().orElse(TEXT);
+    return first != TEXT && types.contains(NAME) ? NAME : first;
   }
 
   /** Returns the operand type of the comparison operator for this type and {@code other}. */
   StringType findComparisonType(StringType other) {
-    return (this == BPCHAR || other == BPCHAR) && this != TEXT && other != TEXT ? BPCHAR : TEXT;
+    return (this == BPCHAR || other == BPCHAR) && yieldsToBpchar() && other.yieldsToBpchar()
+        ? BPCHAR
+        : TEXT;
+  }
+
+  private boolean yieldsToBpchar() {
+    return this != TEXT && this != NAME;
   }
 
   /** Returns {@code type} with this type in place of its string type, if it has one. */

@@ -88,7 +88,10 @@ final class WindowBinder {
     if (call.hasAggregateClauses()) {
       throw AggregateBinder.createNotAggregateError(call);
     }
-    List<Expression> arguments = binder.bindAll(call.arguments());
+    List<Expression> arguments =
+        kind == WindowCall.Kind.LAG || kind == WindowCall.Kind.LEAD
+            ? binder.bindArguments(call.name(), call.arguments())
+            : binder.bindAll(call.arguments());
     int count = arguments.size();
     List<Expression> coerced =
         switch (kind) {
