@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.type.TimeZones;
@@ -14,11 +15,13 @@ import dev.skipline.core.type.ZoneOffsets;
 import dev.skipline.core.vector.VectorBuilder;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the values of one column that is not text, by the rules of the {@code load} command: the
@@ -31,17 +34,23 @@ final class ValueParser {
   private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
   private static final Pattern EPOCH_NUMBER = Pattern.compile("[+-]?\\d{1,20}(?:\\.\\d{1,9})?");
 
+  private static final Pattern DURATION =
+      Pattern.compile("(\\d{1,9}):([0-5]\\d):([0-5]\\d(?:\\.\\d{1,9})?)");
+
   /** The local time, its zone abbreviation, and the suffixes that may follow that. */
   private static final Pattern ABBREVIATION =
       Pattern.compile(
           "(?i)(.*\\d\\.?(?: ?(?:[AP]\\.?M\\.?|AD|BC))*),? ?(?!UTC|GMT)([A-Z]{3,5})((?: (?:[AP]M|AD|BC))*)");
 
-  /** Matches yyyymmdd. */
-  static final Pattern COMPACT_DATE =
-      Pattern.compile("(?:19|20)\\d\\d(?:0[1-9]|1[0-2])(?:0[1-9]|[12]\\d|3[01])");
-
   private final DataType type;
-  private final ValueOptions options;
+  private final ValueOptions.DateOrder dateOrder;
+  private final ValueOptions.@Nullable Unit epochUnit;
+  private final ValueOptions.@Nullable Unit durationUnit;
+
+  /** Whether {@link #dateOrder} was given for this column, and not for all. */
+  private final boolean hasOwnDateOrder;
+
+  private final boolean listsEpochColumns;
   private final ZoneOffsets zone;
   private final TextFormat textFormat;
   private final NumberNormalizer numbers;
@@ -51,13 +60,21 @@ final class ValueParser {
 
   private boolean hasAmbiguousPoint;
 
-  ValueParser(DataType type, ValueOptions options) {
-    this.type = type;
-    this.options = options;
+  ValueParser(Column column, ValueOptions options) {
+    type = column.type();
+    ColumnOptions columnOptions = options.getColumnOptions();
+    String name = FieldLayout.normalizeName(column.name());
+    dateOrder = columnOptions.dateOrders().getOrDefault(name, options.dateOrder());
+    hasOwnDateOrder = columnOptions.dateOrders().containsKey(name);
+    listsEpochColumns = columnOptions.listsEpochColumns();
+    epochUnit = listsEpochColumns ? columnOptions.epochUnits().get(name) : options.epochUnit();
+    durationUnit = options.durationUnit();
     zone = TimeZones.parseName(options.timeZone());
     textFormat = new TextFormat(zone);
-    numbers = new NumberNormalizer(type, options.decimalSeparator());
-    normalizesAll = type.kind().isNumeric() && options.decimalSeparator().equals(",");
+    String separator =
+        columnOptions.decimalSeparators().getOrDefault(name, options.decimalSeparator());
+    numbers = new NumberNormalizer(type, separator);
+    normalizesAll = type.kind().isNumeric() && separator.equals(",");
   }
 
   /** Returns whether a plain number still means what it means to PostgreSQL. */
@@ -88,7 +105,10 @@ final class ValueParser {
     }
     String value = normalizeSpaces(bytes, start, end);
     if (isDateTime) {
-      return parseDateTime(value);
+      return parseDateTime(
+          listsEpochColumns && epochUnit == null
+              ? DateNormalizer.completeCalendarDigits(value)
+              : value);
     }
     byte[] text = normalizeValue(value);
     return textFormat.parseWord(type, text, 0, text.length);
@@ -122,14 +142,35 @@ final class ValueParser {
   }
 
   private byte[] normalizeValue(String value) {
-    return (type.kind().isNumeric() ? numbers.normalizeNumber(value) : value).getBytes(UTF_8);
+    if (!type.kind().isNumeric()) {
+      return value.getBytes(UTF_8);
+    }
+    Matcher duration = DURATION.matcher(value);
+    return (duration.matches() ? formatDuration(duration) : numbers.normalizeNumber(value))
+        .getBytes(UTF_8);
+  }
+
+  /** Returns a match of {@link #DURATION} as a number of {@link #durationUnit}. */
+  private String formatDuration(Matcher duration) {
+    if (durationUnit == null) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "the column has no unit for a duration; use --duration-unit s, ms, us or ns");
+    }
+    Duration wholeMinutes =
+        Duration.ofHours(Long.parseLong(duration.group(1)))
+            .plusMinutes(Long.parseLong(duration.group(2)));
+    return new BigDecimal(duration.group(3))
+        .add(BigDecimal.valueOf(wholeMinutes.toSeconds()))
+        .scaleByPowerOfTen(durationUnit.getScale())
+        .stripTrailingZeros()
+        .toPlainString();
   }
 
   private long parseDateTime(String value) {
-    ValueOptions.Unit epochUnit = options.epochUnit();
     if (epochUnit != null && EPOCH_NUMBER.matcher(value).matches()) {
-      if (type.kind() == TypeKind.DATE && COMPACT_DATE.matcher(value).matches()) {
-        throw createAmbiguousEpochError();
+      if (!listsEpochColumns) {
+        EpochNumbers.checkUnambiguous(value, epochUnit);
       }
       BigDecimal micros =
           new BigDecimal(value)
@@ -165,14 +206,8 @@ final class ValueParser {
     return parsePostgresSyntax(text, 0, text.length);
   }
 
-  static SqlException createAmbiguousEpochError() {
-    return new SqlException(
-        SqlState.INVALID_DATETIME_FORMAT,
-        "the number may be a calendar date or a count in --epoch-unit; write dates as yyyy-mm-dd");
-  }
-
   private byte[] normalizeDate(String value) {
-    return DateNormalizer.normalizeDate(value, options.dateOrder()).getBytes(UTF_8);
+    return DateNormalizer.normalizeDate(value, dateOrder, hasOwnDateOrder).getBytes(UTF_8);
   }
 
   /** Returns the instant that the load's zone means, or nothing if PostgreSQL's meaning applies. */
