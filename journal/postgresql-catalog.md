@@ -27,6 +27,7 @@ pgjdbc worked at once. The others failed first on:
 
 `regclass` as a real type would have added a case to every kernel and wire format for the catalog's sake
 alone. A cast to it converts a name to an OID or an OID to a name, which covers these clients.
+That gave wrong text, and [was replaced](bugs/K5-types-that-clients-see-as-text.md) by a marked `bigint`.
 
 ## DDL in a transaction block
 

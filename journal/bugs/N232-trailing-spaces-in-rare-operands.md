@@ -1,6 +1,6 @@
 # N232: trailing spaces in three rare operands
 
-**Found by** a model, as a tester of the fix of N50. Open: time ran out before a fix was tested.
+**Found by** a model, as a tester of the fix of N50. Fixed with [K5](K5-types-that-clients-see-as-text.md).
 
 | Expression, with `c` a `char(4)` | Cause, by reading |
 |---|---|
@@ -10,4 +10,4 @@
 
 The fix of N50 stays, since it corrected far more common comparisons.
 
-**Test.** Three expected failures in `KnownIssueTest`.
+**Test.** `StringTypeDifferentialTest`, which replaces three expected failures.

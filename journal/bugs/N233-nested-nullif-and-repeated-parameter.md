@@ -1,6 +1,6 @@
 # N233: two statements that PostgreSQL accepts are refused
 
-**Found by** a model, as a tester of the fixes of N50 and W20. Open and without a test: time ran out.
+**Found by** a model, as a tester of the fixes of N50 and W20. The first is fixed; the second is open and has no test.
 
-- 20 nested `nullif(…, 'a')` around `coalesce(c, t)` fail with 54001 or the memory limit. The fix of N50 expands each to a `CASE` with two copies of its operand.
+- 20 nested `nullif(…, 'a')` around `coalesce(c, t)` fail with 54001 or the memory limit. The fix of N50 expands each to a `CASE` with two copies of its operand. An operand of over 2,000 nodes is now evaluated once, on the broker. `StringTypeDifferentialTest` nests 30 calls.
 - `x / 2.0 = $1 OR x = $1` with an untyped `1.5` fails with 22P02 if the statement binds only with its values. Inference coerces the value again at its second use.

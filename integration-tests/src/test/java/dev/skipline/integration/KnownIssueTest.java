@@ -17,8 +17,6 @@ class KnownIssueTest {
   @BeforeAll
   static void startCluster() throws Exception {
     cluster = TestCluster.start(3, 1);
-    cluster.executeSql("CREATE TABLE padded (c char(4), n char(4), v varchar)");
-    cluster.copyCsv("padded", "a,,\"a \"\n");
   }
 
   @AfterAll
@@ -35,29 +33,6 @@ class KnownIssueTest {
     cluster.copyCsv("gains", "0.5\n1.5\n".repeat(25_000));
     String countProjections = listProjections("SELECT gain, count(*) FROM gains GROUP BY 1");
     assertThat(listProjections("SELECT sum(gain) FROM gains")).isEqualTo(countProjections);
-  }
-
-  @Test
-  @ExpectedFailure("N232")
-  void nameInListMakesTrailingSpacesCount() throws Exception {
-    assertThat(
-            cluster.queryRows(
-                "SELECT count(*) FILTER (WHERE c IN (current_user, 'a ')) FROM padded"))
-        .containsExactly("0");
-  }
-
-  @Test
-  @ExpectedFailure("N232")
-  void arrayRemoveIgnoresCharPadding() throws Exception {
-    assertThat(cluster.queryRows("SELECT cardinality(array_remove(ARRAY[c], 'a ')) FROM padded"))
-        .containsExactly("0");
-  }
-
-  @Test
-  @ExpectedFailure("N232")
-  void stringAggTrimsCharConditional() throws Exception {
-    assertThat(cluster.queryRows("SELECT length(string_agg(coalesce(n, v), ',')) FROM padded"))
-        .containsExactly("1");
   }
 
   private static String listProjections(String sql) throws Exception {

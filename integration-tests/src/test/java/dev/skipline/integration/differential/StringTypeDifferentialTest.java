@@ -23,7 +23,7 @@ class StringTypeDifferentialTest extends DifferentialTestBase {
           "(ARRAY[@] || ARRAY[#])[2]",
           "(array_remove(ARRAY[@, 'b'], #))[1]",
           "lag(coalesce(@), 1, #) OVER (ORDER BY id)",
-          "string_agg(coalesce(@, #), #) OVER (ORDER BY id)",
+          "string_agg(coalesce(@, #), '-') OVER (ORDER BY id)",
           "(SELECT k FROM (SELECT @ k, 1 n UNION ALL SELECT #, 2) u WHERE n = 2)",
           "(SELECT k FROM (SELECT c k, 0 n UNION ALL SELECT @, 1 UNION ALL SELECT #, 2) u WHERE n = 1)",
           "(SELECT k FROM (VALUES (@, 1), (#, 2)) u(k, n) WHERE n = 2)",

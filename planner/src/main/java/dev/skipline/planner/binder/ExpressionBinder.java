@@ -359,7 +359,8 @@ final class ExpressionBinder {
     StringType resultType = type.findComparisonType(strings.getType(nodes.getLast()));
     Expression value = values.getFirst();
     if (resultType != StringType.BPCHAR || value.equals(operands.getFirst())) {
-      return context.createCall("nullif", operands);
+      Expression result = context.createCall("nullif", operands);
+      return resultType != StringType.BPCHAR && result.type().hasBlankPadding() ? context.createCast(result, DataType.TEXT) : result;
     }
     DataType nullType =
         value.type().equals(DataType.UNKNOWN) ? operands.getFirst().type() : value.type();

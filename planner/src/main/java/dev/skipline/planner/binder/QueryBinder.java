@@ -180,15 +180,14 @@ final class QueryBinder {
     // Operands are combined in pairs, and two untyped ones give text.
     List<List<StringType>> sourceTypes =
         operands.stream().map(QueryBinder::listStringTypes).toList();
-    List<StringType> leadingTypes = findStringTypes(sourceTypes.stream().limit(2).toList(), types);
-    List<StringType> stringTypes =
-        findStringTypes(PlanExpressions.concatenate(List.of(leadingTypes), sourceTypes), types);
+    List<StringType> pairTypes = findStringTypes(sourceTypes.stream().limit(2).toList(), types);
+    List<StringType> stringTypes = findStringTypes(PlanExpressions.concatenate(List.of(pairTypes), sourceTypes), types);
     List<Plan> branches = new ArrayList<>();
     for (BoundQuery operand : operands) {
-      List<Expression> values =
-          castAll(
-              convertStrings(listOutputValues(operand), listStringTypes(operand), stringTypes),
-              types);
+      List<StringType> operandTypes = listStringTypes(operand);
+      pairTypes = findStringTypes(List.of(pairTypes, operandTypes), types);
+      List<Expression> pairValues = convertStrings(listOutputValues(operand), operandTypes, pairTypes);
+      List<Expression> values = castAll(convertStrings(pairValues, pairTypes, stringTypes), types);
       if (comparesOperands) {
         values.add(new Constant((long) branches.size(), DataType.BIGINT));
       }

@@ -57,11 +57,13 @@ final class RecursiveQuery {
     stringTypes = first.stringTypes();
     types =
         first.plan().outputs().stream()
-            .map(column -> column.type())
-            .map(type ->
-                ObjectIdentifiers.findCommonType(List.of(type), Parameters.removeModifiers(type)))
+            .map(column -> removeModifiers(column.type()))
             .toList();
     checkRecursiveTerm();
+  }
+
+  private static DataType removeModifiers(DataType type) {
+    return ObjectIdentifiers.findCommonType(List.of(type), Parameters.removeModifiers(type));
   }
 
   private static Query combineOperands(Query query, SetOperator operator, List<Query> operands) {
@@ -93,7 +95,7 @@ final class RecursiveQuery {
     for (int index = 0; index < types.size(); index++) {
       DataType type = types.get(index);
       DataType commonType = context.factory.findCommonType(List.of(type, values.get(index).type()));
-      if (!Parameters.removeModifiers(commonType).equals(type)) {
+      if (!removeModifiers(commonType).equals(type)) {
         throw SqlException.of(
             SqlState.DATATYPE_MISMATCH,
             "recursive query \"%s\" column %d has type %s in non-recursive term but type %s overall",
