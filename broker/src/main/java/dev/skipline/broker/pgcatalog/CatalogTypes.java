@@ -41,6 +41,7 @@ final class CatalogTypes {
         switch (type.name()) {
           case "name" -> PostgresType.NAME;
           case "oid" -> PostgresType.OID;
+          case "varchar" -> PostgresType.VARCHAR;
           default -> null;
         };
     if (alias == null) {

@@ -18,6 +18,6 @@ SELECT oid::regclass::text, count(*) FROM pg_class WHERE oid::regclass IN ('alia
 SELECT coalesce(to_regclass('absent'), 'aliased')::text, coalesce(to_regclass('absent'), 0)::text, (CASE WHEN true THEN 'aliased'::regclass END)::text
 SELECT array_to_string(ARRAY['int4'::regtype, 'text'], '+'), ARRAY['aliased'::regclass]::text, '{23,25}'::regtype[]::text[]
 SELECT array_agg(t ORDER BY t)::text, max(t)::text FROM (VALUES ('int4'::regtype), ('int8'::regtype), ('bool'::regtype)) v(t)
-SELECT 'int4'::regtype::text, 'name'::regtype::text, 'oid[]'::regtype::text, 'char(2)'::regtype::text, '23'::regtype::text, 1::regtype::text
+SELECT 'int4'::regtype::text, 'name'::regtype::text, 'varchar'::regtype::text, 'oid[]'::regtype::text, 'char(2)'::regtype::text, '23'::regtype::text, 1::regtype::text
 SELECT 'public'::regnamespace::text, 'PUBLIC'::regnamespace::text, '11'::regnamespace::text, 0::regnamespace::text, 1::regnamespace::text
 WITH RECURSIVE r(k, n) AS (SELECT 'aliased'::regclass, 1 UNION ALL SELECT k, n + 1 FROM r WHERE n < 2) SELECT k::text FROM r

@@ -360,7 +360,9 @@ final class ExpressionBinder {
     Expression value = values.getFirst();
     if (resultType != StringType.BPCHAR || value.equals(operands.getFirst())) {
       Expression result = context.createCall("nullif", operands);
-      return resultType != StringType.BPCHAR && result.type().hasBlankPadding() ? context.createCast(result, DataType.TEXT) : result;
+      return resultType != StringType.BPCHAR && result.type().hasBlankPadding()
+          ? context.createCast(result, DataType.TEXT)
+          : result;
     }
     DataType nullType =
         value.type().equals(DataType.UNKNOWN) ? operands.getFirst().type() : value.type();

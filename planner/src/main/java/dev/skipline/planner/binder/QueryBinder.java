@@ -181,12 +181,14 @@ final class QueryBinder {
     List<List<StringType>> sourceTypes =
         operands.stream().map(QueryBinder::listStringTypes).toList();
     List<StringType> pairTypes = findStringTypes(sourceTypes.stream().limit(2).toList(), types);
-    List<StringType> stringTypes = findStringTypes(PlanExpressions.concatenate(List.of(pairTypes), sourceTypes), types);
+    List<StringType> stringTypes =
+        findStringTypes(PlanExpressions.concatenate(List.of(pairTypes), sourceTypes), types);
     List<Plan> branches = new ArrayList<>();
     for (BoundQuery operand : operands) {
       List<StringType> operandTypes = listStringTypes(operand);
       pairTypes = findStringTypes(List.of(pairTypes, operandTypes), types);
-      List<Expression> pairValues = convertStrings(listOutputValues(operand), operandTypes, pairTypes);
+      List<Expression> pairValues =
+          castAll(convertStrings(listOutputValues(operand), operandTypes, pairTypes), types);
       List<Expression> values = castAll(convertStrings(pairValues, pairTypes, stringTypes), types);
       if (comparesOperands) {
         values.add(new Constant((long) branches.size(), DataType.BIGINT));

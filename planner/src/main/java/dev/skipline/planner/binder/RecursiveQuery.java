@@ -55,10 +55,7 @@ final class RecursiveQuery {
     BoundQuery first = bindFirstTerm(context.startCheckingPass());
     names = first.names();
     stringTypes = first.stringTypes();
-    types =
-        first.plan().outputs().stream()
-            .map(column -> removeModifiers(column.type()))
-            .toList();
+    types = first.plan().outputs().stream().map(column -> removeModifiers(column.type())).toList();
     checkRecursiveTerm();
   }
 

@@ -143,8 +143,10 @@ final class StringOperands {
         && (COMPARISON_OPERATORS.contains(name) || PATTERN_OPERATORS.contains(name))) {
       return convertOperands(name, getType(nodes.get(0)), getType(nodes.get(1)), values);
     }
-    if (LENGTH_FUNCTIONS.contains(name) && values.size() == 1) {
-      return List.of(trimBpchar(nodes.getFirst(), values.getFirst()));
+    if (LENGTH_FUNCTIONS.contains(name)
+        && values.size() == 1
+        && getType(nodes.getFirst()) == BPCHAR) {
+      return List.of(trimSpaces(values.getFirst()));
     }
     if ((name.equals("array_position") || name.equals("array_remove")) && values.size() == 2) {
       StringType type = findCommonType(nodes);
