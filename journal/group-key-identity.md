@@ -44,4 +44,4 @@ column, one of equal value. With one set there are no markers. `GroupKeyTags` an
 
 The first run of the generator had 106 differences in 2,400 queries. Of the 40 shortest, most were the sorting above. The defects of the new code
 were: `length` of a `char(n)` has no implicit cast, `LIKE` on a `varchar` has one, a cast of a date to `timestamptz` does not
-contain the key `d::timestamp`, and `+x + 1` is not `x + 1`. The time to bind was not measured.
+contain the key `d::timestamp`, and `+x + 1` is not `x + 1`. A later run showed that `grouping()` sees a `USING` column as its expression. The time to bind was not measured.

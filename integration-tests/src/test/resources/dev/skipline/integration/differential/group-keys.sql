@@ -9,6 +9,7 @@ SELECT r.w, count(*) FROM key_left l JOIN key_right r USING (w) GROUP BY w
 SELECT l.n, l.v, l.c FROM key_left l JOIN key_right r USING (n, v, c) GROUP BY n, v, c
 SELECT i, count(*) FROM key_left l JOIN key_right r USING (i) GROUP BY l.i, ROLLUP (i)
 SELECT a.i, count(*) FROM key_left a JOIN key_right b USING (i) LEFT JOIN key_left c USING (i) GROUP BY ROLLUP (i)
+SELECT l.w::bigint, grouping(l.w::bigint) FROM key_left l LEFT JOIN key_right r USING (w) GROUP BY w, ROLLUP (1)
 -- An implicit cast is the key that is written as that cast.
 SELECT v, v::text, upper(v) FROM key_left GROUP BY v, ROLLUP (v::text)
 SELECT i * 1.5, i + 0.5::float8 FROM key_left GROUP BY CUBE (i::numeric, i::float8)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.Call;
 import dev.skipline.core.expression.Expression.Constant;
@@ -41,6 +42,15 @@ final class ExpressionOrigins {
    */
   record Origin(Set<Object> retained, Set<Object> folded) {
     static final Origin NONE = new Origin(Set.of(), Set.of());
+
+    /**
+     * PostgreSQL expands USING columns after it has chosen the keys, but before it matches them.
+     */
+    boolean equalsAfterExpansion(Origin other) {
+      return retained.equals(other.retained)
+          && Sets.symmetricDifference(folded, other.folded).stream()
+              .allMatch(Expression.class::isInstance);
+    }
   }
 
   private final CanonicalSyntax syntax;

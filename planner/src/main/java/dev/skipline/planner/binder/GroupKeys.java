@@ -222,7 +222,7 @@ final class GroupKeys {
   private static @Nullable Key selectByOrigin(List<Key> keys, Origin origin) {
     return keys.stream()
         .filter(key -> key.origin.retained().equals(origin.retained()))
-        .min(Comparator.comparing(key -> !key.origin.equals(origin)))
+        .min(Comparator.comparing(key -> !key.origin.equalsAfterExpansion(origin)))
         .orElse(null);
   }
 
