@@ -6,4 +6,4 @@ Found by a model, with queries derived from other databases' regression suites.
   `SELECT l.x FROM l JOIN r USING (x) GROUP BY x` failed with 42803, and gave wrong subtotals with `ROLLUP`.
 - **Causes.** Keys were matched by value. An inner join's `USING` column was the right column if both were integers of one type; PostgreSQL's is the left.
 - **Fix.** [Key identities](../group-key-identity.md). The `USING` column is the first side that needs no conversion.
-- **Test.** `GroupKeyDifferentialTest`.
+- **Test.** `GroupKeyDifferentialTest`. Without the fix, 92 of its queries differ.

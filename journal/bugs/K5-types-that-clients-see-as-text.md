@@ -20,6 +20,7 @@ depends on a PostgreSQL type or overload that the binder lacked.
 
 - `StringTypeDifferentialTest` runs 45 forms on every pair of six operands. It found two more defects: `nullif(c, t)` kept the type
   `char(n)`, and a chain of set operations did not convert pair by pair.
+- Without the fixes, 97 queries of that test differ.
 - A script called the documented functions and operators with quoted digits, in 1,271 forms that PostgreSQL accepts. After the fix, the only
   different answers were the last digits of `atan2`, `cbrt` and `exp`.
 - `'name'::regtype`, `'oid'::regtype` and `'varchar'::regtype` named other types, and an unknown schema or OID gave NULL. All are fixed.
