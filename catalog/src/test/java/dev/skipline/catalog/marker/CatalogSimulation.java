@@ -49,11 +49,16 @@ final class CatalogSimulation {
   @Nullable String clusterId;
 
   CatalogSimulation(long seed, FaultProfile profile, @Nullable OldRule oldRule) {
+    this(seed, profile, oldRule, 4);
+  }
+
+  CatalogSimulation(
+      long seed, FaultProfile profile, @Nullable OldRule oldRule, int memberAddressCount) {
     random = new Random(seed * 0x9E3779B97F4A7C15L);
     this.profile = profile;
     this.oldRule = oldRule;
     boolean hasSingleMember = random.nextInt(3) == 0 && profile != FaultProfile.OLD_DISKS;
-    catalog = new SimulatedGroup(this, "catalog.invalid", 4, hasSingleMember ? 1 : 3);
+    catalog = new SimulatedGroup(this, "catalog.invalid", memberAddressCount, hasSingleMember ? 1 : 3);
     members = catalog.members.getFirst().configuredMembers;
     faults = new SimulatedFaults(this);
     operator = new SimulatedOperator(this);

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -78,6 +79,11 @@ final class SimulatedGroup {
             && usesLogIds()
             && !trustsStoredMembers()) {
           disk = new Disk(createLogId(disk.logId().generation()), disk.term(), disk.log());
+          if (!disk.log().isEmpty()) {
+            // Ratis elects a single member even before it has a floor.
+            disk = new Disk(disk.logId(), disk.term() + 1, disk.log());
+            appendEntry(disk.term(), UnaryOperator.identity(), getVoterSets());
+          }
         }
       }
     }
@@ -207,6 +213,10 @@ final class SimulatedGroup {
   }
 
   final List<Member> members = new ArrayList<>();
+
+  /** Gets the state of a log that is set aside, and that of the newest log that replaces it. */
+  BiConsumer<CatalogState, CatalogState> onLogDiscard = (_, _) -> {};
+
   private final CatalogSimulation simulation;
 
   SimulatedGroup(CatalogSimulation simulation, String host, int addressCount, int memberCount) {
@@ -274,9 +284,18 @@ final class SimulatedGroup {
         member.floor = floor;
       }
       case RecoveryStep.JoinLog(LogId logId, List<NodeAddress> logMembers) ->
-          member.reopen(new Disk(logId, 0, TreePVector.empty()), logMembers);
+          discardLog(member, logId, logMembers);
       case RecoveryStep.FoundLog founding -> foundLog(founding, statuses);
     }
+  }
+
+  private void discardLog(Member member, LogId newId, List<NodeAddress> logMembers) {
+    members.stream()
+        .filter(other -> other.disk.logId().equals(newId))
+        .max(Comparator.comparing(Member::getLastEntry))
+        .ifPresent(newest ->
+            onLogDiscard.accept(member.getAppliedLog().state(), newest.getAppliedLog().state()));
+    member.reopen(new Disk(newId, 0, TreePVector.empty()), logMembers);
   }
 
   private void foundLogWithMajority(Member member, Map<NodeAddress, MemberStatus> statuses) {
@@ -302,12 +321,11 @@ final class SimulatedGroup {
     LogId logId = createLogId(simulation.createId());
     for (NodeAddress address : founders) {
       Member founder = getMember(address);
-      Disk disk = founder.disk;
-      founder.reopen(
-          !founding.discarding().contains(address)
-              ? new Disk(logId, disk.term(), disk.log())
-              : new Disk(logId, 0, TreePVector.empty()),
-          founders);
+      if (founding.discarding().contains(address)) {
+        discardLog(founder, logId, founders);
+      } else {
+        founder.reopen(new Disk(logId, founder.disk.term(), founder.disk.log()), founders);
+      }
       founder.floor = floor;
       if (simulation.injectsFault(10)) {
         return;

@@ -183,8 +183,11 @@ final class SimulatedOperator {
 
   private boolean isHealed() {
     SimulatedLeader leader = catalog.findConfirmedLeader();
-    if (leader == null
-        || leader.history.findRefusal() != null
+    return leader != null && isHealed(leader);
+  }
+
+  boolean isHealed(SimulatedLeader leader) {
+    if (leader.history.findRefusal() != null
         || leader.getVoterSets().size() > 1) {
       return false;
     }
@@ -202,10 +205,11 @@ final class SimulatedOperator {
             .allMatch(address -> catalog.getMember(address).isCaughtUp());
   }
 
-  private String describeState() {
+  String describeState() {
     StringBuilder text = new StringBuilder();
     for (Member member : catalog.members) {
       text.append("\n").append(member.isRunning).append(' ').append(member.getStatus());
+      text.append(" --catalog ").append(member.configuredMembers);
       SimulatedLeader leader = member.leader;
       if (leader != null) {
         text.append("\n  ").append(leader.history.findRefusal());

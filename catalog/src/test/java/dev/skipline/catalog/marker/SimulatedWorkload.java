@@ -70,14 +70,29 @@ final class SimulatedWorkload {
     return table == null ? List.of() : table.getParts(Projection.BASE_ID).streamParts().toList();
   }
 
+  private static Set<Long> collectLoads(CatalogState state) {
+    Set<Long> loads = new TreeSet<>();
+    listParts(state).forEach(part -> loads.addAll(part.loadNumbers()));
+    return loads;
+  }
+
+  /** Checks that the log that replaces a discarded one has each of its observed loads. */
+  void checkDiscardedLog(CatalogState discarded, CatalogState replacement) {
+    Set<Long> lost =
+        Sets.difference(
+            Sets.intersection(observedLoads, collectLoads(discarded)), collectLoads(replacement));
+    if (!lost.isEmpty()) {
+      throw new AssertionError("a log is set aside for one without the loads " + lost);
+    }
+  }
+
   /** Reads the catalog as a new broker would, and checks P1 to P3. */
   CatalogState readState(SimulatedLeader leader) {
     CatalogState state = leader.history.getServedLog().state();
     if (simulation.oldRule == OldRule.UNMARKED_READS) {
       state = leader.getState();
     }
-    Set<Long> loads = new TreeSet<>();
-    listParts(state).forEach(part -> loads.addAll(part.loadNumbers()));
+    Set<Long> loads = collectLoads(state);
     if (!loads.containsAll(observedLoads) || state.loadVersion() < observedVersion) {
       throw new AssertionError(
           "load version %d, read after version %d, lacks the loads %s"
