@@ -54,12 +54,14 @@ public final class CatalogConnection {
   private final Duration retryInterval;
   private final Set<NodeAddress> knownMembers = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Quorum lastQuorum;
+  private volatile List<NodeAddress> lastMembers;
 
   /** While no leader answers, every member is asked once per {@code retryInterval}. */
   public CatalogConnection(RpcClient rpc, List<NodeAddress> members, Duration retryInterval) {
     this.rpc = rpc;
     this.retryInterval = retryInterval;
     knownMembers.addAll(members);
+    lastMembers = List.copyOf(members);
   }
 
   /** Call it periodically, so that a failover does not begin with a handshake from every node. */
@@ -67,8 +69,15 @@ public final class CatalogConnection {
     knownMembers.forEach(rpc::openConnection);
   }
 
+  /** {@code members} are all those that a verified leader lists. */
   public void addKnownMembers(List<NodeAddress> members) {
     knownMembers.addAll(members);
+    lastMembers = members;
+  }
+
+  /** Returns the members that a verified leader last listed, or else the configured ones. */
+  public List<NodeAddress> getLastMembers() {
+    return lastMembers;
   }
 
   public List<NodeAddress> listKnownMembers() {

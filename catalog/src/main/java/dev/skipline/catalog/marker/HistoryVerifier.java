@@ -13,7 +13,9 @@ import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.NodeAddress;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -189,14 +191,54 @@ public final class HistoryVerifier {
     }
     ReadQuorum quorum = new ReadQuorum(found.state(), replies);
     String failure = quorum.findMissingHolders(log.isStoredOnAllMembers());
-    return failure != null ? failure : findOtherQuorum(found.state());
+    if (failure != null) {
+      return failure;
+    }
+    failure = findOtherQuorum(found.state());
+    if (failure != null && MarkerHead.of(found.state()).supersedes(log.getState())) {
+      log.reportSuccessors(found.state().recovery().memberSets());
+    }
+    return failure != null ? failure : findHiddenMemberChange(found.state(), quorum, replies);
   }
 
-  /** Describes members of {@code state} that could be serving without this log, or returns null. */
+  /**
+   * Describes absent holders if a storage node knows members that this log lacks, or returns null.
+   * The log's voters may all be removed members and an old disk, and after two storage disks were
+   * rolled back, any one holder may have the only marker of the change.
+   */
+  private @Nullable String findHiddenMemberChange(
+      CatalogState state, ReadQuorum quorum, List<Reply> replies) {
+    List<Integer> absentIds = quorum.listAbsentHolders();
+    if (absentIds.isEmpty()) {
+      return null;
+    }
+    List<NodeAddress> nonVoters =
+        log.listNonVoters(
+            replies.stream()
+                .map(reply -> reply.coverage().catalogMembers())
+                .filter(Objects::nonNull)
+                .flatMap(List::stream)
+                .distinct()
+                .toList());
+    return nonVoters.isEmpty()
+        ? null
+        : "storage nodes list the catalog members %s, but this member's log names %s and may be outdated; start the storage nodes %s, or restart the others with the current members as --catalog"
+            .formatted(
+                nonVoters, log.getVoterSets(), CatalogRestore.describeNodes(state, absentIds));
+  }
+
+  /**
+   * Describes members of {@code state} that could be serving without this log, or returns null. If
+   * they have succeeded this log's members, a majority of them must have the log.
+   */
   private @Nullable String findOtherQuorum(CatalogState state) {
-    for (List<NodeAddress> members : state.recovery().memberSets()) {
-      if (!MarkerWriter.toSets(log.getVoterSets()).contains(Set.copyOf(members))
-          && members.size() - log.countMembersInLog(members) > members.size() / 2) {
+    List<List<NodeAddress>> memberSets = state.recovery().memberSets();
+    Set<Set<NodeAddress>> voterSets = MarkerWriter.toSets(log.getVoterSets());
+    boolean isSucceeded = Collections.disjoint(voterSets, MarkerWriter.toSets(memberSets));
+    for (List<NodeAddress> members : memberSets) {
+      int requiredCount = isSucceeded ? members.size() / 2 + 1 : (members.size() + 1) / 2;
+      if (!voterSets.contains(Set.copyOf(members))
+          && log.countMembersInLog(members) < requiredCount) {
         return "the commit markers name the catalog members %s, but this member's log names %s; start it with those members as --catalog. If all members have old disks, start those members with empty directories and run `skipline admin restore`"
             .formatted(members, log.getVoterSets());
       }

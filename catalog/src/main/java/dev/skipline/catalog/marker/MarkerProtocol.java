@@ -3,6 +3,7 @@ package dev.skipline.catalog.marker;
 import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Lineage;
+import dev.skipline.core.codec.Tag;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcMethod;
 import java.time.Duration;
@@ -32,9 +33,19 @@ public final class MarkerProtocol {
    * @param promisedEpoch the node ignores markers of earlier epochs
    * @param head the end of the entries that follow the newest snapshot without a gap
    * @param isDamaged whether a marker that leads to {@code head} was unreadable when last verified
+   * @param catalogMembers in the reply to a promise, see {@code CatalogConnection.getLastMembers}
    */
   public record Coverage(
-      long promisedEpoch, long snapshotPosition, MarkerHead head, boolean isDamaged) {
+      long promisedEpoch, long snapshotPosition, MarkerHead head, boolean isDamaged,
+      @Tag(Tag.FIRST_HINT) @Nullable List<NodeAddress> catalogMembers) {
+    Coverage(long promisedEpoch, long snapshotPosition, MarkerHead head, boolean isDamaged) {
+      this(promisedEpoch, snapshotPosition, head, isDamaged, null);
+    }
+
+    Coverage withCatalogMembers(List<NodeAddress> members) {
+      return new Coverage(promisedEpoch, snapshotPosition, head, isDamaged, members);
+    }
+
     public boolean hasMarkers() {
       return head.position() > 0;
     }

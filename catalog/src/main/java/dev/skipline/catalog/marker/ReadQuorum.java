@@ -41,6 +41,15 @@ final class ReadQuorum {
     return null;
   }
 
+  /** Returns the holders of any set that have not answered. */
+  List<Integer> listAbsentHolders() {
+    return MarkerHolders.getHolderSets(state).stream()
+        .flatMap(List::stream)
+        .filter(id -> state.nodes().containsKey(id) && !answeredIds.contains(id))
+        .distinct()
+        .toList();
+  }
+
   private boolean hasMajority(List<Integer> holders) {
     return holders.stream().filter(intactIds::contains).count()
         >= MarkerHolders.getReadQuorum(holders);

@@ -42,4 +42,13 @@ public interface LeaderLog {
 
   /** Asks {@code members}, and returns how many have this leader's log ID. */
   int countMembersInLog(List<NodeAddress> members);
+
+  /** Returns the {@code addresses} that neither list a voter nor answer as one by another name. */
+  List<NodeAddress> listNonVoters(List<NodeAddress> addresses);
+
+  /**
+   * Reports that commit markers supersede this leader's state and name {@code memberSets}, so that
+   * it joins those members' log once they answer.
+   */
+  void reportSuccessors(List<List<NodeAddress>> memberSets);
 }

@@ -120,6 +120,27 @@ public record LeaderTerm(RaftMember member, long term) implements LeaderLog {
     return member.fetchStatusesInLog(members).size();
   }
 
+  @Override
+  public List<NodeAddress> listNonVoters(List<NodeAddress> addresses) {
+    List<NodeAddress> voters = listVoters();
+    List<NodeAddress> others = new ArrayList<>(addresses);
+    others.removeAll(voters);
+    if (!others.isEmpty()) {
+      List<Long> voterRunIds =
+          member.fetchStatusesInLog(voters).values().stream().map(MemberStatus::runId).toList();
+      others.removeAll(
+          Maps.filterValues(
+                  member.fetchStatusesInLog(others), status -> voterRunIds.contains(status.runId()))
+              .keySet());
+    }
+    return others;
+  }
+
+  @Override
+  public void reportSuccessors(List<List<NodeAddress>> memberSets) {
+    member.reportSuccessors(memberSets);
+  }
+
   /** Stops sending heartbeats, so that the other members elect a leader. */
   public void abandonTerm() {
     member.abandonTerm(term);
@@ -144,7 +165,7 @@ public record LeaderTerm(RaftMember member, long term) implements LeaderLog {
     if (!absentNew.isEmpty()) {
       throw SqlException.of(
           SqlState.INVALID_PARAMETER_VALUE,
-          "no member of this catalog answers at %s; check the address, and start a new member with it in --catalog before adding it",
+          "no member of this catalog answers at %s; check the address, and start a new member with it in --catalog and an empty directory before adding it",
           absentNew);
     }
     if (statuses.size() <= members.size() / 2) {

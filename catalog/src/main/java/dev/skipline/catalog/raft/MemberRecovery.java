@@ -3,6 +3,7 @@ package dev.skipline.catalog.raft;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.skipline.catalog.raft.MemberStatus.FoundingRequest;
 import dev.skipline.catalog.raft.MemberStatus.Restarts;
@@ -36,6 +37,7 @@ final class MemberRecovery {
   private final RaftSupervisor supervisor;
   private final Stopwatch sinceFoundingPlan = Stopwatch.createUnstarted();
   private final Stopwatch sinceLogMessage = Stopwatch.createStarted();
+  private volatile boolean isExcluded;
 
   MemberRecovery(NodeConfig config, RpcClient rpc, RaftSupervisor supervisor) {
     this.config = config;
@@ -48,12 +50,14 @@ final class MemberRecovery {
     if (hasFloor && member.hasLeader()) {
       sinceFoundingPlan.reset();
       sinceLogMessage.reset().start();
+      joinSuccessors(member);
       return;
     }
     Set<NodeAddress> asked = new HashSet<>();
     Map<NodeAddress, MemberStatus> statuses =
         collectStatuses(
             member,
+            config.catalogMembers(),
             hasFloor ? StatusRequest.POLL : new StatusRequest(Restarts.ONE, Set.of()),
             asked);
     RecoveryStep step = chooseStep(statuses, hasFloor);
@@ -74,14 +78,54 @@ final class MemberRecovery {
           foundLog(founding, statuses);
         }
       }
-      case RecoveryStep.Wait _ -> logAbsentMembers(Sets.difference(asked, statuses.keySet()));
+      case RecoveryStep.Wait _ -> reportWait(statuses, Sets.difference(asked, statuses.keySet()));
     }
   }
 
-  private void logAbsentMembers(Set<NodeAddress> absent) {
+  /** Returns whether this member has waited beside a leader of another log that does not list it. */
+  boolean isExcluded() {
+    return isExcluded;
+  }
+
+  private void joinSuccessors(RaftMember leader) throws IOException {
+    List<List<NodeAddress>> memberSets = leader.takeSuccessors();
+    if (memberSets.isEmpty()) {
+      return;
+    }
+    Map<NodeAddress, MemberStatus> statuses =
+        collectStatuses(
+            leader,
+            memberSets.stream().flatMap(List::stream).toList(),
+            StatusRequest.POLL,
+            new HashSet<>());
+    if (RecoveryStep.chooseStepOfOutdatedLeader(config.address(), statuses, memberSets)
+        instanceof RecoveryStep.JoinLog(LogId logId, List<NodeAddress> members)) {
+      supervisor.replaceOutdatedLog(requireNonNull(statuses.get(config.address())), logId, members);
+    }
+  }
+
+  private void reportWait(Map<NodeAddress, MemberStatus> statuses, Set<NodeAddress> absent) {
+    LogId ownId = requireNonNull(statuses.get(config.address())).logId();
+    Map<NodeAddress, MemberStatus> otherLogs =
+        Maps.filterValues(statuses, status -> !status.isEmpty() && !status.logId().equals(ownId));
+    isExcluded |=
+        otherLogs.values().stream()
+            .anyMatch(status ->
+                status.hasLeader()
+                    && status.isCaughtUp()
+                    && !status.listVoters().contains(config.address()));
     if (sinceLogMessage.elapsed().compareTo(LOG_INTERVAL) > 0) {
       sinceLogMessage.reset().start();
-      LOGGER.warn("No catalog leader; waiting to hear from the members {}", absent);
+      LOGGER.warn(
+          "No catalog leader; waiting to hear from the members {}. Check that --catalog {} lists the current members",
+          absent,
+          config.catalogMembers());
+      if (!otherLogs.isEmpty()) {
+        LOGGER.warn(
+            "This member keeps its Raft log {}, but these have other logs and members: {}. Stop any removed member, and empty the directory of one whose log is obsolete",
+            ownId,
+            Maps.transformValues(otherLogs, MemberStatus::listVoters));
+      }
     }
   }
 
@@ -89,14 +133,14 @@ final class MemberRecovery {
     return RecoveryStep.chooseStep(config.address(), statuses, config.catalogMembers(), hasFloor);
   }
 
-  /** Asks the configured members, and every member that an answer names. */
+  /** Asks {@code members}, and every member that an answer names. */
   private Map<NodeAddress, MemberStatus> collectStatuses(
-      RaftMember member, StatusRequest request, Set<NodeAddress> asked) {
+      RaftMember member, List<NodeAddress> members, StatusRequest request, Set<NodeAddress> asked) {
     Map<NodeAddress, MemberStatus> statuses = new HashMap<>();
     statuses.put(config.address(), member.getStatus());
     asked.add(config.address());
     while (true) {
-      Set<NodeAddress> unasked = new HashSet<>(config.catalogMembers());
+      Set<NodeAddress> unasked = new HashSet<>(members);
       statuses.values().forEach(status -> unasked.addAll(status.listVoters()));
       unasked.removeAll(asked);
       if (!asked.addAll(unasked)) {

@@ -1,5 +1,8 @@
 package dev.skipline.catalog.raft;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.skipline.core.codec.Tag;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RpcClient;
@@ -11,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a catalog member reports to another.
@@ -19,6 +23,7 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param voterSets the membership in its log: two sets during a change, otherwise one
  * @param isCaughtUp whether it has a {@link RecoveryFloor} and a log that reaches it
  * @param hasLeader whether it leads, or has recently heard from a leader
+ * @param rank null from releases that order logs by their last entries
  */
 public record MemberStatus(
     long runId,
@@ -29,7 +34,8 @@ public record MemberStatus(
     List<List<NodeAddress>> voterSets,
     boolean isCaughtUp,
     boolean hasLeader,
-    Set<Long> fenceTokens) {
+    Set<Long> fenceTokens,
+    @Tag(Tag.FIRST_HINT) @Nullable LogRank rank) {
   /** How many members may have lost entries, as far as the caller knows. */
   enum Restarts {
     NONE,
@@ -62,15 +68,10 @@ public record MemberStatus(
       long lastLogTerm,
       long lastLogIndex) {}
 
-  /**
-   * Orders logs by their entries, whatever their IDs: a greater log has every marked entry of a
-   * lesser one. A single member elects itself even on an old disk, so its terms count last.
-   */
+  /** See {@link LogRank}. */
   static final Comparator<MemberStatus> LOG_ORDER =
-      Comparator.comparing((MemberStatus status) -> !status.isEmpty())
-          .thenComparingLong(MemberStatus::getEntryGeneration)
-          .thenComparing(status -> status.listVoters().size() > 1)
-          .thenComparing(MemberStatus::getLastEntry);
+      Comparator.comparing(status ->
+          requireNonNullElse(status.rank, new LogRank(status.lastLogTerm, status.lastLogIndex)));
 
   static final RpcMethod<StatusRequest, MemberStatus> GET =
       new RpcMethod<>("raft.getStatus", StatusRequest.class, MemberStatus.class);
@@ -90,7 +91,7 @@ public record MemberStatus(
   }
 
   /** Returns the generation of the log ID under which the last entry was written. */
-  long getEntryGeneration() {
+  private long getEntryGeneration() {
     return LogId.getGenerationOfTerm(lastLogTerm);
   }
 

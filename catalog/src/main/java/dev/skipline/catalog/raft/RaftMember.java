@@ -3,6 +3,7 @@ package dev.skipline.catalog.raft;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ticker;
+import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Maps;
 import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.core.error.SqlException;
@@ -12,6 +13,7 @@ import dev.skipline.rpc.RpcClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,8 +22,10 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -62,6 +66,8 @@ public final class RaftMember implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private volatile @Nullable Voters voters;
+  private final AtomicReference<List<List<NodeAddress>>> successors =
+      new AtomicReference<>(List.of());
 
   /**
    * Opens the log. The member takes no part in the group until it has a recovery floor. {@code
@@ -129,6 +135,16 @@ public final class RaftMember implements AutoCloseable {
           "Abandoning term {}: this member's log is stalled at index {}", term, appliedIndex);
       abandonTerm(term);
     }
+  }
+
+  /** See {@link LeaderLog#reportSuccessors}. */
+  void reportSuccessors(List<List<NodeAddress>> memberSets) {
+    successors.set(memberSets);
+  }
+
+  /** Returns the member sets that were reported since the last call, or none. */
+  List<List<NodeAddress>> takeSuccessors() {
+    return successors.getAndSet(List.of());
   }
 
   void addFenceTokens(Set<Long> tokens) {
@@ -227,16 +243,50 @@ public final class RaftMember implements AutoCloseable {
 
   MemberStatus getStatus() {
     TermIndex lastEntry = getLastEntry();
+    List<List<NodeAddress>> voterSets = getVoterSets();
     return new MemberStatus(
         runId,
         logId,
         transport.findFloor() == null ? getCurrentTerm() : getTerm(),
         lastEntry.getTerm(),
         lastEntry.getIndex(),
-        getVoterSets(),
+        voterSets,
         isCaughtUp(),
         hasLeader(),
-        fences.getTokens());
+        fences.getTokens(),
+        LogRank.computeRank(iterateEntriesFrom(lastEntry.getIndex()), voterSets));
+  }
+
+  /** Iterates backward, and ends with the snapshot that replaces the purged entries. */
+  private Iterator<LogRank.Entry> iterateEntriesFrom(long lastIndex) {
+    return new AbstractIterator<>() {
+      private long index = lastIndex;
+
+      @Override
+      protected LogRank.@Nullable Entry computeNext() {
+        if (index < 0) {
+          return endOfData();
+        }
+        LogEntryProto entry = findEntry(index--);
+        if (entry != null) {
+          return new LogRank.Entry(TermIndex.valueOf(entry), entry.hasConfigurationEntry());
+        }
+        index = -1;
+        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
+        return snapshot == null ? endOfData() : new LogRank.Entry(snapshot.getTermIndex(), false);
+      }
+    };
+  }
+
+  private @Nullable LogEntryProto findEntry(long index) {
+    try {
+      return division.getRaftLog().get(index);
+    } catch (IOException | IllegalStateException failure) {
+      throw new SqlException(
+          SqlState.CLUSTER_UNAVAILABLE,
+          "catalog member " + self + " cannot read its log at index " + index,
+          failure);
+    }
   }
 
   public List<List<NodeAddress>> getVoterSets() {

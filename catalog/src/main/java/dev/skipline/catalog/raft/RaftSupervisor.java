@@ -71,13 +71,13 @@ public final class RaftSupervisor implements AutoCloseable {
   }
 
   /**
-   * Waits until the member has caught up, or has learned that it has yet to be added to the group.
+   * Waits until the member has caught up, or has learned that the group does not list it.
    */
   public void awaitRecovery() throws InterruptedException {
     while (true) {
       synchronized (this) {
         RecoveryFloor floor = member.getTransport().findFloor();
-        if (floor != null && (!floor.voter() || member.isCaughtUp())) {
+        if (floor == null ? recovery.isExcluded() : !floor.voter() || member.isCaughtUp()) {
           return;
         }
       }
@@ -130,13 +130,33 @@ public final class RaftSupervisor implements AutoCloseable {
       long runId, TermIndex lastEntry, LogId newId, boolean keepsEntries, List<NodeAddress> members)
       throws IOException {
     MemberStatus status = member.getStatus();
-    if (status.runId() != runId
-        || !status.getLastEntry().equals(lastEntry)
-        || status.hasLeader()
-        || closed.getCount() == 0) {
+    checkUnchanged(
+        status.runId() == runId && status.getLastEntry().equals(lastEntry) && !status.hasLeader());
+    reopenMember(status, newId, keepsEntries, members);
+    return status;
+  }
+
+  /** Like {@link #switchLog}, for a leader that had the status {@code expected}. */
+  synchronized void replaceOutdatedLog(
+      MemberStatus expected, LogId newId, List<NodeAddress> members) throws IOException {
+    MemberStatus status = member.getStatus();
+    checkUnchanged(
+        status.runId() == expected.runId()
+            && status.getLastEntry().equals(expected.getLastEntry())
+            && member.getTransport().getMarkedPosition().get() == LeaderLog.UNVERIFIED);
+    reopenMember(status, newId, false, members);
+  }
+
+  private void checkUnchanged(boolean isUnchanged) {
+    if (!isUnchanged || closed.getCount() == 0) {
       throw SqlException.of(
           SqlState.CLUSTER_UNAVAILABLE, "catalog member %s has changed state", config.address());
     }
+  }
+
+  private void reopenMember(
+      MemberStatus status, LogId newId, boolean keepsEntries, List<NodeAddress> members)
+      throws IOException {
     member.close();
     if (status.isEmpty()) {
       directory.deleteLog(status.logId());
@@ -151,7 +171,6 @@ public final class RaftSupervisor implements AutoCloseable {
           directory.moveAside("raft-superseded"));
     }
     member = openLog(newId, RecoveryStep.listInitialMembers(config.catalogMembers(), members));
-    return status;
   }
 
   /**
@@ -199,7 +218,9 @@ public final class RaftSupervisor implements AutoCloseable {
       directory.writeMetadata(storedId, status.lastLogTerm());
     }
     // A single member elects itself at once. If its disk is old, it would repeat a used term.
-    LogId logId = isAlone ? createLogId(storedId.generation()) : storedId;
+    // An empty log may have the generation of a catalog that this member had yet to be added to.
+    long generation = status.isEmpty() ? System.currentTimeMillis() : storedId.generation();
+    LogId logId = isAlone ? createLogId(generation) : storedId;
     directory.renameLog(storedId, logId);
     return openLog(logId);
   }

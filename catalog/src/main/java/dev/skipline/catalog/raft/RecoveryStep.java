@@ -4,6 +4,7 @@ import static dev.skipline.catalog.raft.MemberStatus.LOG_ORDER;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.skipline.rpc.NodeAddress;
 import java.util.Collection;
 import java.util.Collections;
@@ -14,6 +15,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,34 +55,53 @@ public sealed interface RecoveryStep {
     MemberStatus own = requireNonNull(statuses.get(self));
     Map<NodeAddress, MemberStatus> peers = new HashMap<>(filterByLog(statuses, own.logId()));
     peers.remove(self);
+    RecoveryFloor floor = hasFloor ? null : RecoveryFloor.findFloor(self, own, peers);
+    boolean hasHeardAll = statuses.keySet().containsAll(configuredMembers);
+    if (own.listVoters().equals(List.of(self))) {
+      // No other member can confirm this log, so each configured one must fail to contradict it.
+      Predicate<MemberStatus> isGreater = other -> LOG_ORDER.compare(other, own) > 0;
+      if (statuses.values().stream().noneMatch(isGreater)) {
+        return floor != null && hasHeardAll ? new Resume(floor) : new Wait();
+      }
+      return joinSuccessor(
+          self, statuses, other -> isGreater.test(other) && other.listVoters().contains(self));
+    }
+    MemberStatus newest = RecoveryFloor.findNewestStatus(own, peers.values());
     boolean isLed = own.hasLeader() || peers.values().stream().anyMatch(MemberStatus::hasLeader);
-    // A stored membership may be outdated too, and a single member confirms its own.
-    boolean isTrusted = isLed || own.isEmpty() || hasMajority(configuredMembers, statuses.keySet());
-    RecoveryFloor floor = hasFloor || !isTrusted ? null : RecoveryFloor.findFloor(self, own, peers);
-    // An empty member may have joined a single member's old log, and confirms nothing.
-    if (floor != null
-        && peers.values().stream()
-            .anyMatch(peer -> !peer.isEmpty() || !own.listVoters().equals(List.of(self)))) {
+    // A stored membership may be outdated too, and this member alone may be about to succeed it.
+    boolean isTrusted =
+        isLed
+            || own.isEmpty()
+            || (newest.voterSets().contains(List.of(self))
+                ? hasHeardAll
+                : hasMajority(configuredMembers, statuses.keySet()));
+    // Empty members that elected a leader would begin a second history under this log ID.
+    if (floor != null && isTrusted && !newest.isEmpty()) {
       return new Resume(floor);
     }
-    MemberStatus remaining = findRemainingMember(statuses);
-    if (remaining != null) {
-      if (remaining.logId().equals(own.logId())) {
-        return floor != null ? new Resume(floor) : new Wait();
-      }
-      return remaining.hasLeader()
-          ? new JoinLog(remaining.logId(), remaining.listVoters())
-          : new Wait();
-    }
-    MemberStatus majorityLog = isLed ? null : findMajorityLog(own, statuses, configuredMembers);
+    MemberStatus majorityLog =
+        isLed ? null : findMajorityLog(self, newest, statuses);
     if (majorityLog != null) {
       return new JoinLog(majorityLog.logId(), majorityLog.listVoters());
     }
-    if (floor != null
-        && statuses.values().stream().noneMatch(other -> contradicts(other, own, self))) {
-      return new Resume(floor);
-    }
     return isTrusted ? planFounding(self, statuses) : new Wait();
+  }
+
+  /**
+   * Chooses the step of a leader whose state is superseded by commit markers that name other
+   * members, {@code markedMemberSets}. Those markers have every marked entry of its log.
+   */
+  static RecoveryStep chooseStepOfOutdatedLeader(
+      NodeAddress self,
+      Map<NodeAddress, MemberStatus> statuses,
+      List<List<NodeAddress>> markedMemberSets) {
+    return joinSuccessor(
+        self,
+        statuses,
+        other ->
+            markedMemberSets.stream()
+                .map(Set::copyOf)
+                .anyMatch(Set.copyOf(other.voterSets().getFirst())::equals));
   }
 
   /**
@@ -102,84 +124,70 @@ public sealed interface RecoveryStep {
         .anyMatch(status -> status != null && !status.isCaughtUp());
   }
 
-  /**
-   * Returns the single member that has completed the removal of the others, or null. It takes a new
-   * log ID at each start, and {@code LOG_ORDER} would prefer the logs of the removed members.
-   */
-  private static @Nullable MemberStatus findRemainingMember(
-      Map<NodeAddress, MemberStatus> statuses) {
-    for (var member : statuses.entrySet()) {
-      MemberStatus status = member.getValue();
-      if (status.listVoters().equals(List.of(member.getKey()))
-          && continuesOtherLogs(status, statuses.values())) {
-        return status;
-      }
-    }
-    return null;
+  /** Joins a log that {@code isSuccessor} accepts, if it has a majority with {@code self}. */
+  private static RecoveryStep joinSuccessor(
+      NodeAddress self,
+      Map<NodeAddress, MemberStatus> statuses,
+      Predicate<MemberStatus> isSuccessor) {
+    MemberStatus successor =
+        findOtherLog(
+            requireNonNull(statuses.get(self)),
+            statuses,
+            (newest, voters) ->
+                !newest.isEmpty()
+                    && isSuccessor.test(newest)
+                    && hasMajorities(newest, Sets.union(voters.keySet(), Set.of(self))));
+    return successor == null ? new Wait() : new JoinLog(successor.logId(), successor.listVoters());
   }
 
   /**
-   * Returns whether no log of another ID has a leader, and the newest of them ends no later than
-   * {@code own}, during or after the change to the members of {@code own}.
-   */
-  private static boolean continuesOtherLogs(MemberStatus own, Collection<MemberStatus> statuses) {
-    List<MemberStatus> others =
-        statuses.stream()
-            .filter(other -> !other.isEmpty() && !other.logId().equals(own.logId()))
-            .toList();
-    if (others.isEmpty() || others.stream().anyMatch(MemberStatus::hasLeader)) {
-      return false;
-    }
-    MemberStatus newest = RecoveryFloor.findNewestStatus(others.getFirst(), others);
-    return newest.voterSets().getFirst().equals(own.listVoters())
-        && newest.lastLogTerm() <= own.lastLogTerm()
-        && newest.lastLogIndex() <= own.lastLogIndex();
-  }
-
-  /** Returns whether {@code other} has a log in which {@code self} is not the only member. */
-  private static boolean contradicts(MemberStatus other, MemberStatus own, NodeAddress self) {
-    return !other.isEmpty()
-        && !other.logId().equals(own.logId())
-        && other.listVoters().contains(self);
-  }
-
-  /**
-   * Returns a member of another log that has a majority both of its own members and of this
-   * member's.
+   * Returns a log that a majority of its voters has, each with every marked entry of {@code self}.
+   * A log that does not list {@code self} may be a new catalog of emptied former members, so it
+   * replaces only an empty log, or one of its generation that ends with the change to its voters.
    */
   private static @Nullable MemberStatus findMajorityLog(
-      MemberStatus own, Map<NodeAddress, MemberStatus> statuses, List<NodeAddress> configured) {
-    return statuses.values().stream()
-        .filter(other -> !other.logId().equals(own.logId()))
-        .filter(other -> {
-          Map<NodeAddress, MemberStatus> group = filterByLog(statuses, other.logId());
-          MemberStatus newest = RecoveryFloor.findNewestStatus(other, group.values());
-          return hasMajorities(newest, group.keySet())
-              && isSuperseded(own, newest, group)
+      NodeAddress self, MemberStatus ownNewest, Map<NodeAddress, MemberStatus> statuses) {
+    MemberStatus own = requireNonNull(statuses.get(self));
+    return findOtherLog(
+        own,
+        statuses,
+        (newest, voters) -> {
+          Set<NodeAddress> covering =
+              Maps.filterValues(voters, other -> LOG_ORDER.compare(other, own) >= 0).keySet();
+          return hasMajorities(newest, covering)
               && (own.isEmpty()
-                  || hasMajorities(own, group.keySet())
-                  || hasMajority(configured, group.keySet()));
-        })
-        .max(
-            Comparator.comparing(MemberStatus::hasLeader)
-                .thenComparingLong(other -> other.logId().generation())
-                .thenComparingLong(other -> other.logId().nonce())
-                .thenComparing(MemberStatus::getLastEntry))
-        .orElse(null);
+                  || newest.listVoters().contains(self)
+                  || (newest.logId().generation() == own.logId().generation()
+                      && hasMajority(ownNewest.voterSets().getFirst(), covering)));
+        });
   }
 
-  /** Returns whether {@code own} can discard its log, given the {@code group} of another log ID. */
-  private static boolean isSuperseded(
-      MemberStatus own, MemberStatus newest, Map<NodeAddress, MemberStatus> group) {
-    long generation = newest.logId().generation();
-    // Only a rollback of most members lets such a log have a leader, and it would never catch up.
-    boolean isAbandoned =
-        group.values().stream().anyMatch(MemberStatus::hasLeader)
-            && (own.getEntryGeneration() > generation || own.logId().generation() == generation);
-    return own.isEmpty()
-        || isAbandoned
-        || hasMajorities(
-            newest, Maps.filterValues(group, other -> LOG_ORDER.compare(other, own) >= 0).keySet());
+  /**
+   * Returns the newest status of the best log that {@code own} does not have.
+   *
+   * @param isEligible gets the newest status of a log, and those of its voters that have it
+   */
+  private static @Nullable MemberStatus findOtherLog(
+      MemberStatus own,
+      Map<NodeAddress, MemberStatus> statuses,
+      BiPredicate<MemberStatus, Map<NodeAddress, MemberStatus>> isEligible) {
+    return statuses.values().stream()
+        .filter(other -> !other.logId().equals(own.logId()))
+        .sorted(
+            Comparator.comparing(MemberStatus::hasLeader)
+                .thenComparingLong(other -> other.logId().generation())
+                .thenComparing(LOG_ORDER)
+                .thenComparingLong(other -> other.logId().nonce())
+                .reversed())
+        .map(other ->
+            RecoveryFloor.findNewestStatus(other, filterByLog(statuses, other.logId()).values()))
+        .filter(newest ->
+            isEligible.test(
+                newest,
+                Maps.filterKeys(
+                    filterByLog(statuses, newest.logId()), newest.listVoters()::contains)))
+        .findFirst()
+        .orElse(null);
   }
 
   private static RecoveryStep planFounding(
@@ -187,7 +195,7 @@ public sealed interface RecoveryStep {
     Comparator<NodeAddress> byAddress = Comparator.comparing(NodeAddress::toString);
     Comparator<Map.Entry<NodeAddress, MemberStatus>> byLog =
         Map.Entry.<NodeAddress, MemberStatus>comparingByValue(
-                LOG_ORDER.thenComparingLong(status -> status.logId().generation()))
+                LOG_ORDER.thenComparing(MemberStatus::getLastEntry).thenComparingLong(status -> status.logId().generation()))
             .thenComparing(Map.Entry.comparingByKey(byAddress));
     Map.Entry<NodeAddress, MemberStatus> source = Collections.max(statuses.entrySet(), byLog);
     MemberStatus best = source.getValue();
@@ -197,6 +205,7 @@ public sealed interface RecoveryStep {
         membersInLog.size() < voters.size()
             || !voters.values().stream().allMatch(MemberStatus::isCaughtUp);
     if (!isStuck
+        || best.listVoters().size() == 1
         || statuses.values().stream().anyMatch(MemberStatus::hasLeader)
         || voters.size() < best.listVoters().size()
         || !voters.values().stream()

@@ -1,7 +1,6 @@
 package dev.skipline.catalog.marker;
 
 import static dev.skipline.catalog.marker.CatalogSimulation.ignoreRefusal;
-import static java.util.Objects.requireNonNull;
 
 import dev.skipline.catalog.marker.SimulatedGroup.Disk;
 import dev.skipline.catalog.marker.SimulatedGroup.Member;
@@ -22,15 +21,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class MemberChangeSimulation {
   private static final int ROUND_COUNT = 3;
-  private static final int MAX_HEALING_STEPS = 600;
+  private static final int SHORT_HEALING_STEPS = 150;
+  private static final int MAX_HEALING_STEPS = 400;
 
   /** The disks of all members and of all storage nodes at one time. */
-  private record DiskCopies(List<Disk> memberDisks, List<SimulatedStorageNode.Disk> nodeDisks) {}
+  private record DiskCopies(List<NodeAddress> members, List<Disk> memberDisks, List<SimulatedStorageNode.Disk> nodeDisks) {}
 
   final CatalogSimulation simulation;
   private final Random random;
   private final SimulatedGroup catalog;
   private final List<DiskCopies> copies = new ArrayList<>();
+
+  /** Null once the cluster has healed. */
+  private @Nullable Member rolledBackMember;
 
   MemberChangeSimulation(long seed) {
     simulation = new CatalogSimulation(seed, FaultProfile.ONE_MEMBER_DISK, null, 5);
@@ -41,6 +44,7 @@ final class MemberChangeSimulation {
 
   void run() {
     simulation.operator.healCluster();
+    catalog.isCalledByClients = member -> !hasOtherCluster(member);
     copyDisks();
     for (int round = 0; round < ROUND_COUNT; round++) {
       for (int count = 1 + random.nextInt(3); count > 0; count--) {
@@ -58,6 +62,7 @@ final class MemberChangeSimulation {
   private void copyDisks() {
     copies.add(
         new DiskCopies(
+ simulation.members,
             catalog.members.stream().map(member -> member.disk).toList(),
             simulation.nodes.stream().map(node -> node.disk.copy()).toList()));
   }
@@ -110,6 +115,7 @@ final class MemberChangeSimulation {
       simulation.runStep();
     }
     simulation.members = members;
+    simulation.nodes.forEach(node -> node.catalogMembers = members);
   }
 
   private void restartCluster(boolean rollsBackDisks) {
@@ -145,11 +151,20 @@ final class MemberChangeSimulation {
   private void rollBackDisks() {
     int copyIndex = random.nextInt(copies.size());
     DiskCopies old = copies.get(copyIndex);
-    Member member = simulation.chooseElement(catalog.members);
+    Member member =
+        random.nextInt(3) == 0
+            ? simulation.chooseElement(catalog.members)
+            : catalog.getMember(simulation.chooseElement(old.members()));
+    boolean isSingle = simulation.members.equals(List.of(member.address));
+    if (isSingle && !old.members().equals(simulation.members)) {
+      return; // A rollback of all members across a change of members needs a restore.
+    }
+    rolledBackMember = member;
     member.disk = old.memberDisks().get(catalog.members.indexOf(member));
     simulation.trace.add("member " + member.address.port() + " has disk copy " + copyIndex);
     // Only the markers protect the log of a single member.
-    if (simulation.members.equals(List.of(member.address)) || random.nextInt(3) == 0) {
+    if (isSingle || random.nextInt(3) == 0) {
+      simulation.nodes.forEach(node -> node.catalogMembers = old.members());
       return;
     }
     for (SimulatedStorageNode node : shuffle(simulation.nodes).subList(0, 2)) {
@@ -158,30 +173,61 @@ final class MemberChangeSimulation {
     }
   }
 
-  /** Starts the current members and the storage nodes, and leaves all else as it is. */
+  /**
+   * Starts the current members and the storage nodes. Either all removed members run too, or each
+   * current member whose option lists a stopped one, or one of another cluster, gets the right option.
+   */
   private void healCluster() {
-    simulation.trace.add("healing");
-    simulation.members.forEach(address -> catalog.getMember(address).start());
+    boolean startsRemovedMembers = random.nextBoolean();
+    simulation.trace.add("healing, with all removed members " + startsRemovedMembers);
     simulation.nodes.forEach(SimulatedStorageNode::start);
-    if (!awaitLoads()) {
-      simulation.trace.add("operator");
-      for (Member member : catalog.members) {
-        member.stop();
-        if (simulation.members.contains(member.address)) {
-          member.configuredMembers = simulation.members;
-          member.start();
-        }
+    catalog.members.stream()
+        .filter(member -> startsRemovedMembers || simulation.members.contains(member.address))
+        .forEach(Member::start);
+    if (!awaitLoads(SHORT_HEALING_STEPS)) {
+      simulation.members.stream()
+          .map(catalog::getMember)
+          .filter(member ->
+              member.configuredMembers.stream().map(catalog::getMember).anyMatch(other -> !other.isRunning || hasOtherCluster(other)))
+          .forEach(this::correctOption);
+      if (!awaitLoads(MAX_HEALING_STEPS)) {
+        emptyRolledBackMember();
       }
-      if (!awaitLoads()) {
-        throw new AssertionError("the cluster does not heal" + simulation.operator.describeState());
-      }
+    }
+    simulation.nodes.forEach(node -> node.catalogMembers = simulation.members);
+    rolledBackMember = null;
+  }
+
+  /** Emptied members that know no current one begin a cluster of their own. */
+  private boolean hasOtherCluster(Member member) {
+    return !member.disk.log().isEmpty()
+        && !member.getAppliedLog().state().clusterId().equals(simulation.clusterId);
+  }
+
+  private void correctOption(Member member) {
+    member.stop();
+    member.configuredMembers = simulation.members;
+    member.start();
+  }
+
+  /** Only one of two members, or one whose old disk is of another cluster, may need this. */
+  private void emptyRolledBackMember() {
+    Member member = rolledBackMember;
+    if (member != null && (simulation.members.size() == 2 || hasOtherCluster(member))) {
+      simulation.trace.add("operator empties member " + member.address.port());
+      catalog.members.forEach(Member::stop);
+      member.disk = catalog.createEmptyDisk();
+      simulation.members.stream().map(catalog::getMember).forEach(this::correctOption);
+    }
+    if (!awaitLoads(MAX_HEALING_STEPS)) {
+      throw new AssertionError("the cluster does not heal" + simulation.operator.describeState());
     }
   }
 
   /** Returns whether the current members acknowledge loads, which all of them then have. */
-  private boolean awaitLoads() {
+  private boolean awaitLoads(int maxStepCount) {
     int loadCount = simulation.workload.acknowledgedLoadCount;
-    for (int step = 0; step < MAX_HEALING_STEPS; step++) {
+    for (int step = 0; step < maxStepCount; step++) {
       simulation.runStep();
       SimulatedLeader leader = findServingLeader();
       if (simulation.workload.acknowledgedLoadCount > loadCount + 1
@@ -206,9 +252,7 @@ final class MemberChangeSimulation {
 
   private @Nullable SimulatedLeader findServingLeader() {
     SimulatedLeader leader = catalog.findConfirmedLeader();
-    return leader != null
-            && leader.getState().clusterId().equals(requireNonNull(simulation.clusterId))
-            && leader.history.findRefusal() == null
+    return leader != null && leader.history.findRefusal() == null
         ? leader
         : null;
   }

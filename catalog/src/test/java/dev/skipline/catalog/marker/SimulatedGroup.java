@@ -6,6 +6,7 @@ import dev.skipline.catalog.raft.AppliedLog;
 import dev.skipline.catalog.raft.EntryId;
 import dev.skipline.catalog.raft.LeaderLog;
 import dev.skipline.catalog.raft.LogId;
+import dev.skipline.catalog.raft.LogRank;
 import dev.skipline.catalog.raft.MemberStatus;
 import dev.skipline.catalog.raft.RecoveryFloor;
 import dev.skipline.catalog.raft.RecoveryStep;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PVector;
@@ -57,6 +59,7 @@ final class SimulatedGroup {
     @Nullable SimulatedLeader leader;
     long markedPosition = LeaderLog.UNVERIFIED;
     @Nullable EntryId leaderEntry;
+    List<List<NodeAddress>> successors = List.of();
 
     /** The members of the log that this run has joined. */
     List<NodeAddress> joinedMembers = List.of();
@@ -78,10 +81,11 @@ final class SimulatedGroup {
         if (getVoterSets().equals(List.of(List.of(address)))
             && usesLogIds()
             && !trustsStoredMembers()) {
-          disk = new Disk(createLogId(disk.logId().generation()), disk.term(), disk.log());
-          if (!disk.log().isEmpty()) {
+          if (disk.log().isEmpty()) {
+            disk = createEmptyDisk();
+          } else {
             // Ratis elects a single member even before it has a floor.
-            disk = new Disk(disk.logId(), disk.term() + 1, disk.log());
+            disk = new Disk(createLogId(disk.logId().generation()), disk.term() + 1, disk.log());
             appendEntry(disk.term(), UnaryOperator.identity(), getVoterSets());
           }
         }
@@ -97,6 +101,7 @@ final class SimulatedGroup {
       joinedMembers = logMembers;
       disk = newDisk;
       floor = null;
+      successors = List.of();
       leader = null;
       markedPosition = LeaderLog.UNVERIFIED;
     }
@@ -169,7 +174,18 @@ final class SimulatedGroup {
           getVoterSets(),
           isCaughtUp(),
           hasLeader(),
-          Set.of());
+          Set.of(),
+          LogRank.computeRank(
+              IntStream.iterate(disk.log().size() - 1, index -> index >= 0, index -> index - 1)
+                  .mapToObj(this::getRankedEntry)
+                  .iterator(),
+              getVoterSets()));
+    }
+
+    private LogRank.Entry getRankedEntry(int index) {
+      Entry entry = disk.log().get(index);
+      return new LogRank.Entry(
+          TermIndex.valueOf(entry.term(), index), entry.newVoterSets() != null);
     }
 
     void appendEntry(
@@ -217,6 +233,8 @@ final class SimulatedGroup {
   /** Gets the state of a log that is set aside, and that of the newest log that replaces it. */
   BiConsumer<CatalogState, CatalogState> onLogDiscard = (_, _) -> {};
 
+  Predicate<Member> isCalledByClients = _ -> true;
+
   private final CatalogSimulation simulation;
 
   SimulatedGroup(CatalogSimulation simulation, String host, int addressCount, int memberCount) {
@@ -252,23 +270,16 @@ final class SimulatedGroup {
 
   /** Follows {@code MemberRecovery}; a founding may stop after any founder. */
   void recoverMember(Member member) {
-    if (!member.isReachable() || (member.floor != null && member.hasLeader())) {
+    if (!member.isReachable()) {
+      return;
+    }
+    if (member.floor != null && member.hasLeader()) {
+      joinSuccessors(member);
       return;
     }
     List<NodeAddress> configured =
         trustsStoredMembers() ? member.getVoterSets().getFirst() : member.configuredMembers;
-    Map<NodeAddress, MemberStatus> statuses = new LinkedHashMap<>();
-    List<NodeAddress> asked = new ArrayList<>(configured);
-    asked.addFirst(member.address);
-    for (int index = 0; index < asked.size(); index++) {
-      Member other = getMember(asked.get(index));
-      if (other.isReachable() && statuses.putIfAbsent(other.address, other.getStatus()) == null) {
-        other.getVoterSets().forEach(asked::addAll);
-        if (member.floor == null && other.leader == null) {
-          other.markedPosition = LeaderLog.UNVERIFIED;
-        }
-      }
-    }
+    Map<NodeAddress, MemberStatus> statuses = collectStatuses(member, configured);
     switch (RecoveryStep.chooseStep(member.address, statuses, configured, member.floor != null)) {
       case RecoveryStep.Wait _ -> {
         if (simulation.oldRule == OldRule.FOUNDING_WITHOUT_ALL_MEMBERS) {
@@ -286,6 +297,37 @@ final class SimulatedGroup {
       case RecoveryStep.JoinLog(LogId logId, List<NodeAddress> logMembers) ->
           discardLog(member, logId, logMembers);
       case RecoveryStep.FoundLog founding -> foundLog(founding, statuses);
+    }
+  }
+
+  private Map<NodeAddress, MemberStatus> collectStatuses(Member member, List<NodeAddress> first) {
+    Map<NodeAddress, MemberStatus> statuses = new LinkedHashMap<>();
+    List<NodeAddress> asked = new ArrayList<>(first);
+    asked.addFirst(member.address);
+    for (int index = 0; index < asked.size(); index++) {
+      Member other = getMember(asked.get(index));
+      if (other.isReachable() && !statuses.containsKey(other.address)) {
+        statuses.put(other.address, other.getStatus());
+        other.getVoterSets().forEach(asked::addAll);
+        if (member.floor == null && other.leader == null) {
+          other.markedPosition = LeaderLog.UNVERIFIED;
+        }
+      }
+    }
+    return statuses;
+  }
+
+  private void joinSuccessors(Member member) {
+    List<List<NodeAddress>> memberSets = member.successors;
+    member.successors = List.of();
+    if (!memberSets.isEmpty()
+        && member.markedPosition == LeaderLog.UNVERIFIED
+        && RecoveryStep.chooseStepOfOutdatedLeader(
+                member.address,
+                collectStatuses(member, memberSets.stream().flatMap(List::stream).toList()),
+                memberSets)
+            instanceof RecoveryStep.JoinLog(LogId logId, List<NodeAddress> logMembers)) {
+      discardLog(member, logId, logMembers);
     }
   }
 
@@ -395,6 +437,7 @@ final class SimulatedGroup {
             .filter(member ->
                 member.leader != null
                     && member.isReachable()
+                    && isCalledByClients.test(member)
                     && member.hasQuorum(other -> other.canFollow(member)))
             .toList();
     return leaders.isEmpty() ? null : requireNonNull(simulation.chooseElement(leaders).leader);

@@ -182,4 +182,14 @@ final class SimulatedLeader implements LeaderLog {
                     other -> other.isReachable() && other.disk.logId().equals(member.disk.logId()))
                 .count();
   }
+
+  @Override
+  public List<NodeAddress> listNonVoters(List<NodeAddress> addresses) {
+    return addresses.stream().filter(address -> !member.hasVoter(address)).toList();
+  }
+
+  @Override
+  public void reportSuccessors(List<List<NodeAddress>> memberSets) {
+    member.successors = memberSets;
+  }
 }

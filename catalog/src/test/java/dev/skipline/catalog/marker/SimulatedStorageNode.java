@@ -63,6 +63,9 @@ final class SimulatedStorageNode {
   /** Null while the process is down. */
   @Nullable MarkerStore store;
 
+  /** The members in its option or in its last heartbeat, if the simulation models them. */
+  List<NodeAddress> catalogMembers = List.of();
+
   boolean isRegistered;
   boolean isPartitioned;
 
@@ -116,7 +119,7 @@ final class SimulatedStorageNode {
     MarkerStore running = requireNonNull(store);
     return switch (request) {
       case PromiseRequest(Target target, long epoch) ->
-          running.promiseEpoch(new PromiseRequest(getTarget(target, ignoresIncarnation), epoch));
+          running.promiseEpoch(new PromiseRequest(getTarget(target, ignoresIncarnation), epoch)).withCatalogMembers(catalogMembers);
       case WriteRequest(Target target, var base, var marker) ->
           running.writeMarker(
               new WriteRequest(getTarget(target, ignoresIncarnation), base, marker));

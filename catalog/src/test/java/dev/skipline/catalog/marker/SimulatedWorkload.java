@@ -76,12 +76,15 @@ final class SimulatedWorkload {
     return loads;
   }
 
-  /** Checks that the log that replaces a discarded one has each of its observed loads. */
+  /**
+   * Checks that the log that replaces a discarded one has each of its observed loads. That does not
+   * hold for a new cluster that the member has joined while its disk was empty.
+   */
   void checkDiscardedLog(CatalogState discarded, CatalogState replacement) {
     Set<Long> lost =
         Sets.difference(
             Sets.intersection(observedLoads, collectLoads(discarded)), collectLoads(replacement));
-    if (!lost.isEmpty()) {
+    if (!lost.isEmpty() && replacement.clusterId().equals(discarded.clusterId())) {
       throw new AssertionError("a log is set aside for one without the loads " + lost);
     }
   }

@@ -2,6 +2,7 @@ package dev.skipline.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.skipline.rpc.NodeAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -99,22 +100,54 @@ class RecoveryStepTest {
 
     assertThat(RecoveryStep.chooseStep(remaining, statuses, voters, false))
         .isInstanceOf(RecoveryStep.Resume.class);
-    assertThat(voters)
-        .extracting(
-            member -> RecoveryStep.chooseStep(member, statuses, voters, member.equals(remaining)))
-        .containsOnly(new RecoveryStep.Wait());
-
-    statuses.put(remaining, createStatus(newId, 31, List.of(List.of(remaining)), true));
     assertThat(List.of(removed, lagging))
         .extracting(member -> RecoveryStep.chooseStep(member, statuses, voters, false))
         .containsOnly(new RecoveryStep.JoinLog(newId, List.of(remaining)));
 
-    // A disk from an earlier period as the single member lacks the entries up to index 20.
+    // No removed member's log has the change.
+    statuses.put(removed, createStatus(new LogId(2, 1), -1, voters));
+    assertThat(RecoveryStep.chooseStep(remaining, statuses, voters, false))
+        .isInstanceOf(RecoveryStep.Resume.class);
+    assertThat(RecoveryStep.chooseStep(lagging, statuses, voters, false))
+        .isEqualTo(new RecoveryStep.Wait());
+
+    // A disk from an earlier period as the single member lacks the entries up to index 19.
     statuses.put(remaining, createStatus(newId, 10, List.of(remaining)));
+    assertThat(RecoveryStep.chooseStep(remaining, statuses, voters, false))
+        .isEqualTo(new RecoveryStep.JoinLog(oldId, voters));
+  }
+
+  /** The members went from A, B and C to A, and then to A and B. A has its disk of before that. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 20})
+  void removedMemberDoesNotConfirmTheOldDiskOfASingleMember(int removedLastIndex) {
+    List<NodeAddress> configured = MEMBERS.subList(0, 3);
+    List<NodeAddress> current = MEMBERS.subList(0, 2);
+    NodeAddress single = MEMBERS.getFirst();
+    LogId currentId = new LogId(1, 1);
+    Map<NodeAddress, MemberStatus> statuses = new HashMap<>();
+    statuses.put(single, createStatus(new LogId(1, 2), 30, List.of(single)));
+    statuses.put(
+        MEMBERS.get(2),
+        createStatus(currentId, removedLastIndex, List.of(List.of(single), configured), false));
+    assertThat(RecoveryStep.chooseStep(single, statuses, configured, false))
+        .isEqualTo(new RecoveryStep.Wait());
+
+    statuses.put(MEMBERS.get(1), createStatus(currentId, 40, current));
+    assertThat(RecoveryStep.chooseStep(single, statuses, configured, false))
+        .isEqualTo(new RecoveryStep.JoinLog(currentId, current));
+    assertThat(RecoveryStep.chooseStep(MEMBERS.get(1), statuses, configured, false))
+        .isEqualTo(new RecoveryStep.Wait());
+  }
+
+  @Test
+  void emptyMembersDoNotResumeALogThatTheyHaveOnlyJoined() {
+    List<NodeAddress> voters = MEMBERS.subList(0, 3);
+    Map<NodeAddress, MemberStatus> statuses =
+        Maps.toMap(voters, _ -> createStatus(new LogId(1, 1), -1, voters));
+
     assertThat(RecoveryStep.chooseStep(voters.getFirst(), statuses, voters, false))
-        .isEqualTo(
-            new RecoveryStep.FoundLog(
-                List.of(removed, lagging, remaining), Set.of(remaining), true));
+        .isInstanceOf(RecoveryStep.FoundLog.class);
   }
 
   private static MemberStatus createStatus(LogId logId, long lastIndex, List<NodeAddress> voters) {
@@ -124,6 +157,6 @@ class RecoveryStepTest {
   private static MemberStatus createStatus(
       LogId logId, long lastIndex, List<List<NodeAddress>> voterSets, boolean hasLeader) {
     return new MemberStatus(
-        0, logId, 1, lastIndex < 0 ? 0 : 1, lastIndex, voterSets, false, hasLeader, Set.of());
+        0, logId, 1, lastIndex < 0 ? 0 : 1, lastIndex, voterSets, false, hasLeader, Set.of(), null);
   }
 }
