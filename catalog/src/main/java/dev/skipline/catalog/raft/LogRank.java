@@ -11,31 +11,34 @@ import org.apache.ratis.server.protocol.TermIndex;
  * entry, without those of elections that prove nothing about the log: a single member elects itself
  * even on an old disk, and founders may elect a leader that the commit markers then refuse. Only a
  * verified leader of an initialized catalog appends commands.
+ *
+ * @param hasStorageNodes false in the new cluster that emptied members begin if they know no other,
+ *     which must not outrank the real one by its later terms
  */
-public record LogRank(long term, long index) implements Comparable<LogRank> {
+public record LogRank(boolean hasStorageNodes, long term, long index) implements Comparable<LogRank> {
   /** A log entry or a snapshot. Each election and each change of members adds a configuration. */
   public record Entry(TermIndex termIndex, boolean isConfiguration) {}
 
   private static final Comparator<LogRank> ORDER =
-      Comparator.comparingLong(LogRank::term).thenComparingLong(LogRank::index);
+      Comparator.comparing(LogRank::hasStorageNodes).thenComparingLong(LogRank::term).thenComparingLong(LogRank::index);
 
   /** Reads {@code newestFirst} only up to the last command. */
-  public static LogRank computeRank(Iterator<Entry> newestFirst, List<List<NodeAddress>> voterSets) {
+  public static LogRank computeRank(boolean hasStorageNodes, Iterator<Entry> newestFirst, List<List<NodeAddress>> voterSets) {
     boolean hasSingleVoter = voterSets.size() == 1 && voterSets.getFirst().size() == 1;
-    LogRank rank = new LogRank(0, -1);
+    LogRank rank = new LogRank(false, 0, -1);
     while (newestFirst.hasNext()) {
       Entry entry = newestFirst.next();
       long term = entry.termIndex().getTerm();
       if (hasSingleVoter
           || rank.index < 0
           || LogId.getGenerationOfTerm(term) != LogId.getGenerationOfTerm(rank.term)) {
-        rank = new LogRank(term, entry.termIndex().getIndex());
+        rank = new LogRank(hasStorageNodes, term, entry.termIndex().getIndex());
       }
       if (!entry.isConfiguration()) {
         return rank;
       }
     }
-    return new LogRank(0, Math.min(0, rank.index));
+    return new LogRank(false, 0, Math.min(0, rank.index));
   }
 
   @Override

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param isCaughtUp whether it has a {@link RecoveryFloor} and a log that reaches it
  * @param hasLeader whether it leads, or has recently heard from a leader
  * @param rank null from releases that order logs by their last entries
+ * @param isVerified whether it knows that its log has been checked against the commit markers
  */
 public record MemberStatus(
     long runId,
@@ -35,7 +36,8 @@ public record MemberStatus(
     boolean isCaughtUp,
     boolean hasLeader,
     Set<Long> fenceTokens,
-    @Tag(Tag.FIRST_HINT) @Nullable LogRank rank) {
+    @Tag(Tag.FIRST_HINT) @Nullable LogRank rank,
+    boolean isVerified) {
   /** How many members may have lost entries, as far as the caller knows. */
   enum Restarts {
     NONE,
@@ -70,8 +72,7 @@ public record MemberStatus(
 
   /** See {@link LogRank}. */
   static final Comparator<MemberStatus> LOG_ORDER =
-      Comparator.comparing(status ->
-          requireNonNullElse(status.rank, new LogRank(status.lastLogTerm, status.lastLogIndex)));
+      Comparator.comparing(MemberStatus::getRank);
 
   static final RpcMethod<StatusRequest, MemberStatus> GET =
       new RpcMethod<>("raft.getStatus", StatusRequest.class, MemberStatus.class);
@@ -84,6 +85,10 @@ public record MemberStatus(
   static Map<NodeAddress, MemberStatus> fetchStatuses(
       RpcClient rpc, Collection<NodeAddress> members, StatusRequest request) {
     return rpc.callAll(members, GET, request, TIMEOUT);
+  }
+
+  LogRank getRank() {
+    return requireNonNullElse(rank, new LogRank(!isEmpty(), lastLogTerm, lastLogIndex));
   }
 
   TermIndex getLastEntry() {

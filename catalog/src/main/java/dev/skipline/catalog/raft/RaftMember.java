@@ -3,7 +3,6 @@ package dev.skipline.catalog.raft;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ticker;
-import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Maps;
 import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.core.error.SqlException;
@@ -13,7 +12,6 @@ import dev.skipline.rpc.RpcClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -254,39 +251,8 @@ public final class RaftMember implements AutoCloseable {
         isCaughtUp(),
         hasLeader(),
         fences.getTokens(),
-        LogRank.computeRank(iterateEntriesFrom(lastEntry.getIndex()), voterSets));
-  }
-
-  /** Iterates backward, and ends with the snapshot that replaces the purged entries. */
-  private Iterator<LogRank.Entry> iterateEntriesFrom(long lastIndex) {
-    return new AbstractIterator<>() {
-      private long index = lastIndex;
-
-      @Override
-      protected LogRank.@Nullable Entry computeNext() {
-        if (index < 0) {
-          return endOfData();
-        }
-        LogEntryProto entry = findEntry(index--);
-        if (entry != null) {
-          return new LogRank.Entry(TermIndex.valueOf(entry), entry.hasConfigurationEntry());
-        }
-        index = -1;
-        SnapshotInfo snapshot = stateMachine.getLatestSnapshot();
-        return snapshot == null ? endOfData() : new LogRank.Entry(snapshot.getTermIndex(), false);
-      }
-    };
-  }
-
-  private @Nullable LogEntryProto findEntry(long index) {
-    try {
-      return division.getRaftLog().get(index);
-    } catch (IOException | IllegalStateException failure) {
-      throw new SqlException(
-          SqlState.CLUSTER_UNAVAILABLE,
-          "catalog member " + self + " cannot read its log at index " + index,
-          failure);
-    }
+        new LogInspector(division.getRaftLog(), stateMachine).computeRank(lastEntry.getIndex(), voterSets),
+        transport.getMarkedPosition().get() != LeaderLog.UNVERIFIED);
   }
 
   public List<List<NodeAddress>> getVoterSets() {

@@ -58,13 +58,19 @@ public sealed interface RecoveryStep {
     RecoveryFloor floor = hasFloor ? null : RecoveryFloor.findFloor(self, own, peers);
     boolean hasHeardAll = statuses.keySet().containsAll(configuredMembers);
     if (own.listVoters().equals(List.of(self))) {
-      // No other member can confirm this log, so each configured one must fail to contradict it.
+      // No other member can confirm this log, so every configured one must answer with no greater.
       Predicate<MemberStatus> isGreater = other -> LOG_ORDER.compare(other, own) > 0;
       if (statuses.values().stream().noneMatch(isGreater)) {
         return floor != null && hasHeardAll ? new Resume(floor) : new Wait();
       }
-      return joinSuccessor(
-          self, statuses, other -> isGreater.test(other) && other.listVoters().contains(self));
+      MemberStatus successor =
+          findSuccessor(
+              self,
+              statuses,
+              other ->
+                  other.listVoters().contains(self)
+                      && isGreater.test(other));
+      return successor != null ? joinLog(successor) : new Wait();
     }
     MemberStatus newest = RecoveryFloor.findNewestStatus(own, peers.values());
     boolean isLed = own.hasLeader() || peers.values().stream().anyMatch(MemberStatus::hasLeader);
@@ -82,7 +88,7 @@ public sealed interface RecoveryStep {
     MemberStatus majorityLog =
         isLed ? null : findMajorityLog(self, newest, statuses);
     if (majorityLog != null) {
-      return new JoinLog(majorityLog.logId(), majorityLog.listVoters());
+      return joinLog(majorityLog);
     }
     return isTrusted ? planFounding(self, statuses) : new Wait();
   }
@@ -95,13 +101,14 @@ public sealed interface RecoveryStep {
       NodeAddress self,
       Map<NodeAddress, MemberStatus> statuses,
       List<List<NodeAddress>> markedMemberSets) {
-    return joinSuccessor(
+    MemberStatus successor = findSuccessor(
         self,
         statuses,
         other ->
             markedMemberSets.stream()
                 .map(Set::copyOf)
                 .anyMatch(Set.copyOf(other.voterSets().getFirst())::equals));
+    return successor != null ? joinLog(successor) : new Wait();
   }
 
   /**
@@ -124,26 +131,28 @@ public sealed interface RecoveryStep {
         .anyMatch(status -> status != null && !status.isCaughtUp());
   }
 
-  /** Joins a log that {@code isSuccessor} accepts, if it has a majority with {@code self}. */
-  private static RecoveryStep joinSuccessor(
+  private static JoinLog joinLog(MemberStatus status) {
+    return new JoinLog(status.logId(), status.listVoters());
+  }
+
+  /** Returns a log that {@code isSuccessor} accepts, if it has a majority with {@code self}. */
+  private static @Nullable MemberStatus findSuccessor(
       NodeAddress self,
       Map<NodeAddress, MemberStatus> statuses,
       Predicate<MemberStatus> isSuccessor) {
-    MemberStatus successor =
-        findOtherLog(
+    return findOtherLog(
             requireNonNull(statuses.get(self)),
             statuses,
             (newest, voters) ->
                 !newest.isEmpty()
                     && isSuccessor.test(newest)
                     && hasMajorities(newest, Sets.union(voters.keySet(), Set.of(self))));
-    return successor == null ? new Wait() : new JoinLog(successor.logId(), successor.listVoters());
   }
 
   /**
-   * Returns a log that a majority of its voters has, each with every marked entry of {@code self}.
-   * A log that does not list {@code self} may be a new catalog of emptied former members, so it
-   * replaces only an empty log, or one of its generation that ends with the change to its voters.
+   * Returns a log that a majority of its voters has, with every marked entry of {@code self}: by
+   * their ranks, or because it is verified. A removed member joins only the members that its own
+   * log, whose newest status is {@code ownNewest}, was changed to.
    */
   private static @Nullable MemberStatus findMajorityLog(
       NodeAddress self, MemberStatus ownNewest, Map<NodeAddress, MemberStatus> statuses) {
@@ -152,13 +161,18 @@ public sealed interface RecoveryStep {
         own,
         statuses,
         (newest, voters) -> {
+          boolean isListed = newest.listVoters().contains(self);
           Set<NodeAddress> covering =
-              Maps.filterValues(voters, other -> LOG_ORDER.compare(other, own) >= 0).keySet();
+              Maps.filterValues(
+                      voters,
+                      other ->
+                          LOG_ORDER.compare(other, own) >= 0
+                              || (isListed && other.isVerified() && other.getRank().hasStorageNodes()))
+                  .keySet();
           return hasMajorities(newest, covering)
               && (own.isEmpty()
-                  || newest.listVoters().contains(self)
-                  || (newest.logId().generation() == own.logId().generation()
-                      && hasMajority(ownNewest.voterSets().getFirst(), covering)));
+                  || isListed
+                  || hasMajority(ownNewest.voterSets().getFirst(), covering));
         });
   }
 

@@ -174,8 +174,7 @@ final class MemberChangeSimulation {
   }
 
   /**
-   * Starts the current members and the storage nodes. Either all removed members run too, or each
-   * current member whose option lists a stopped one, or one of another cluster, gets the right option.
+   * Starts the current members, the storage nodes and possibly all removed members.
    */
   private void healCluster() {
     boolean startsRemovedMembers = random.nextBoolean();
@@ -185,10 +184,10 @@ final class MemberChangeSimulation {
         .filter(member -> startsRemovedMembers || simulation.members.contains(member.address))
         .forEach(Member::start);
     if (!awaitLoads(SHORT_HEALING_STEPS)) {
+      stopSecondCluster();
       simulation.members.stream()
           .map(catalog::getMember)
-          .filter(member ->
-              member.configuredMembers.stream().map(catalog::getMember).anyMatch(other -> !other.isRunning || hasOtherCluster(other)))
+          .filter(this::needsCorrectOption)
           .forEach(this::correctOption);
       if (!awaitLoads(MAX_HEALING_STEPS)) {
         emptyRolledBackMember();
@@ -198,10 +197,26 @@ final class MemberChangeSimulation {
     rolledBackMember = null;
   }
 
+  private void stopSecondCluster() {
+    if (catalog.members.stream().anyMatch(member -> member.isRunning && hasOtherCluster(member))) {
+      catalog.members.stream()
+          .filter(member -> !simulation.members.contains(member.address))
+          .forEach(Member::stop);
+    }
+  }
+
   /** Emptied members that know no current one begin a cluster of their own. */
   private boolean hasOtherCluster(Member member) {
     return !member.disk.log().isEmpty()
         && !member.getAppliedLog().state().clusterId().equals(simulation.clusterId);
+  }
+
+  /** An outdated option must do if it lists another current member, and no stopped one. */
+  private boolean needsCorrectOption(Member member) {
+    List<NodeAddress> others = new ArrayList<>(member.configuredMembers);
+    others.remove(member.address);
+    return Collections.disjoint(others, simulation.members)
+        || !others.stream().map(catalog::getMember).allMatch(Member::isReachable);
   }
 
   private void correctOption(Member member) {

@@ -176,10 +176,12 @@ final class SimulatedGroup {
           hasLeader(),
           Set.of(),
           LogRank.computeRank(
+!getAppliedLog().state().nodes().isEmpty(),
               IntStream.iterate(disk.log().size() - 1, index -> index >= 0, index -> index - 1)
                   .mapToObj(this::getRankedEntry)
                   .iterator(),
-              getVoterSets()));
+              getVoterSets()),
+          markedPosition != LeaderLog.UNVERIFIED);
     }
 
     private LogRank.Entry getRankedEntry(int index) {

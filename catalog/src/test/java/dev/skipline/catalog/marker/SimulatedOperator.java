@@ -217,7 +217,8 @@ final class SimulatedOperator {
       }
     }
     for (SimulatedStorageNode node : nodes) {
-      text.append("\n").append(requireNonNull(node.store).createAnnouncement(node.address));
+      MarkerStore store = node.store;
+      text.append("\n").append(store == null ? "down" : store.createAnnouncement(node.address));
     }
     return text.toString();
   }

@@ -76,15 +76,12 @@ final class SimulatedWorkload {
     return loads;
   }
 
-  /**
-   * Checks that the log that replaces a discarded one has each of its observed loads. That does not
-   * hold for a new cluster that the member has joined while its disk was empty.
-   */
+  /** Checks that the log that replaces a discarded one has each of its observed loads. */
   void checkDiscardedLog(CatalogState discarded, CatalogState replacement) {
     Set<Long> lost =
         Sets.difference(
             Sets.intersection(observedLoads, collectLoads(discarded)), collectLoads(replacement));
-    if (!lost.isEmpty() && replacement.clusterId().equals(discarded.clusterId())) {
+    if (!lost.isEmpty()) {
       throw new AssertionError("a log is set aside for one without the loads " + lost);
     }
   }

@@ -21,19 +21,24 @@ class LogRankTest {
 
   @Test
   void ignoresElectionsOfASingleMember() {
-    assertThat(computeRank(NEWEST_FIRST.subList(1, 5), 1)).isEqualTo(new LogRank(TERM, 5));
+    assertThat(computeRank(NEWEST_FIRST.subList(1, 5), 1)).isEqualTo(new LogRank(true, TERM, 5));
   }
 
   @Test
   void countsElectionsOfSeveralMembersOnlyInTheGenerationOfTheLastCommand() {
-    assertThat(computeRank(NEWEST_FIRST, 3)).isEqualTo(new LogRank(TERM + 2, 7));
+    assertThat(computeRank(NEWEST_FIRST, 3)).isEqualTo(new LogRank(true, TERM + 2, 7));
   }
 
   @Test
   void ranksALogWithoutCommandsJustAboveAnEmptyOne() {
     assertThat(computeRank(NEWEST_FIRST.subList(0, 3), 3))
         .isGreaterThan(computeRank(List.of(), 3))
-        .isLessThan(new LogRank(TERM, 0));
+        .isLessThan(new LogRank(true, TERM, 0));
+  }
+
+  @Test
+  void ranksANewClusterWithoutStorageNodesBelowAnOlderOne() {
+    assertThat(new LogRank(false, FOUNDED_TERM, 8)).isLessThan(new LogRank(true, TERM, 5));
   }
 
   private static LogRank computeRank(List<LogRank.Entry> newestFirst, int voterCount) {
@@ -41,6 +46,6 @@ class LogRankTest {
         IntStream.rangeClosed(1, voterCount)
             .mapToObj(port -> new NodeAddress("catalog.invalid", port))
             .toList();
-    return LogRank.computeRank(newestFirst.iterator(), List.of(voters));
+    return LogRank.computeRank(true, newestFirst.iterator(), List.of(voters));
   }
 }
