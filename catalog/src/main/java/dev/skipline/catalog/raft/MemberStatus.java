@@ -40,10 +40,13 @@ public record MemberStatus(
     boolean isVerified) {
   /** How many members may have lost entries, as far as the caller knows. */
   enum Restarts {
+    @Tag(1)
     NONE,
     /** A follower must then verify its log against the commit markers before it leads. */
+    @Tag(2)
     ONE,
     /** The leader must then do so too. */
+    @Tag(3)
     SEVERAL
   }
 
