@@ -47,6 +47,12 @@ record CatalogRestore(
   private static final long EPOCHS_PER_INCARNATION = 1_000_000_000L;
 
   /**
+   * A position in the last generation that a release without incarnations is assumed to have begun.
+   * Each of its forced restores began one, which only the markers of that history show.
+   */
+  private static final long LAST_UNRECORDED_POSITION = 9_000_000_000_000L;
+
+  /**
    * Returns the first state of the new incarnation, or null if the current state is to be kept.
    *
    * @param isWorking whether the current state is verified and can be changed
@@ -143,13 +149,21 @@ record CatalogRestore(
 
   /**
    * Returns the position of the newest announced marker if it precedes the current incarnation but
-   * reaches its positions; otherwise 0. Earlier releases began generations without incarnations.
+   * reaches its positions; otherwise 0. Earlier releases began generations without incarnations, so
+   * nodes with neither markers nor an earlier restore may have taken part in any of those.
    */
   private long findAbandonedPosition() {
     IncarnationStart start = IncarnationStart.parseId(current.getIncarnationId());
     Lineage lineage = current.getLineage();
-    return announcements.listAnnouncements().stream()
+    List<Announcement> nodes = announcements.listAnnouncements().stream()
         .filter(node -> node.incarnationId() != null && lineage.descendsFrom(node.incarnationId()))
+        .toList();
+    if (!nodes.isEmpty()
+        && current.recovery().restoreIds().size() == 1
+        && nodes.stream().noneMatch(node -> node.coverage().hasMarkers())) {
+      return LAST_UNRECORDED_POSITION;
+    }
+    return nodes.stream()
         .map(node -> node.coverage().head())
         .max(Comparator.naturalOrder())
         .filter(head -> head.epoch() < start.epoch() && head.position() >= start.position())
@@ -175,7 +189,8 @@ record CatalogRestore(
       restoreIds.add(nodeIncarnationId);
     }
     long usedEpoch = MarkerReader.chooseEpoch(restored, replies);
-    long usedPosition = markerPosition;
+    boolean precedesIncarnations = restored.recovery().memberSets().isEmpty();
+    long usedPosition = Math.max(markerPosition, precedesIncarnations ? LAST_UNRECORDED_POSITION : 0);
     for (String restoreId : restoreIds) {
       IncarnationStart start = IncarnationStart.parseId(restoreId);
       usedEpoch = Math.max(usedEpoch, start.epoch());

@@ -3,7 +3,6 @@ package dev.skipline.catalog.marker;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.skipline.catalog.CatalogProtocol.RestoreRequest;
 import dev.skipline.catalog.TestCatalog;
@@ -14,6 +13,8 @@ import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.rpc.NodeAddress;
 import java.util.List;
+import dev.skipline.catalog.state.CatalogEntry;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -162,7 +163,6 @@ class RestoreHistoryTest {
     }
   }
 
-  /** An expected failure: the inner assertion states the correct behavior. */
   @Test
   void skipsLoadVersionsOfGenerationWithoutIncarnationOrMarkers() {
     CatalogState earlier = getServedState().beginNewGeneration();
@@ -174,11 +174,33 @@ class RestoreHistoryTest {
     restoreCatalog(backup, true);
     startNodes(nodes);
     assertThat(createTable("second")).isTrue();
-    long loadVersion = getServedState().loadVersion();
-    assertThrows(
-        AssertionError.class,
-        () -> assertThat(loadVersion).isGreaterThan(GENERATION_SIZE),
-        "N23 no longer fails");
+    assertThat(getServedState().loadVersion()).isGreaterThan(GENERATION_SIZE);
+  }
+
+  /** Old markers show no more of the abandoned generations than deleted ones do. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void skipsGenerationsOfTheReleaseThatWroteTheBackup(boolean hasOldMarkers, boolean startsLate) {
+    CatalogState state = getServedState();
+    var recovery = new CatalogCommand.SetRecoveryInfo(state.recovery().withMemberSets(List.of()));
+    byte[] earlierBackup = encodeBackup(state.applyEntry(new CatalogEntry("old", 0, recovery)));
+    simulation.faults.copyDisks();
+    CatalogState abandoned = state.beginNewGeneration().beginNewGeneration();
+    getLeader().replaceState(CatalogSnapshot.of(abandoned));
+    assertThat(createTable("lost")).isTrue();
+    for (SimulatedStorageNode node : nodes) {
+      node.replaceDisk(requireNonNull(node.oldDisk));
+      if (!hasOldMarkers) {
+        deleteMarkers(node);
+      }
+    }
+
+    loseCatalog(startsLate ? List.of() : nodes.subList(0, 1));
+    restoreCatalog(earlierBackup, true);
+    startNodes(nodes);
+    assertThat(createTable("second")).isTrue();
+    assertThat(getServedState().loadVersion()).isGreaterThan(abandoned.loadVersion());
+    assertThat(getServedState().loadVersion() % GENERATION_SIZE).isZero();
   }
 
   @Test

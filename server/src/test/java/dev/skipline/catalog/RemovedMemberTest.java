@@ -1,0 +1,127 @@
+package dev.skipline.catalog;
+
+import static dev.skipline.catalog.InProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.NodeAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A member and two storage nodes return with their disks from when it was the only member. */
+class RemovedMemberTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(3);
+  private static final String SINGLE = "catalog-1";
+  private static final String ADDED = "catalog-2";
+  private static final String REMOVED = "catalog-3";
+  private static final String[] OLD_NODES = {"storage-1", "storage-2"};
+
+  @TempDir Path directory;
+  private InProcessCluster cluster;
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void removedMemberDoesNotLetTheOldDiskLead() throws Exception {
+    cluster = new InProcessCluster(directory, 3);
+    setMembers(SINGLE);
+    cluster.stopNodes(ADDED, REMOVED);
+    cluster.wipeDisk(ADDED);
+    addMemberAndRollBack();
+
+    setOption(SINGLE, ADDED, REMOVED);
+    CompletableFuture<Void> started = cluster.launchNodes(SINGLE, REMOVED, "storage-1", "storage-2");
+    assertThatThrownBy(() -> readTableNames(REFUSAL_TIMEOUT)).isInstanceOf(SqlException.class);
+    assertRecovers();
+    started.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  @Test
+  void oldDiskWhoseOptionListsOnlyItselfWaitsForEveryHolder() throws Exception {
+    cluster = new InProcessCluster(directory, 1, 3);
+    addMemberAndRollBack();
+
+    setOption(SINGLE);
+    cluster.startNodes(SINGLE);
+    setOption(SINGLE, ADDED);
+    CompletableFuture<Void> started = cluster.launchNodes(OLD_NODES);
+    waitUntil(
+        "the member refuses to serve",
+        () -> {
+          Throwable refusal = catchThrowable(() -> readTableNames(REFUSAL_TIMEOUT));
+          return assertThat(refusal).isNotNull().actual().getMessage().contains("may be outdated");
+        });
+    assertRecovers();
+    started.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  /** Leaves all nodes stopped. Only the added member and storage-3 then have the table. */
+  private void addMemberAndRollBack() throws Exception {
+    List<String> rolledBack = Stream.concat(Stream.of(SINGLE), Stream.of(OLD_NODES)).toList();
+    setOption(SINGLE);
+    cluster.stopNodes(rolledBack.toArray(String[]::new));
+    for (String name : rolledBack) {
+      cluster.copyDisk(name, name + "-copy");
+    }
+    cluster.startNodes(rolledBack.toArray(String[]::new));
+    setOption(SINGLE, ADDED);
+    cluster.startNodes(ADDED);
+    setMembers(SINGLE, ADDED);
+    cluster.createClient().changeSchema(TestCatalog.createTable("acknowledged"));
+    cluster.stopNodes(SINGLE, ADDED, "storage-1", "storage-2", "storage-3");
+    for (String name : rolledBack) {
+      cluster.copyDisk(name + "-copy", name);
+    }
+  }
+
+  private void assertRecovers() throws Exception {
+    cluster.startNodes(ADDED, "storage-3");
+    assertThat(readTableNames(TIMEOUT)).containsExactly("acknowledged");
+    assertThat(cluster.createConnection().findLeader(TIMEOUT).update().voterSets().getFirst())
+        .containsExactlyInAnyOrderElementsOf(listAddresses(SINGLE, ADDED));
+    assertThat(directory.resolve(ADDED).resolve("raft-superseded")).doesNotExist();
+  }
+
+  private Set<String> readTableNames(Duration timeout) {
+    return cluster
+        .createConnection()
+        .callLeader(CatalogProtocol.GET_SNAPSHOT, Empty.INSTANCE, timeout)
+        .toState()
+        .tables()
+        .keySet();
+  }
+
+  /** Sets the {@code --catalog} option of the nodes that start next. */
+  private void setOption(String... names) {
+    cluster.getMembers().clear();
+    cluster.getMembers().addAll(listAddresses(names));
+  }
+
+  private void setMembers(String... names) {
+    cluster
+        .createConnection()
+        .callLeader(
+            CatalogProtocol.SET_MEMBERS,
+            new CatalogProtocol.Membership(listAddresses(names)),
+            TIMEOUT);
+  }
+
+  private List<NodeAddress> listAddresses(String... names) {
+    return Stream.of(names).map(cluster::getAddress).toList();
+  }
+}
