@@ -45,7 +45,8 @@ class RemovedMemberTest {
     addMemberAndRollBack();
 
     setOption(SINGLE, ADDED, REMOVED);
-    CompletableFuture<Void> started = cluster.launchNodes(SINGLE, REMOVED, "storage-1", "storage-2");
+    CompletableFuture<Void> started =
+        cluster.launchNodes(SINGLE, REMOVED, "storage-1", "storage-2");
     assertThatThrownBy(() -> readTableNames(REFUSAL_TIMEOUT)).isInstanceOf(SqlException.class);
     assertRecovers();
     started.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);

@@ -155,9 +155,11 @@ record CatalogRestore(
   private long findAbandonedPosition() {
     IncarnationStart start = IncarnationStart.parseId(current.getIncarnationId());
     Lineage lineage = current.getLineage();
-    List<Announcement> nodes = announcements.listAnnouncements().stream()
-        .filter(node -> node.incarnationId() != null && lineage.descendsFrom(node.incarnationId()))
-        .toList();
+    List<Announcement> nodes =
+        announcements.listAnnouncements().stream()
+            .filter(
+                node -> node.incarnationId() != null && lineage.descendsFrom(node.incarnationId()))
+            .toList();
     if (!nodes.isEmpty()
         && current.recovery().restoreIds().size() == 1
         && nodes.stream().noneMatch(node -> node.coverage().hasMarkers())) {
@@ -190,7 +192,8 @@ record CatalogRestore(
     }
     long usedEpoch = MarkerReader.chooseEpoch(restored, replies);
     boolean precedesIncarnations = restored.recovery().memberSets().isEmpty();
-    long usedPosition = Math.max(markerPosition, precedesIncarnations ? LAST_UNRECORDED_POSITION : 0);
+    long usedPosition =
+        Math.max(markerPosition, precedesIncarnations ? LAST_UNRECORDED_POSITION : 0);
     for (String restoreId : restoreIds) {
       IncarnationStart start = IncarnationStart.parseId(restoreId);
       usedEpoch = Math.max(usedEpoch, start.epoch());

@@ -36,7 +36,10 @@ public final class MarkerProtocol {
    * @param catalogMembers in the reply to a promise, see {@code CatalogConnection.getLastMembers}
    */
   public record Coverage(
-      long promisedEpoch, long snapshotPosition, MarkerHead head, boolean isDamaged,
+      long promisedEpoch,
+      long snapshotPosition,
+      MarkerHead head,
+      boolean isDamaged,
       @Tag(Tag.FIRST_HINT) @Nullable List<NodeAddress> catalogMembers) {
     Coverage(long promisedEpoch, long snapshotPosition, MarkerHead head, boolean isDamaged) {
       this(promisedEpoch, snapshotPosition, head, isDamaged, null);

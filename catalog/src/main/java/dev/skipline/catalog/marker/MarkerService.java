@@ -71,7 +71,9 @@ public final class MarkerService implements AutoCloseable {
     this.catalog = catalog;
     directory = new DiskMarkerDirectory(dataDirectory);
     store = new MarkerStore(directory, clusterId, nodeId);
-    server.registerBlocking(MarkerProtocol.PROMISE, request -> store.promiseEpoch(request).withCatalogMembers(catalog.getLastMembers()));
+    server.registerBlocking(
+        MarkerProtocol.PROMISE,
+        request -> store.promiseEpoch(request).withCatalogMembers(catalog.getLastMembers()));
     server.registerBlocking(MarkerProtocol.WRITE, store::writeMarker);
     server.registerBlocking(MarkerProtocol.READ, store::readMarkers);
     // A restore calls these before its catalog has the node's incarnation.

@@ -15,15 +15,19 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param hasStorageNodes false in the new cluster that emptied members begin if they know no other,
  *     which must not outrank the real one by its later terms
  */
-public record LogRank(boolean hasStorageNodes, long term, long index) implements Comparable<LogRank> {
+public record LogRank(boolean hasStorageNodes, long term, long index)
+    implements Comparable<LogRank> {
   /** A log entry or a snapshot. Each election and each change of members adds a configuration. */
   public record Entry(TermIndex termIndex, boolean isConfiguration) {}
 
   private static final Comparator<LogRank> ORDER =
-      Comparator.comparing(LogRank::hasStorageNodes).thenComparingLong(LogRank::term).thenComparingLong(LogRank::index);
+      Comparator.comparing(LogRank::hasStorageNodes)
+          .thenComparingLong(LogRank::term)
+          .thenComparingLong(LogRank::index);
 
   /** Reads {@code newestFirst} only up to the last command. */
-  public static LogRank computeRank(boolean hasStorageNodes, Iterator<Entry> newestFirst, List<List<NodeAddress>> voterSets) {
+  public static LogRank computeRank(
+      boolean hasStorageNodes, Iterator<Entry> newestFirst, List<List<NodeAddress>> voterSets) {
     boolean hasSingleVoter = voterSets.size() == 1 && voterSets.getFirst().size() == 1;
     LogRank rank = new LogRank(false, 0, -1);
     while (newestFirst.hasNext()) {

@@ -82,7 +82,9 @@ final class MemberRecovery {
     }
   }
 
-  /** Returns whether this member has waited beside a leader of another log that does not list it. */
+  /**
+   * Returns whether this member has waited beside a leader of another log that does not list it.
+   */
   boolean isExcluded() {
     return isExcluded;
   }

@@ -74,8 +74,7 @@ public record MemberStatus(
       long lastLogIndex) {}
 
   /** See {@link LogRank}. */
-  static final Comparator<MemberStatus> LOG_ORDER =
-      Comparator.comparing(MemberStatus::getRank);
+  static final Comparator<MemberStatus> LOG_ORDER = Comparator.comparing(MemberStatus::getRank);
 
   static final RpcMethod<StatusRequest, MemberStatus> GET =
       new RpcMethod<>("raft.getStatus", StatusRequest.class, MemberStatus.class);

@@ -251,7 +251,8 @@ public final class RaftMember implements AutoCloseable {
         isCaughtUp(),
         hasLeader(),
         fences.getTokens(),
-        new LogInspector(division.getRaftLog(), stateMachine).computeRank(lastEntry.getIndex(), voterSets),
+        new LogInspector(division.getRaftLog(), stateMachine)
+            .computeRank(lastEntry.getIndex(), voterSets),
         transport.getMarkedPosition().get() != LeaderLog.UNVERIFIED);
   }
 

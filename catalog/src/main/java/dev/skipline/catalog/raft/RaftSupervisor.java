@@ -70,9 +70,7 @@ public final class RaftSupervisor implements AutoCloseable {
     return member;
   }
 
-  /**
-   * Waits until the member has caught up, or has learned that the group does not list it.
-   */
+  /** Waits until the member has caught up, or has learned that the group does not list it. */
   public void awaitRecovery() throws InterruptedException {
     while (true) {
       synchronized (this) {

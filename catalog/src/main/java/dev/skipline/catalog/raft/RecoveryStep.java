@@ -65,11 +65,7 @@ public sealed interface RecoveryStep {
       }
       MemberStatus successor =
           findSuccessor(
-              self,
-              statuses,
-              other ->
-                  other.listVoters().contains(self)
-                      && isGreater.test(other));
+              self, statuses, other -> other.listVoters().contains(self) && isGreater.test(other));
       return successor != null ? joinLog(successor) : new Wait();
     }
     MemberStatus newest = RecoveryFloor.findNewestStatus(own, peers.values());
@@ -85,8 +81,7 @@ public sealed interface RecoveryStep {
     if (floor != null && isTrusted && !newest.isEmpty()) {
       return new Resume(floor);
     }
-    MemberStatus majorityLog =
-        isLed ? null : findMajorityLog(self, newest, statuses);
+    MemberStatus majorityLog = isLed ? null : findMajorityLog(self, newest, statuses);
     if (majorityLog != null) {
       return joinLog(majorityLog);
     }
@@ -101,13 +96,14 @@ public sealed interface RecoveryStep {
       NodeAddress self,
       Map<NodeAddress, MemberStatus> statuses,
       List<List<NodeAddress>> markedMemberSets) {
-    MemberStatus successor = findSuccessor(
-        self,
-        statuses,
-        other ->
-            markedMemberSets.stream()
-                .map(Set::copyOf)
-                .anyMatch(Set.copyOf(other.voterSets().getFirst())::equals));
+    MemberStatus successor =
+        findSuccessor(
+            self,
+            statuses,
+            other ->
+                markedMemberSets.stream()
+                    .map(Set::copyOf)
+                    .anyMatch(Set.copyOf(other.voterSets().getFirst())::equals));
     return successor != null ? joinLog(successor) : new Wait();
   }
 
@@ -141,12 +137,12 @@ public sealed interface RecoveryStep {
       Map<NodeAddress, MemberStatus> statuses,
       Predicate<MemberStatus> isSuccessor) {
     return findOtherLog(
-            requireNonNull(statuses.get(self)),
-            statuses,
-            (newest, voters) ->
-                !newest.isEmpty()
-                    && isSuccessor.test(newest)
-                    && hasMajorities(newest, Sets.union(voters.keySet(), Set.of(self))));
+        requireNonNull(statuses.get(self)),
+        statuses,
+        (newest, voters) ->
+            !newest.isEmpty()
+                && isSuccessor.test(newest)
+                && hasMajorities(newest, Sets.union(voters.keySet(), Set.of(self))));
   }
 
   /**
@@ -167,7 +163,9 @@ public sealed interface RecoveryStep {
                       voters,
                       other ->
                           LOG_ORDER.compare(other, own) >= 0
-                              || (isListed && other.isVerified() && other.getRank().hasStorageNodes()))
+                              || (isListed
+                                  && other.isVerified()
+                                  && other.getRank().hasStorageNodes()))
                   .keySet();
           return hasMajorities(newest, covering)
               && (own.isEmpty()
@@ -209,7 +207,9 @@ public sealed interface RecoveryStep {
     Comparator<NodeAddress> byAddress = Comparator.comparing(NodeAddress::toString);
     Comparator<Map.Entry<NodeAddress, MemberStatus>> byLog =
         Map.Entry.<NodeAddress, MemberStatus>comparingByValue(
-                LOG_ORDER.thenComparing(MemberStatus::getLastEntry).thenComparingLong(status -> status.logId().generation()))
+                LOG_ORDER
+                    .thenComparing(MemberStatus::getLastEntry)
+                    .thenComparingLong(status -> status.logId().generation()))
             .thenComparing(Map.Entry.comparingByKey(byAddress));
     Map.Entry<NodeAddress, MemberStatus> source = Collections.max(statuses.entrySet(), byLog);
     MemberStatus best = source.getValue();

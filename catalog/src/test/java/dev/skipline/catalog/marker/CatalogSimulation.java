@@ -58,7 +58,8 @@ final class CatalogSimulation {
     this.profile = profile;
     this.oldRule = oldRule;
     boolean hasSingleMember = random.nextInt(3) == 0 && profile != FaultProfile.OLD_DISKS;
-    catalog = new SimulatedGroup(this, "catalog.invalid", memberAddressCount, hasSingleMember ? 1 : 3);
+    catalog =
+        new SimulatedGroup(this, "catalog.invalid", memberAddressCount, hasSingleMember ? 1 : 3);
     members = catalog.members.getFirst().configuredMembers;
     faults = new SimulatedFaults(this);
     operator = new SimulatedOperator(this);

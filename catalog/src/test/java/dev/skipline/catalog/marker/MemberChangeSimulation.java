@@ -25,7 +25,10 @@ final class MemberChangeSimulation {
   private static final int MAX_HEALING_STEPS = 400;
 
   /** The disks of all members and of all storage nodes at one time. */
-  private record DiskCopies(List<NodeAddress> members, List<Disk> memberDisks, List<SimulatedStorageNode.Disk> nodeDisks) {}
+  private record DiskCopies(
+      List<NodeAddress> members,
+      List<Disk> memberDisks,
+      List<SimulatedStorageNode.Disk> nodeDisks) {}
 
   final CatalogSimulation simulation;
   private final Random random;
@@ -62,7 +65,7 @@ final class MemberChangeSimulation {
   private void copyDisks() {
     copies.add(
         new DiskCopies(
- simulation.members,
+            simulation.members,
             catalog.members.stream().map(member -> member.disk).toList(),
             simulation.nodes.stream().map(node -> node.disk.copy()).toList()));
   }
@@ -173,9 +176,7 @@ final class MemberChangeSimulation {
     }
   }
 
-  /**
-   * Starts the current members, the storage nodes and possibly all removed members.
-   */
+  /** Starts the current members, the storage nodes and possibly all removed members. */
   private void healCluster() {
     boolean startsRemovedMembers = random.nextBoolean();
     simulation.trace.add("healing, with all removed members " + startsRemovedMembers);
@@ -267,9 +268,7 @@ final class MemberChangeSimulation {
 
   private @Nullable SimulatedLeader findServingLeader() {
     SimulatedLeader leader = catalog.findConfirmedLeader();
-    return leader != null && leader.history.findRefusal() == null
-        ? leader
-        : null;
+    return leader != null && leader.history.findRefusal() == null ? leader : null;
   }
 
   private <T> List<T> shuffle(List<T> elements) {

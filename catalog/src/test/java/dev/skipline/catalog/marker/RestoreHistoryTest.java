@@ -9,18 +9,18 @@ import dev.skipline.catalog.TestCatalog;
 import dev.skipline.catalog.marker.SimulatedGroup.Member;
 import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.rpc.NodeAddress;
 import java.util.List;
-import dev.skipline.catalog.state.CatalogEntry;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores from abandoned, damaged and foreign histories, in a simulation without loads. */

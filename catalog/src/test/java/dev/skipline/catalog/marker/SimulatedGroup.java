@@ -176,7 +176,7 @@ final class SimulatedGroup {
           hasLeader(),
           Set.of(),
           LogRank.computeRank(
-!getAppliedLog().state().nodes().isEmpty(),
+              !getAppliedLog().state().nodes().isEmpty(),
               IntStream.iterate(disk.log().size() - 1, index -> index >= 0, index -> index - 1)
                   .mapToObj(this::getRankedEntry)
                   .iterator(),

@@ -187,8 +187,7 @@ final class SimulatedOperator {
   }
 
   boolean isHealed(SimulatedLeader leader) {
-    if (leader.history.findRefusal() != null
-        || leader.getVoterSets().size() > 1) {
+    if (leader.history.findRefusal() != null || leader.getVoterSets().size() > 1) {
       return false;
     }
     CatalogState state = leader.getState();

@@ -119,7 +119,9 @@ final class SimulatedStorageNode {
     MarkerStore running = requireNonNull(store);
     return switch (request) {
       case PromiseRequest(Target target, long epoch) ->
-          running.promiseEpoch(new PromiseRequest(getTarget(target, ignoresIncarnation), epoch)).withCatalogMembers(catalogMembers);
+          running
+              .promiseEpoch(new PromiseRequest(getTarget(target, ignoresIncarnation), epoch))
+              .withCatalogMembers(catalogMembers);
       case WriteRequest(Target target, var base, var marker) ->
           running.writeMarker(
               new WriteRequest(getTarget(target, ignoresIncarnation), base, marker));

@@ -157,6 +157,16 @@ class RecoveryStepTest {
   private static MemberStatus createStatus(
       LogId logId, long lastIndex, List<List<NodeAddress>> voterSets, boolean hasLeader) {
     return new MemberStatus(
-        0, logId, 1, lastIndex < 0 ? 0 : 1, lastIndex, voterSets, false, hasLeader, Set.of(), null, false);
+        0,
+        logId,
+        1,
+        lastIndex < 0 ? 0 : 1,
+        lastIndex,
+        voterSets,
+        false,
+        hasLeader,
+        Set.of(),
+        null,
+        false);
   }
 }
