@@ -327,6 +327,8 @@ public final class CatalogLeader implements AutoCloseable {
     try {
       markerWriter.awaitMarked(markerWriter.announceMembers(members));
       term.setMembers(members);
+      // While the markers still name the old members, a restart needs half of those.
+      markerWriter.awaitMarked(markerWriter.announceMembers(members));
     } finally {
       markerWriter.endMemberChange();
     }
