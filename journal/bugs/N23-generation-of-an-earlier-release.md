@@ -9,7 +9,7 @@ storage nodes stopped repeated load versions and file IDs, and overwrote the fir
 alone misses first nodes without markers. So a generation now takes its IDs from the upper half of its range, which no earlier release
 used, and never collects files of the lower half.
 
-**Remaining.** If none of the first nodes to arrive has markers of the abandoned history, nothing shows its load versions, and they
+**At first remaining.** If none of the first nodes to arrive has markers of the abandoned history, nothing shows its load versions, and they
 repeat. Its files are safe.
 
 **Test.** `RestoreHistoryTest.skipsGenerationThatBeganWithoutAnIncarnation` failed without the fix, with and without markers.
@@ -20,4 +20,8 @@ The tester's script passes.
 **Attempt for the remainder.** Starting load versions in the upper half of a generation, like IDs, ended the repetition in the simulation.
 It was undone: the released docs promise a multiple of 10¹², and three tests of that failed. Skipping a generation whenever the first nodes
 have no markers was not tried, since the version after an ordinary first restore would then depend on their start order.
-`RestoreHistoryTest.skipsLoadVersionsOfGenerationWithoutIncarnationOrMarkers` is the expected failure.
+
+**Fix of the remainder.** Old markers hide the abandoned history as well as deleted ones, so the restore no longer relies on them. A state without member sets was written
+before incarnations, and a forced restore of it always begins at 10¹³, beyond nine forced restores of that release. A first restore whose first nodes
+have no markers does too. The version stays a multiple of 10¹², and the state lists 10,000 skipped node IDs. Ten or more forced restores by f259730 in a row are not covered.
+`skipsLoadVersionsOfGenerationWithoutIncarnationOrMarkers` and the four cases of `skipsGenerationsOfTheReleaseThatWroteTheBackup` failed without it.

@@ -13,3 +13,5 @@ The others join once it leads. Changing `LOG_ORDER` was rejected: a lagging memb
 `CatalogMemberTest.singleMemberKeepsItsLogWhenRemovedMembersRestart` uses real processes, and was run only with the fix.
 
 **Cost.** One more recovery rule. It does not apply if no removed member's log has the change; see the limits in docs/catalog-protocol.md.
+
+**Later.** This rule lost data, and [K1](K1-removed-member-elects-old-disk.md) replaced it.

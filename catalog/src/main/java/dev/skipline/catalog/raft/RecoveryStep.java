@@ -131,7 +131,10 @@ public sealed interface RecoveryStep {
     return new JoinLog(status.logId(), status.listVoters());
   }
 
-  /** Returns a log that {@code isSuccessor} accepts, if it has a majority with {@code self}. */
+  /**
+   * Returns a log that {@code isSuccessor} accepts, if it has a majority with {@code self}. Another
+   * voter must have it, since a removed member cannot lead.
+   */
   private static @Nullable MemberStatus findSuccessor(
       NodeAddress self,
       Map<NodeAddress, MemberStatus> statuses,
@@ -141,6 +144,7 @@ public sealed interface RecoveryStep {
         statuses,
         (newest, voters) ->
             !newest.isEmpty()
+                && !voters.isEmpty()
                 && isSuccessor.test(newest)
                 && hasMajorities(newest, Sets.union(voters.keySet(), Set.of(self))));
   }

@@ -16,6 +16,7 @@ class MemberChangeSimulationTest {
   }
 
   static LongStream listSeeds() {
-    return LongStream.range(0, CatalogSimulationTest.SEED_COUNT);
+    LongStream onceFailed = LongStream.of(179, 182, 647, 764, 876);
+    return LongStream.concat(LongStream.range(0, CatalogSimulationTest.SEED_COUNT), onceFailed);
   }
 }
