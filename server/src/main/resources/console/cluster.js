@@ -4,6 +4,7 @@ import { createElement, createTable, formatBytes, formatCount, getElement } from
 const NORMAL_STATES = new Set(["up", "leader", "follower"]);
 const MAX_DETAILED_NODE_COUNT = 36;
 const MAX_NAMED_NODE_COUNT = 10;
+const FORBIDDEN = 403;
 
 /** A hot spot is this busy, and this many times the mean of the other nodes of its role. */
 const HOT_UTILIZATION = 0.4;
@@ -13,11 +14,25 @@ export async function refreshCluster() {
   const [nodes, [replication], loads] = await Promise.all([
     queryObjects("SELECT * FROM system.nodes ORDER BY storage_node_id, address"),
     queryObjects("SELECT * FROM system.replication"),
-    runMonitorQuery("SELECT * FROM system.loads ORDER BY load_version DESC LIMIT 24"),
+    fetchRecentLoads(),
   ]);
   showHealth(nodes, replication);
   showHeatMap(nodes);
-  getElement("loads").replaceChildren(createTable(loads));
+  getElement("loads").replaceChildren(loads);
+}
+
+/** Returns a table, or the reason why this user may not see it. */
+async function fetchRecentLoads() {
+  try {
+    return createTable(
+      await runMonitorQuery("SELECT * FROM system.loads ORDER BY load_version DESC LIMIT 24"),
+    );
+  } catch (error) {
+    if (error.status === FORBIDDEN) {
+      return error.message;
+    }
+    throw error;
+  }
 }
 
 export function showUnknownHealth() {
@@ -41,11 +56,15 @@ function showHealth(nodes, replication) {
     ...describeCount(replication.under_replicated_file_count, "file", "under-replicated"),
   ];
   const repairs = describeCount(replication.running_copy_count, "file", "being repaired or moved");
-  const details = [...problems, ...repairs].join("; ");
+  const isUnknown = replication.unavailable_file_count === null;
+  const checks = isUnknown ? ["the catalog leader is checking the files"] : [];
+  const details = [...problems, ...checks, ...repairs].join("; ");
   if (Number(replication.unavailable_file_count) > 0) {
     setHealth("error", `Failing: ${details}.`);
   } else if (problems.length > 0) {
     setHealth("warning", `Degraded: ${details}.`);
+  } else if (isUnknown) {
+    setHealth("warning", `Unknown: ${details}.`);
   } else {
     const files = `${formatCount(replication.file_count, "file")}, all fully replicated`;
     setHealth("healthy", `Healthy: ${[files, ...repairs].join("; ")}.`);
@@ -94,6 +113,7 @@ function isUp(node) {
 
 function createNodeTile(node, isHot) {
   const load = `${Math.min(100, Math.round(100 * node.cpu_utilization))}%`;
+  const loadLabel = node.cpu_utilization === null ? "unknown" : load;
   const storedBytes = node.stored_bytes === null ? "" : ` · ${formatBytes(node.stored_bytes)}`;
   const details = `${node.zone} · ${node.state}${storedBytes}`;
   const tile = createElement(
@@ -101,7 +121,7 @@ function createNodeTile(node, isHot) {
     `node${isUp(node) ? "" : " down"}${isHot ? " hot" : ""}`,
     node.storage_node_id === null ? "" : `#${node.storage_node_id} `,
     createElement("span", "", node.address),
-    createElement("strong", "", isUp(node) ? load : "down"),
+    createElement("strong", "", isUp(node) ? loadLabel : "down"),
     createElement("span", "", details),
   );
   tile.title = `${node.address} · ${details}`;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
-import dev.skipline.catalog.state.UniqueFile;
+import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryReservation;
@@ -60,7 +60,6 @@ final class DistributedLoad implements TableLoad {
   private final WriteJob job;
   private final @Nullable String requestedLoadId;
   private final RemovalTargets replacedLoads;
-  private final long startNanos = System.nanoTime();
   private final Shuffle shuffle;
   private final SplitUploader uploader;
   private final LoadInputs inputs = new LoadInputs();
@@ -77,7 +76,7 @@ final class DistributedLoad implements TableLoad {
   /** Chosen at the first input, since all inputs must have the same digest variants. */
   private List<String> legacyClientZones = List.of();
 
-  private @Nullable String uniqueIdPrefix;
+  private DuplicatePolicy duplicatePolicy = DuplicatePolicy.NONE;
   private long reportedRowCount;
   private boolean isUsable = true;
 
@@ -110,12 +109,12 @@ final class DistributedLoad implements TableLoad {
             new WriteProtocol.RelocateRequest(writeId, node)));
   }
 
+  /**
+   * Runs the wait of AWAIT_SHARDS. A client ends a COPY only after the request for its data, so its
+   * COMMIT shows that it was alive when all shards had arrived, even if both are in one message.
+   */
   @Override
-  public long appendInput(
-      InputStream clientInput,
-      List<Column> columns,
-      Map<String, String> statementOptions,
-      QueryContext context) {
+  public void prepareInput(Map<String, String> options, QueryContext context) {
     authorizations.addAll(context.listAuthorizations());
     beginOperation();
     if (remainingStep != null) {
@@ -123,9 +122,27 @@ final class DistributedLoad implements TableLoad {
           SqlState.INVALID_PARAMETER_VALUE,
           "a COPY with AWAIT_SHARDS must be the last of its transaction");
     }
+    if (InputOptions.removeBoolean(new HashMap<>(options), "await_shards")) {
+      if (inputs.getDigests().isEmpty() || topology.stream().index() > 0) {
+        throw new SqlException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "a COPY with AWAIT_SHARDS must follow another COPY of stream 0");
+      }
+      remainingStep = prepareCommit(true, context);
+    }
+    isUsable = true;
+  }
+
+  @Override
+  public long appendInput(
+      InputStream clientInput,
+      List<Column> columns,
+      Map<String, String> statementOptions,
+      QueryContext context) {
+    beginOperation();
     Map<String, String> options = new HashMap<>(statementOptions);
     if (InputOptions.removeBoolean(options, "await_shards")) {
-      awaitShards(clientInput, context);
+      checkNoData(clientInput);
     } else {
       uploadInput(clientInput, columns, options, context);
     }
@@ -135,19 +152,15 @@ final class DistributedLoad implements TableLoad {
     return rowCount;
   }
 
-  private void awaitShards(InputStream clientInput, QueryContext context) {
+  private static void checkNoData(InputStream clientInput) {
     try {
-      if (inputs.getDigests().isEmpty()
-          || topology.stream().index() > 0
-          || clientInput.read() >= 0) {
+      if (clientInput.read() >= 0) {
         throw new SqlException(
-            SqlState.INVALID_PARAMETER_VALUE,
-            "a COPY with AWAIT_SHARDS must follow another COPY of stream 0 and have no data");
+            SqlState.INVALID_PARAMETER_VALUE, "a COPY with AWAIT_SHARDS must have no data");
       }
     } catch (IOException failure) {
       throw SqlException.from(failure);
     }
-    remainingStep = prepareCommit(true, context);
   }
 
   private void uploadInput(
@@ -157,20 +170,13 @@ final class DistributedLoad implements TableLoad {
       QueryContext context) {
     job.checkWritable();
     setTopology(LoadTopology.removeOptions(options));
-    if (inputs.getDigests().isEmpty()
-        && topology.shard().count() > 1
-        && topology.stream().index() == 0) {
-      createExchange().supersedeEarlierAttempt();
-    }
     boolean isUnique = InputOptions.removeBoolean(options, "unique_file");
-    uniqueIdPrefix = options.remove("unique_id_prefix");
-    if (uniqueIdPrefix != null
-        && (!isUnique || !inputs.getDigests().isEmpty() || topology.estimateStreamCount() > 1)) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "the COPY option UNIQUE_ID_PREFIX needs UNIQUE_FILE and a load of one input");
-    }
+    setDuplicatePolicy(DuplicatePolicy.removeOptions(options), isUnique);
     InputOptions inputOptions = InputOptions.parse(options);
+    int featureLevel = coordinator.catalog.getCachedState().featureLevel();
+    inputOptions.valueOptions().checkSupported(featureLevel);
+    boolean isRecorded =
+        options.containsKey("file_name") && featureLevel >= LoadedFiles.FEATURE_LEVEL;
     if (options.containsKey("file_name")) {
       fileNames.add(inputOptions.fileName());
     }
@@ -221,13 +227,16 @@ final class DistributedLoad implements TableLoad {
                       topology.sortsLocally() ? coordinator.address.host() : null,
                       report,
                       context));
-              inputs.addInput(content, inputOptions.fileName(), report, isUnique);
+              inputs.addInput(content, inputOptions.fileName(), report, isUnique, isRecorded);
             } catch (IOException failure) {
               throw SqlException.from(failure);
             }
           });
     } finally {
       input.releasePermit();
+    }
+    if (report.isLoneEndMarker()) {
+      checkReplacesNoLoad();
     }
     if (!inputOptions.isDeferred()) {
       shuffle.awaitSorts(context);
@@ -253,6 +262,24 @@ final class DistributedLoad implements TableLoad {
     topology = statementTopology;
   }
 
+  private void setDuplicatePolicy(DuplicatePolicy policy, boolean isUniqueFile) {
+    boolean isFirstInput = inputs.getDigests().isEmpty();
+    String problem = null;
+    if (policy.isPerFile()
+        && (!isUniqueFile || !isFirstInput || topology.estimateStreamCount() > 1)) {
+      problem = "the COPY option UNIQUE_ID_PREFIX needs UNIQUE_FILE and a load of one input";
+    } else if (policy.idPrefix() != null && (!isUniqueFile || topology.shard().count() > 1)) {
+      problem = "the COPY option UNIQUE_CONTENT needs UNIQUE_FILE and a load of one shard";
+    } else if (!isFirstInput && !policy.equals(duplicatePolicy)) {
+      problem =
+          "the COPY statements of a transaction must have the same UNIQUE_CONTENT, UNIQUE_ID_PREFIX and REPORT_REPETITION options";
+    }
+    if (problem != null) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, problem);
+    }
+    duplicatePolicy = policy;
+  }
+
   @Override
   public long commit(QueryContext context) {
     beginOperation();
@@ -268,9 +295,6 @@ final class DistributedLoad implements TableLoad {
   private CommitStep prepareCommit(boolean needsConfirmation, QueryContext context) {
     shuffle.awaitSorts(context);
     inputs.finishReports(context);
-    if (!replacedLoads.loadIds().isEmpty() && topology.estimateStreamCount() == 1) {
-      inputs.checkCanReplace();
-    }
     LoadExchange exchange = createExchange();
     CommitStep step;
     try {
@@ -295,7 +319,6 @@ final class DistributedLoad implements TableLoad {
         job.listRelays(),
         job.getSchema(),
         job.getWriteId(),
-        startNanos,
         requestedLoadId != null ? requestedLoadId : UUID.randomUUID().toString(),
         replacedLoads.loadIds(),
         topology.shard());
@@ -317,7 +340,7 @@ final class DistributedLoad implements TableLoad {
       LoadExchange exchange, boolean needsConfirmation, QueryContext context) {
     LoadTopology.Position stream = topology.stream();
     SortedInput input =
-        describeInput(stream, inputs.getDigests(), List.of(), inputs.getUniqueFiles(), false);
+        describeInput(stream, inputs.getDigests(), List.of(), inputs.getFiles(), false);
     List<SortedInput> streams =
         stream.count() == 1
             ? List.of(input)
@@ -328,27 +351,30 @@ final class DistributedLoad implements TableLoad {
       return commitContext -> exchange.awaitCommit(streams.getFirst().writeId(), commitContext);
     }
     streams.forEach(this::addRuns);
+    if (topology.shard().count() > 1 && !needsConfirmation) {
+      throw WriteProtocol.createUnconfirmedShardError();
+    }
     List<ContentDigest> inputDigests = ContentDigests.listDigests(streams);
     ContentDigest digest = ContentDigests.combineInputs(inputDigests);
     return gatherShards(
         exchange,
         describeInput(
-            topology.shard(),
-            List.of(digest),
-            inputDigests,
-            listUniqueFiles(streams),
-            needsConfirmation),
+            topology.shard(), List.of(digest), inputDigests, listFiles(streams), needsConfirmation),
         context);
   }
 
   private CommitStep gatherShards(LoadExchange exchange, SortedInput input, QueryContext context) {
     LoadRecord original = exchange.findCommittedLoad(input, context);
     if (original != null) {
+      DuplicateCheck.checkRepetition(
+          duplicatePolicy,
+          coordinator.catalog.getCachedState().getTable(job.getSchema().id()),
+          original);
       exchange.reportRepetition(listMemberWriteIds(), original.loadVersion());
       return _ -> original.loadVersion();
     }
     LoadTopology.Position shard = topology.shard();
-    LoadInputs.checkDistinct(input.uniqueFiles());
+    LoadInputs.checkDistinct(input.files());
     List<SortedInput> shards =
         shard.count() == 1
             ? List.of(input)
@@ -368,8 +394,8 @@ final class DistributedLoad implements TableLoad {
 
   private long commitShards(LoadExchange exchange, List<SortedInput> shards, QueryContext context) {
     shards.forEach(this::addRuns);
-    List<FileDigest> uniqueFiles = listUniqueFiles(shards);
-    LoadInputs.checkDistinct(uniqueFiles);
+    List<FileDigest> files = listFiles(shards);
+    LoadInputs.checkDistinct(files);
     List<ContentDigest> shardDigests = ContentDigests.listDigests(shards);
     String digest = ContentDigests.formatLoadDigest(shardDigests);
     List<String> contentDigests =
@@ -382,35 +408,44 @@ final class DistributedLoad implements TableLoad {
                 .getLoads(job.getSchema().id())
                 .get(exchange.loadId()),
             context::checkCancellation);
-    // The legacy digests of equal files in two partitions are equal.
-    UniqueFile uniqueFile =
-        uniqueIdPrefix == null || uniqueFiles.isEmpty()
-            ? null
-            : new UniqueFile(
-                uniqueIdPrefix,
-                uniqueFiles.getFirst().digest(),
-                inputs.hasPartitionValues() ? List.of(digest) : contentDigests);
     Commit.NewLoad load =
-        new Commit.NewLoad(
+        Commit.NewLoad.of(
             exchange.loadId(),
             digest,
             job.getSchema().lastColumnId(),
-            uniqueFile,
-            null,
             contentDigests,
-            listMemberWriteIds(),
-            false);
-    if (uniqueFile != null) {
+            listMemberWriteIds());
+    DuplicateCheck duplicates =
+        new DuplicateCheck(
+            duplicatePolicy,
+            new LossRecovery(coordinator.catalog, coordinator.client, job.getSchema().id()),
+            files,
+            // The legacy digests of equal files in two partitions are equal.
+            inputs.hasPartitionValues() ? List.of(digest) : contentDigests,
+            replacedLoads.loadIds());
+    if (duplicatePolicy.idPrefix() != null) {
       // The commit checks this too, but only after the parts are built.
-      new LossRecovery(coordinator.catalog, coordinator.client, job.getSchema().id())
-          .checkNotLoaded(exchange.readState(), uniqueFile, load);
+      var _ = duplicates.checkLoad(exchange.readState(), load);
     }
     authorizations.forEach(context::addAuthorization);
     List<Part> parts = shuffle.buildParts((_, _) -> List.of(job.getWriteId()), true, context);
+    if (parts.isEmpty()) {
+      checkReplacesNoLoad();
+    }
     new LoadIsolator(coordinator.catalog, coordinator.client, job)
         .isolateLoads(replacedLoads, context);
     return new LoadCommitter(coordinator.catalog, job, context)
-        .commitLoad(load.withOrigin(describeOrigin(parts, context)), parts, replacedLoads);
+        .commitLoad(
+            load.withOrigin(describeOrigin(parts, context)), parts, replacedLoads, duplicates);
+  }
+
+  /** Keeps the empty output of a failed export from removing loads. */
+  private void checkReplacesNoLoad() {
+    if (!replacedLoads.loadIds().isEmpty()) {
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "an input without rows cannot replace a load; use ALTER TABLE ... DROP LOAD to remove one");
+    }
   }
 
   /** Returns the other writes whose runs this transaction has received. */
@@ -442,7 +477,7 @@ final class DistributedLoad implements TableLoad {
       LoadTopology.Position position,
       List<ContentDigest> digests,
       List<ContentDigest> inputDigests,
-      List<FileDigest> uniqueFiles,
+      List<FileDigest> files,
       boolean needsConfirmation) {
     TableSchema schema = job.getSchema();
     return new SortedInput(
@@ -452,7 +487,7 @@ final class DistributedLoad implements TableLoad {
             schema.projections().stream().map(Projection::id).toList()),
         digests,
         inputDigests,
-        uniqueFiles,
+        files,
         position.index() == 0 ? List.of() : shuffle.listRuns(),
         Map.copyOf(brokersByWriteId),
         position.index() == 0 ? List.of() : List.copyOf(fileNames),
@@ -467,8 +502,8 @@ final class DistributedLoad implements TableLoad {
     authorizations.addAll(input.authorizations());
   }
 
-  private static List<FileDigest> listUniqueFiles(List<SortedInput> inputs) {
-    return inputs.stream().flatMap(input -> input.uniqueFiles().stream()).toList();
+  private static List<FileDigest> listFiles(List<SortedInput> inputs) {
+    return inputs.stream().flatMap(input -> input.files().stream()).toList();
   }
 
   /** An operation that throws leaves the load unusable, so a partial input can never commit. */

@@ -1,7 +1,9 @@
 package dev.skipline.ingest.worker;
 
+import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.codec.Tag;
+import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.TableSchema;
@@ -30,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * coordinator -> node  UPLOAD  stores the bytes of an input split
  * coordinator -> node  SORT    decodes a split into a sorted run per projection; returns key samples
  * coordinator -> node  GATHER  passes the runs of a load's other connections to its first
- * coordinator -> node  SUPERSEDE  fails the waiting GATHER of an earlier attempt of a shard
  * coordinator -> node  BUILD   merges one key range of all runs into segments, and replicates them
  * node        -> node  FETCH   returns that key range of the callee's runs
  * coordinator -> node  CHECKSUM  sums the checksums of what FETCH would return
@@ -47,8 +48,6 @@ public final class WriteProtocol {
       new RpcMethod<>("write.sort", SortRequest.class, SortResult.class).asBulk();
   public static final RpcMethod<GatherRequest, GatherResult> GATHER =
       new RpcMethod<>("write.gather", GatherRequest.class, GatherResult.class).asBulk();
-  public static final RpcMethod<SupersedeRequest, Empty> SUPERSEDE =
-      new RpcMethod<>("write.supersede", SupersedeRequest.class, Empty.class).asBulk();
   static final RpcMethod<BuildRequest, BuildResult> BUILD =
       new RpcMethod<>("write.build", BuildRequest.class, BuildResult.class).asBulk();
   public static final RpcMethod<FetchRequest, FetchResult> FETCH =
@@ -196,7 +195,7 @@ public final class WriteProtocol {
    * @param schemaIds the column IDs and the projection IDs with which the runs were written
    * @param digests of each input of a stream, or of a whole shard
    * @param inputDigests of each input of a shard; empty for a stream
-   * @param uniqueFiles the inputs that no other input of the load may equal
+   * @param files the inputs that have rows, and a name or the option UNIQUE_FILE
    * @param brokersByWriteId the brokers that keep the input of the runs
    * @param needsConfirmation whether its client has yet to send COMMIT
    */
@@ -205,7 +204,7 @@ public final class WriteProtocol {
       List<List<Integer>> schemaIds,
       List<ContentDigest> digests,
       List<ContentDigest> inputDigests,
-      List<FileDigest> uniqueFiles,
+      List<FileDigest> files,
       List<RunSummary> runs,
       Map<Long, NodeAddress> brokersByWriteId,
       List<String> fileNames,
@@ -233,14 +232,29 @@ public final class WriteProtocol {
    */
   public record ContentDigest(List<String> variants) {}
 
-  /** Identifies the bytes and the partition of an input, whatever the options of its load. */
-  public record FileDigest(String name, String digest) {}
+  /**
+   * Identifies an input.
+   *
+   * @param digest covers its bytes and its partition, whatever the options of its load
+   * @param isRepeatable whether another input of the load may equal it
+   * @param interpretedDigest covers its options too; null if a node of an earlier release sent it
+   */
+  public record FileDigest(
+      String name,
+      String digest,
+      boolean isRepeatable,
+      @Tag(Tag.FIRST_HINT) @Nullable String interpretedDigest) {
+    /** Returns its entry in {@link LoadedFiles}, if its options are known. */
+    public @Nullable String formatEntry() {
+      return interpretedDigest == null ? null : LoadedFiles.formatEntry(digest, interpretedDigest);
+    }
+  }
 
   /**
    * Waits until {@code count} requests with the same {@code key} and distinct indexes are pending.
    *
-   * @param shardAgeMillis the time since the first COPY of a shard; null in other groups
-   * @param waitMillis how long the member has waited before this call, which its age excludes
+   * @param shardAgeMillis set only by a shard on a broker of protocol version 4
+   * @param waitMillis unused; only those brokers send it
    */
   public record GatherRequest(
       List<String> key,
@@ -249,14 +263,15 @@ public final class WriteProtocol {
       SortedInput input,
       List<String> replacedLoadIds,
       @Nullable Long shardAgeMillis,
-      long waitMillis) {
-    public GatherRequest withWaitMillis(long millis) {
-      return new GatherRequest(key, index, count, input, replacedLoadIds, shardAgeMillis, millis);
-    }
-  }
+      long waitMillis) {}
 
-  /** Says that write {@code writeId} has begun to send member {@code index} of {@code key}. */
-  public record SupersedeRequest(List<String> key, int index, long writeId) {}
+  /** Returns the error of a shard whose client sent COMMIT before all shards had arrived. */
+  public static SqlException createUnconfirmedShardError() {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "a transaction with the COPY option SHARD must run COPY table FROM STDIN (AWAIT_SHARDS),"
+            + " without data, before COMMIT; with STREAM, only stream 0 does");
+  }
 
   /** The inputs by index. They have runs only in the response to index 0. */
   public record GatherResult(List<SortedInput> inputs) {}

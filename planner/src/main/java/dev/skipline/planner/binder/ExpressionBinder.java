@@ -42,6 +42,8 @@ final class ExpressionBinder {
     PROJECTION
   }
 
+  private static final int MAX_REPEATED_BPCHAR_NODES = 2000;
+
   final BindContext context;
 
   private final EnclosingScope enclosing;
@@ -55,7 +57,7 @@ final class ExpressionBinder {
 
   private @Nullable SubqueryJoins joins;
   private @Nullable Map<Integer, Expression> sharedSubqueries;
-  private @Nullable GroupKeyTags tags;
+  private boolean marksOrigins;
   private int variableCount;
   private int inputReferenceCount;
   private boolean readsOuterColumn;
@@ -89,7 +91,7 @@ final class ExpressionBinder {
         .allowJoins(joins)
         // A subquery in an aggregate's argument may become a join, whose column the groups lack.
         .shareSubqueries(newStage == Stage.INPUT ? null : sharedSubqueries)
-        .useTags(newStage == Stage.INPUT ? null : tags);
+        .markOrigins(marksOrigins && newStage != Stage.INPUT);
   }
 
   /**
@@ -101,8 +103,9 @@ final class ExpressionBinder {
     return this;
   }
 
-  ExpressionBinder useTags(@Nullable GroupKeyTags newTags) {
-    tags = newTags;
+  /** See {@link ExpressionOrigins}. */
+  ExpressionBinder markOrigins(boolean isEnabled) {
+    marksOrigins = isEnabled;
     return this;
   }
 
@@ -182,7 +185,7 @@ final class ExpressionBinder {
       expression =
           sharedSubqueries.merge(context.syntax.getId(node), expression, (first, _) -> first);
     }
-    return tags == null ? expression : tags.addTag(node, expression);
+    return marksOrigins ? context.origins.markNode(node, expression) : expression;
   }
 
   private Expression bindShorthand(Node.Shorthand shorthand) {
@@ -205,7 +208,10 @@ final class ExpressionBinder {
       if (value.type().equals(DataType.UNKNOWN) || sharedOperands.containsKey(operand)) {
         continue;
       }
-      if (BrokerExpressions.isVolatile(value)) {
+      // A nullif of BPCHAR repeats its operand, so each level of nesting doubles the expression.
+      if (BrokerExpressions.isVolatile(value)
+          || (context.strings.getType(operand) == StringType.BPCHAR
+              && countNodes(value) > MAX_REPEATED_BPCHAR_NODES)) {
         Expression variable = BrokerExpressions.createVariable(variableCount++, value.type());
         valuesByVariable.put(variable, value);
         value = variable;
@@ -222,6 +228,12 @@ final class ExpressionBinder {
     return result;
   }
 
+  private static int countNodes(Expression expression) {
+    return expression instanceof Expression.Call call
+        ? 1 + call.arguments().stream().mapToInt(ExpressionBinder::countNodes).sum()
+        : 1;
+  }
+
   List<Expression> bindAll(List<Node> nodes) {
     List<Expression> expressions = new ArrayList<>(nodes.size());
     for (Node node : nodes) {
@@ -235,6 +247,7 @@ final class ExpressionBinder {
     return switch (node) {
       case Node.Placeholder(int number) -> StringType.of(context.parameters.getType(number));
       case Node.Cast cast when cast.target().name().equals("varchar") -> StringType.VARCHAR;
+      case Node.Cast cast when cast.target().name().equals("name") -> StringType.NAME;
       case Node.Operation(String name, List<Node> operands) ->
           strings.findResultType(name, operands, type);
       case Node.FunctionCall call when call.withinGroup() ->
@@ -260,8 +273,10 @@ final class ExpressionBinder {
     }
   }
 
-  private List<Expression> bindArguments(String name, List<Node> nodes) {
-    return context.strings.convertArguments(name, nodes, bindAll(nodes));
+  /** Binds {@code nodes}, with the conversions that a call of {@code name} implies. */
+  List<Expression> bindArguments(String name, List<Node> nodes) {
+    return context.strings.convertArguments(
+        name, nodes, context.objectIdentifiers.convertArguments(name, bindAll(nodes)));
   }
 
   private Expression bindCastOperand(Node.Cast cast) {
@@ -297,7 +312,7 @@ final class ExpressionBinder {
       operands.add(item);
     }
     if (nodes.stream().allMatch(node -> strings.getType(node) == StringType.NONE)) {
-      return context.createCall("in", operands);
+      return context.createCall("in", context.objectIdentifiers.convertArguments("in", operands));
     }
     StringType unifiedType = strings.findCommonType(unifiedNodes);
     // An untyped parameter keeps the type of its comparison with the unified items.
@@ -338,13 +353,16 @@ final class ExpressionBinder {
   /** The result keeps trailing spaces that the comparison ignores. */
   private Expression bindNullIf(List<Node> nodes) {
     StringOperands strings = context.strings;
-    List<Expression> values = bindAll(nodes);
+    List<Expression> values = context.objectIdentifiers.convertArguments("nullif", bindAll(nodes));
     List<Expression> operands = strings.convertArguments("=", nodes, values);
     StringType type = strings.getType(nodes.getFirst());
     StringType resultType = type.findComparisonType(strings.getType(nodes.getLast()));
     Expression value = values.getFirst();
     if (resultType != StringType.BPCHAR || value.equals(operands.getFirst())) {
-      return context.createCall("nullif", operands);
+      Expression result = context.createCall("nullif", operands);
+      return resultType != StringType.BPCHAR && result.type().hasBlankPadding()
+          ? context.createCast(result, DataType.TEXT)
+          : result;
     }
     DataType nullType =
         value.type().equals(DataType.UNKNOWN) ? operands.getFirst().type() : value.type();
@@ -354,13 +372,7 @@ final class ExpressionBinder {
 
   /** Binds {@code node} where no context decides its type. */
   Expression bindValue(Node node) {
-    return context.resolveUnknownType(bindOutput(node));
-  }
-
-  /** As {@link #bindExpression}, for a {@code node} that is not part of a larger expression. */
-  Expression bindOutput(Node node) {
-    Expression value = bindExpression(node);
-    return tags == null ? value : tags.tagFoldedValue(node, value);
+    return context.resolveUnknownType(bindExpression(node));
   }
 
   Expression bindPredicate(Node node) {
@@ -382,7 +394,11 @@ final class ExpressionBinder {
     Expression column = input.findColumn(name);
     inputReferenceCount += column != null ? 1 : 0;
     readsOuterColumn |= column == null;
-    return column != null ? column : enclosing.outerColumns().findColumn(name);
+    return column != null ? markColumn(column) : enclosing.outerColumns().findColumn(name);
+  }
+
+  Expression markColumn(Expression inputColumn) {
+    return marksOrigins ? context.origins.markColumn(inputColumn) : inputColumn;
   }
 
   /** Whether the expressions bound so far read columns, all of which belong to outer queries. */
@@ -459,7 +475,7 @@ final class ExpressionBinder {
           allowCalls(target, Stage.INPUT, "the arguments of grouping")
               .allowJoins(null)
               .shareSubqueries(sharedSubqueries)
-              .useTags(tags);
+              .markOrigins(marksOrigins);
       List<Expression> keys = call.arguments().stream().map(binder::bindValue).toList();
       if (binder.readsOnlyOuterColumns()) {
         throw SqlErrors.createUnsupportedError(
@@ -488,7 +504,25 @@ final class ExpressionBinder {
             context.parameters.inferTypes(context.factory.createOutputText(arguments.get(index))));
       }
     }
-    return bindScalarFunction(call.name(), arguments);
+    if (call.name().equals("substring")
+        && arguments.size() == 3
+        && arguments.stream()
+            .allMatch(argument ->
+                argument.type().kind() == TypeKind.TEXT
+                    || argument.type().kind() == TypeKind.UNKNOWN)) {
+      // As in PostgreSQL, strings are a SIMILAR TO pattern and its escape, even if they are digits.
+      arguments =
+          List.of(
+              arguments.getFirst(),
+              bindScalarFunction("similar_to_escape", arguments.subList(1, 3)));
+    }
+    if (call.name().equals("array_remove")
+        && !arguments.isEmpty()
+        && StringType.of(arguments.getFirst().type()) == StringType.NONE) {
+      throw SqlErrors.createUnsupportedError("array_remove of an array that does not hold strings");
+    }
+    return context.objectIdentifiers.convertResult(
+        call.name(), bindScalarFunction(call.name(), arguments));
   }
 
   private Expression bindScalarFunction(String name, List<Expression> arguments) {
@@ -505,13 +539,20 @@ final class ExpressionBinder {
     return calls;
   }
 
-  private Expression bindCast(Expression operand, TypeName target) {
+  private Expression bindCast(Expression source, TypeName target) {
     DataType type = target.type();
-    if (target.name().startsWith("reg") && type.kind() != TypeKind.ARRAY) {
-      // There are no OID alias types: such a cast converts an OID to its name or a name to its OID.
-      return bindScalarFunction(
-          target.name() + (operand.type().kind().isInteger() ? "out" : "in"), List.of(operand));
+    Expression alias =
+        context.objectIdentifiers.bindCast(source, target.name(), type.kind() == TypeKind.ARRAY);
+    if (alias != null) {
+      return alias;
     }
+    if (type.equals(DataType.REGPROC)) {
+      return bindScalarFunction("regprocin", List.of(source));
+    }
+    Expression operand =
+        StringType.of(type) == StringType.NONE
+            ? source
+            : context.objectIdentifiers.convertToName(source);
     if (type.kind() == TypeKind.TEXT && CatalogVectors.isVector(operand)) {
       return context.createCast(CatalogVectors.bindText(operand, context), type);
     }
@@ -527,13 +568,20 @@ final class ExpressionBinder {
       // The array parser neither rounds a NUMERIC nor truncates a varchar; an element cast does.
       DataType baseType = Parameters.removeModifiers(type);
       Expression array = context.createCast(context.createCast(operand, baseType), type);
-      return elementType.kind() == TypeKind.NUMERIC ? context.createCast(array, baseType) : array;
+      return elementType.kind() == TypeKind.NUMERIC
+          ? context
+              .environment
+              .getDeclaredNumerics()
+              .recordCast(context.createCast(array, baseType), type)
+          : array;
     }
     if (type.kind() == TypeKind.NUMERIC) {
       // The modifiers apply to this conversion alone.
-      return context.createCast(
-          context.createCast(context.createCast(operand, DataType.NUMERIC), type),
-          DataType.NUMERIC);
+      Expression rounded = context.createCast(context.createCast(operand, DataType.NUMERIC), type);
+      return context
+          .environment
+          .getDeclaredNumerics()
+          .recordCast(context.createCast(rounded, DataType.NUMERIC), type);
     }
     return context.createCast(operand, type);
   }

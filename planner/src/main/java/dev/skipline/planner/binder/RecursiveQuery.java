@@ -55,11 +55,12 @@ final class RecursiveQuery {
     BoundQuery first = bindFirstTerm(context.startCheckingPass());
     names = first.names();
     stringTypes = first.stringTypes();
-    types =
-        first.plan().outputs().stream()
-            .map(column -> Parameters.removeModifiers(column.type()))
-            .toList();
+    types = first.plan().outputs().stream().map(column -> removeModifiers(column.type())).toList();
     checkRecursiveTerm();
+  }
+
+  private static DataType removeModifiers(DataType type) {
+    return ObjectIdentifiers.findCommonType(List.of(type), Parameters.removeModifiers(type));
   }
 
   private static Query combineOperands(Query query, SetOperator operator, List<Query> operands) {
@@ -91,7 +92,7 @@ final class RecursiveQuery {
     for (int index = 0; index < types.size(); index++) {
       DataType type = types.get(index);
       DataType commonType = context.factory.findCommonType(List.of(type, values.get(index).type()));
-      if (!Parameters.removeModifiers(commonType).equals(type)) {
+      if (!removeModifiers(commonType).equals(type)) {
         throw SqlException.of(
             SqlState.DATATYPE_MISMATCH,
             "recursive query \"%s\" column %d has type %s in non-recursive term but type %s overall",
