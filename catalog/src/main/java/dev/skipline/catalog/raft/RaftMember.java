@@ -20,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.ClientId;
@@ -62,6 +63,8 @@ public final class RaftMember implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private volatile @Nullable Voters voters;
+  private final AtomicReference<List<List<NodeAddress>>> successors =
+      new AtomicReference<>(List.of());
 
   /**
    * Opens the log. The member takes no part in the group until it has a recovery floor. {@code
@@ -129,6 +132,16 @@ public final class RaftMember implements AutoCloseable {
           "Abandoning term {}: this member's log is stalled at index {}", term, appliedIndex);
       abandonTerm(term);
     }
+  }
+
+  /** See {@link LeaderLog#reportSuccessors}. */
+  void reportSuccessors(List<List<NodeAddress>> memberSets) {
+    successors.set(memberSets);
+  }
+
+  /** Returns the member sets that were reported since the last call, or none. */
+  List<List<NodeAddress>> takeSuccessors() {
+    return successors.getAndSet(List.of());
   }
 
   void addFenceTokens(Set<Long> tokens) {
@@ -227,16 +240,20 @@ public final class RaftMember implements AutoCloseable {
 
   MemberStatus getStatus() {
     TermIndex lastEntry = getLastEntry();
+    List<List<NodeAddress>> voterSets = getVoterSets();
     return new MemberStatus(
         runId,
         logId,
         transport.findFloor() == null ? getCurrentTerm() : getTerm(),
         lastEntry.getTerm(),
         lastEntry.getIndex(),
-        getVoterSets(),
+        voterSets,
         isCaughtUp(),
         hasLeader(),
-        fences.getTokens());
+        fences.getTokens(),
+        new LogInspector(division.getRaftLog(), stateMachine)
+            .computeRank(lastEntry.getIndex(), voterSets),
+        transport.getMarkedPosition().get() != LeaderLog.UNVERIFIED);
   }
 
   public List<List<NodeAddress>> getVoterSets() {

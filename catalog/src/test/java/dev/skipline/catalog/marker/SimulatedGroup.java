@@ -6,6 +6,7 @@ import dev.skipline.catalog.raft.AppliedLog;
 import dev.skipline.catalog.raft.EntryId;
 import dev.skipline.catalog.raft.LeaderLog;
 import dev.skipline.catalog.raft.LogId;
+import dev.skipline.catalog.raft.LogRank;
 import dev.skipline.catalog.raft.MemberStatus;
 import dev.skipline.catalog.raft.RecoveryFloor;
 import dev.skipline.catalog.raft.RecoveryStep;
@@ -17,8 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PVector;
@@ -56,6 +59,7 @@ final class SimulatedGroup {
     @Nullable SimulatedLeader leader;
     long markedPosition = LeaderLog.UNVERIFIED;
     @Nullable EntryId leaderEntry;
+    List<List<NodeAddress>> successors = List.of();
 
     /** The members of the log that this run has joined. */
     List<NodeAddress> joinedMembers = List.of();
@@ -77,7 +81,13 @@ final class SimulatedGroup {
         if (getVoterSets().equals(List.of(List.of(address)))
             && usesLogIds()
             && !trustsStoredMembers()) {
-          disk = new Disk(createLogId(disk.logId().generation()), disk.term(), disk.log());
+          if (disk.log().isEmpty()) {
+            disk = createEmptyDisk();
+          } else {
+            // Ratis elects a single member even before it has a floor.
+            disk = new Disk(createLogId(disk.logId().generation()), disk.term() + 1, disk.log());
+            appendEntry(disk.term(), UnaryOperator.identity(), getVoterSets());
+          }
         }
       }
     }
@@ -91,6 +101,7 @@ final class SimulatedGroup {
       joinedMembers = logMembers;
       disk = newDisk;
       floor = null;
+      successors = List.of();
       leader = null;
       markedPosition = LeaderLog.UNVERIFIED;
     }
@@ -163,7 +174,20 @@ final class SimulatedGroup {
           getVoterSets(),
           isCaughtUp(),
           hasLeader(),
-          Set.of());
+          Set.of(),
+          LogRank.computeRank(
+              !getAppliedLog().state().nodes().isEmpty(),
+              IntStream.iterate(disk.log().size() - 1, index -> index >= 0, index -> index - 1)
+                  .mapToObj(this::getRankedEntry)
+                  .iterator(),
+              getVoterSets()),
+          markedPosition != LeaderLog.UNVERIFIED);
+    }
+
+    private LogRank.Entry getRankedEntry(int index) {
+      Entry entry = disk.log().get(index);
+      return new LogRank.Entry(
+          TermIndex.valueOf(entry.term(), index), entry.newVoterSets() != null);
     }
 
     void appendEntry(
@@ -207,6 +231,12 @@ final class SimulatedGroup {
   }
 
   final List<Member> members = new ArrayList<>();
+
+  /** Gets the state of a log that is set aside, and that of the newest log that replaces it. */
+  BiConsumer<CatalogState, CatalogState> onLogDiscard = (_, _) -> {};
+
+  Predicate<Member> isCalledByClients = _ -> true;
+
   private final CatalogSimulation simulation;
 
   SimulatedGroup(CatalogSimulation simulation, String host, int addressCount, int memberCount) {
@@ -242,23 +272,16 @@ final class SimulatedGroup {
 
   /** Follows {@code MemberRecovery}; a founding may stop after any founder. */
   void recoverMember(Member member) {
-    if (!member.isReachable() || (member.floor != null && member.hasLeader())) {
+    if (!member.isReachable()) {
+      return;
+    }
+    if (member.floor != null && member.hasLeader()) {
+      joinSuccessors(member);
       return;
     }
     List<NodeAddress> configured =
         trustsStoredMembers() ? member.getVoterSets().getFirst() : member.configuredMembers;
-    Map<NodeAddress, MemberStatus> statuses = new LinkedHashMap<>();
-    List<NodeAddress> asked = new ArrayList<>(configured);
-    asked.addFirst(member.address);
-    for (int index = 0; index < asked.size(); index++) {
-      Member other = getMember(asked.get(index));
-      if (other.isReachable() && statuses.putIfAbsent(other.address, other.getStatus()) == null) {
-        other.getVoterSets().forEach(asked::addAll);
-        if (member.floor == null && other.leader == null) {
-          other.markedPosition = LeaderLog.UNVERIFIED;
-        }
-      }
-    }
+    Map<NodeAddress, MemberStatus> statuses = collectStatuses(member, configured);
     switch (RecoveryStep.chooseStep(member.address, statuses, configured, member.floor != null)) {
       case RecoveryStep.Wait _ -> {
         if (simulation.oldRule == OldRule.FOUNDING_WITHOUT_ALL_MEMBERS) {
@@ -274,9 +297,49 @@ final class SimulatedGroup {
         member.floor = floor;
       }
       case RecoveryStep.JoinLog(LogId logId, List<NodeAddress> logMembers) ->
-          member.reopen(new Disk(logId, 0, TreePVector.empty()), logMembers);
+          discardLog(member, logId, logMembers);
       case RecoveryStep.FoundLog founding -> foundLog(founding, statuses);
     }
+  }
+
+  private Map<NodeAddress, MemberStatus> collectStatuses(Member member, List<NodeAddress> first) {
+    Map<NodeAddress, MemberStatus> statuses = new LinkedHashMap<>();
+    List<NodeAddress> asked = new ArrayList<>(first);
+    asked.addFirst(member.address);
+    for (int index = 0; index < asked.size(); index++) {
+      Member other = getMember(asked.get(index));
+      if (other.isReachable() && !statuses.containsKey(other.address)) {
+        statuses.put(other.address, other.getStatus());
+        other.getVoterSets().forEach(asked::addAll);
+        if (member.floor == null && other.leader == null) {
+          other.markedPosition = LeaderLog.UNVERIFIED;
+        }
+      }
+    }
+    return statuses;
+  }
+
+  private void joinSuccessors(Member member) {
+    List<List<NodeAddress>> memberSets = member.successors;
+    member.successors = List.of();
+    if (!memberSets.isEmpty()
+        && member.markedPosition == LeaderLog.UNVERIFIED
+        && RecoveryStep.chooseStepOfOutdatedLeader(
+                member.address,
+                collectStatuses(member, memberSets.stream().flatMap(List::stream).toList()),
+                memberSets)
+            instanceof RecoveryStep.JoinLog(LogId logId, List<NodeAddress> logMembers)) {
+      discardLog(member, logId, logMembers);
+    }
+  }
+
+  private void discardLog(Member member, LogId newId, List<NodeAddress> logMembers) {
+    members.stream()
+        .filter(other -> other.disk.logId().equals(newId))
+        .max(Comparator.comparing(Member::getLastEntry))
+        .ifPresent(newest ->
+            onLogDiscard.accept(member.getAppliedLog().state(), newest.getAppliedLog().state()));
+    member.reopen(new Disk(newId, 0, TreePVector.empty()), logMembers);
   }
 
   private void foundLogWithMajority(Member member, Map<NodeAddress, MemberStatus> statuses) {
@@ -302,12 +365,11 @@ final class SimulatedGroup {
     LogId logId = createLogId(simulation.createId());
     for (NodeAddress address : founders) {
       Member founder = getMember(address);
-      Disk disk = founder.disk;
-      founder.reopen(
-          !founding.discarding().contains(address)
-              ? new Disk(logId, disk.term(), disk.log())
-              : new Disk(logId, 0, TreePVector.empty()),
-          founders);
+      if (founding.discarding().contains(address)) {
+        discardLog(founder, logId, founders);
+      } else {
+        founder.reopen(new Disk(logId, founder.disk.term(), founder.disk.log()), founders);
+      }
       founder.floor = floor;
       if (simulation.injectsFault(10)) {
         return;
@@ -377,6 +439,7 @@ final class SimulatedGroup {
             .filter(member ->
                 member.leader != null
                     && member.isReachable()
+                    && isCalledByClients.test(member)
                     && member.hasQuorum(other -> other.canFollow(member)))
             .toList();
     return leaders.isEmpty() ? null : requireNonNull(simulation.chooseElement(leaders).leader);
