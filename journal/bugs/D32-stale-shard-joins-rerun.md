@@ -54,3 +54,9 @@ before the wait. The broker now waits before it asks for the COPY's data, so the
 `silentShardWithCommitInTheSameMessageDoesNotJoinTheRerun`. Their statements, sent with psql, committed on the
 previous release, and doubled a row in the second case. The tests and the fault workload that sent plain
 shards now send `AWAIT_SHARDS`, with the same faults, limits and assertions.
+
+**Review of the changed fault tests,** by a model that did not write the fix. No limit, seed or assertion was loosened, but two tests had
+moved their event from `COMMIT` to the wait in `AWAIT_SHARDS`. `SessionSafetyTest.commitChecksTheUserOfEveryShard` again revokes the
+privilege after that user's `COMMIT` has begun, and `PausedCatalogTest.cancellationEndsCatalogReadOfCommit` now cancels both statements.
+`rerunSupersedesWaitingShard` no longer starts the rerun's other shard first, since a live client may now join it. The two tests of a
+silent client cover that order.

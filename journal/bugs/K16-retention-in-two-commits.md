@@ -21,3 +21,14 @@ A load that commits during the rewrite keeps its expired rows until the next pas
 
 **Test.** `LateRowsTest.retentionRemovesDaysAndTheirStrayRowsInOneCommit`, with an index, two rollups and two stray days. Without the
 fix it found removals of 3,000 and 46 rows instead of one of 3,046.
+
+**Starvation, found by a model that tested the fix.** The commit names every stray part that it divides, and compaction merges eight
+small ones as soon as they exist. With a stray part of 4.3 million rows, and three clients that kept loading 202 rows with one of 1972,
+all 9 attempts in 40 s failed with "part is no longer live", and the expired days stayed with them. Compaction now skips the parts
+that the next expiry removes or divides, unless an unreadable stray part blocks that expiry. The same run then removed the day after
+5.5 s, with no failed attempt (one run each; 3 storage nodes on 4 shared cores). A lock that retention holds during an attempt was
+rejected, since a merge that began just before it would still fail the attempt. `RetentionPendingPartsTest` covers the selection
+of parts. No automated test covers the race itself.
+
+The tester also lowered the limit five times under three loading and two querying clients. None of 3,818 queries saw a part of a day,
+and restoring all removals gave back every row.

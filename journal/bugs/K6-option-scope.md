@@ -26,3 +26,9 @@ birth dates and the sentinel 0. Deciding per column from its values: splits are 
 
 **Refused layouts (K32).** `hh:mm:ss` durations, `mmddyyyy`, LF CR, a header after `#` and a time before its date now load. Each was an
 error before, except that `--ignore-extra-columns` skipped the column after the `#`. 15 of the 18 cases of `SwitchLayoutTest` failed before.
+
+**A test of the fix by another model** found calendar digits that a common `--epoch-unit` still read as counts: `202701311304051` as the
+year 8393, `2701311304` as 2055, `2027031` as 1970, `20270131240000` as 2612, and the placeholder `99991231235959` as 5138. These forms
+are refused now (10 new cases of `OptionScopeTest`, which failed before). A count of the years 2002 to 2032 is accepted before any pattern
+is tried, so ten digits of a two-digit year between 10 and 19 remain undetectable with the unit `s`. So do `yy-mm-dd` beside
+`--date-order dmy`, and `35.125` beside a decimal comma. Of 68 respellings of an ordinary CSV file, none was misread.

@@ -36,3 +36,21 @@ too, and the released `UniqueFile` rule decides between concurrent runs of the s
 the new option; it failed when the catalog's conflict check was disabled. `FileMatcherTest` covers earlier loads.
 
 **Cost.** 32 bytes per file in the catalog. Each check reads all load records of the table (not timed). A skipped file is still sent and sorted.
+
+## A test of the fix by another model
+
+Two reruns still doubled the rows with exit status 0. Each has a method in `LoadRerunTest` that failed before.
+
+| Rerun | Fix |
+|---|---|
+| After `gzip`, or with `a.csv` and `a.csv.gz` in one command | A file's entry covers its decompressed bytes. The digest of the whole load still covers the bytes as sent, since earlier releases stored that. It costs a second XXH3 pass over compressed CSV (not timed). |
+| After `ADD COLUMN` of a column that the path names | The broker also computes the key that the file had before each such column, and refuses a match with a load that is older than the column. A skip would be wrong for equal bytes in another partition. |
+
+Neither is recognized for a load from before `finalize-upgrade`, which has no entries.
+
+These gave the right rows: renamed and reordered files; `--per-file` between plain runs; five commands at once on two brokers; 12 copies of a
+file in parallel; reruns after `DROP LOAD`, a replacement, retention, each of their restores, and `DROP TABLE`; a broker killed during
+150 per-file loads; shards of the old and the new command in one load; a killed shard client; and a rolling upgrade from b457c9a, with
+indexes, rollups and removals, under the old `load --per-file`. The new command fails with 0A000 on an old broker, as the changelog implies.
+Replacements by a header, blank rows, an empty Parquet file or empty shards were refused. Blank lines still are rows in a file of one
+column, as are separators alone with `--null`, so such a file can replace a load.

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Requests that wait for a catalog that does not answer. */
@@ -59,17 +61,31 @@ class PausedCatalogTest {
         });
   }
 
-  @Test
-  void cancellationEndsCatalogReadOfCommit() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancellationEndsCatalogReadOfCommit(boolean isShard) throws Exception {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         Connection connection = cluster.connect()) {
       PGConnection driver = connection.unwrap(PGConnection.class);
       executeSql(connection, "BEGIN; SET skipline.load_id = 'sharded'");
-      driver.getCopyAPI().copyIn("COPY numbers FROM STDIN (SHARD '0/2')", new StringReader("1\n"));
-      // It polls the catalog while it waits for the other shard.
+      String options = isShard ? "SHARD '0/2'" : "STREAM '0/2', STREAM_GROUP 'x'";
+      driver
+          .getCopyAPI()
+          .copyIn("COPY numbers FROM STDIN (" + options + ")", new StringReader("1\n"));
+      // It polls the catalog while it waits: a shard in AWAIT_SHARDS, and a stream in COMMIT.
       Future<Throwable> failure =
-          executor.submit(() -> catchThrowable(() -> Shards.commitShard(connection, "numbers")));
-      cluster.waitUntilResult(Shards.COUNT_WAITING_SQL, "1");
+          executor.submit(() ->
+              catchThrowable(() -> {
+                if (isShard) {
+                  Shards.awaitShards(connection, "numbers");
+                }
+                executeSql(connection, "COMMIT");
+              }));
+      cluster.waitUntilResult(
+          isShard
+              ? Shards.COUNT_WAITING_SQL
+              : "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = 'COMMIT'",
+          "1");
       pauseMembers();
       Thread.sleep(300);
       driver.cancelQuery();

@@ -20,15 +20,15 @@ import org.junit.jupiter.api.Test;
 /** Compaction skips exactly the parts whose merge would fail the commit of an expiry. */
 class RetentionPendingPartsTest {
   private static final int INDEX_ID = Projection.BASE_ID + 1;
-  private static final int TODAY = (int) LocalDate.now(ZoneOffset.UTC).toEpochDay();
   private static final Column DAY = new Column(1, "day", DataType.DATE);
 
-  private final Part keptDay = createPart(1, Projection.BASE_ID, TODAY, TODAY, 1L);
-  private final Part expiredDay = createPart(2, Projection.BASE_ID, TODAY - 99, TODAY - 99, 1L);
+  private final int today = (int) LocalDate.now(ZoneOffset.UTC).toEpochDay();
+  private final Part keptDay = createPart(1, Projection.BASE_ID, today, today, 1L);
+  private final Part expiredDay = createPart(2, Projection.BASE_ID, today - 99, today - 99, 1L);
   private final Part dividedStrays = createPart(3, Projection.BASE_ID, Part.STRAY_DAY, 0, 1L);
-  private final Part keptStrays = createPart(4, Projection.BASE_ID, Part.STRAY_DAY, TODAY, 2L);
-  private final Part replacedIndex = createPart(5, INDEX_ID, Part.STRAY_DAY, TODAY, 1L, 3L);
-  private final Part keptIndex = createPart(6, INDEX_ID, Part.STRAY_DAY, TODAY, 2L);
+  private final Part keptStrays = createPart(4, Projection.BASE_ID, Part.STRAY_DAY, today, 2L);
+  private final Part replacedIndex = createPart(5, INDEX_ID, Part.STRAY_DAY, today, 1L, 3L);
+  private final Part keptIndex = createPart(6, INDEX_ID, Part.STRAY_DAY, today, 2L);
   private final List<Part> parts =
       List.of(keptDay, expiredDay, dividedStrays, keptStrays, replacedIndex, keptIndex);
 

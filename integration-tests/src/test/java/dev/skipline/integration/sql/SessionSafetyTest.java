@@ -109,28 +109,35 @@ class SessionSafetyTest extends SqlTestBase {
   void commitChecksTheUserOfEveryShard() throws Exception {
     executeSql("CREATE TABLE sharded (n int)");
     try (Connection cy = connectAsNewUser("cy");
+        Connection firstShard = cluster.connect();
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
       executeSql("GRANT LOAD TO cy");
-      Future<Long> secondShard = executor.submit(() -> copyShard(cy, 1));
-      cluster.waitUntilResult(Shards.COUNT_WAITING_SQL, "1");
+      Future<Void> secondShard =
+          executor.submit(() -> {
+            sendShard(cy, 1);
+            TestCluster.executeSql(cy, "COMMIT");
+            return null;
+          });
+      sendShard(firstShard, 0);
+      // After cy's COMMIT has begun, only the committing shard can notice the revocation.
+      cluster.waitUntilResult(
+          "SELECT count(*) FROM system.queries WHERE user_name = 'cy' AND query = 'COMMIT'", "1");
       executeSql("REVOKE LOAD FROM cy");
-      assertState("42501", () -> copyShard(admin, 0));
+      assertState("42501", () -> TestCluster.executeSql(firstShard, "COMMIT"));
       assertThatThrownBy(secondShard::get).hasCauseInstanceOf(SQLException.class);
     }
     assertThat(queryRows("TABLE sharded")).isEmpty();
   }
 
-  private static long copyShard(Connection connection, int index) throws Exception {
+  private static void sendShard(Connection connection, int index) throws Exception {
     TestCluster.executeSql(connection, "BEGIN; SET skipline.load_id = 'shared'");
-    long rowCount =
-        connection
-            .unwrap(PGConnection.class)
-            .getCopyAPI()
-            .copyIn(
-                "COPY sharded FROM STDIN (SHARD '%d/2')".formatted(index),
-                new StringReader(index + "\n"));
-    Shards.commitShard(connection, "sharded");
-    return rowCount;
+    connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn(
+            "COPY sharded FROM STDIN (SHARD '%d/2')".formatted(index),
+            new StringReader(index + "\n"));
+    Shards.awaitShards(connection, "sharded");
   }
 
   @Test
