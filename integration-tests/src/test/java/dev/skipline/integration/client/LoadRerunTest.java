@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.integration.CommandResult;
+import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.io.IOException;
 import java.io.StringReader;
@@ -221,6 +222,16 @@ class LoadRerunTest {
 
     replaceWithShards(header, writeIds("2.csv", 2)).forEach(CommandResult::assertSuccess);
     assertThat(listIds("rerun_empty")).containsExactly("2");
+  }
+
+  @Test
+  @ExpectedFailure("N280")
+  void replacementOfBlankLinesInOneColumnIsRefused() throws Exception {
+    cluster.executeSql("CREATE TABLE rerun_blank (id int)");
+    Path rows = Files.writeString(directory.resolve("rows.csv"), "id\n1\n");
+    Path blank = Files.writeString(directory.resolve("blank.csv"), "id\n\n");
+    runLoad("rerun_blank", "--load-id=a", rows).assertSuccess();
+    assertRefused(runLoad("rerun_blank", "--replace=a", blank), "DROP LOAD");
   }
 
   private static List<CommandResult> replaceWithShards(Path... files) throws InterruptedException {
