@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,12 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The frames that wait for one connection. It passes them to TLS only as the socket drains, which
- * bounds the connection's direct memory, and small frames overtake large ones. Confined to the
- * connection's event loop.
+ * bounds the connection's direct memory, and small frames overtake large ones. Writes whose
+ * encryption takes long go through the {@link WriteScheduler}. Confined to the connection's event
+ * loop.
  */
 final class FrameWriter {
   private static final int FRAGMENT_BYTES = 128 << 10;
   private static final int MIN_BUFFER_BYTES = 2 << 10;
+
+  /** A larger payload is written by the {@link WriteScheduler}. */
+  private static final int MAX_IMMEDIATE_BYTES = 16 << 10;
 
   /** A peer that takes no fragment for this long is disconnected, which frees the payload. */
   private static final long FRAGMENT_TIMEOUT_SECONDS = 15;
@@ -40,6 +45,7 @@ final class FrameWriter {
   private @Nullable Transfer transfer;
   private boolean isFragmentPending;
   private boolean isWriting;
+  private boolean isWriteSubmitted;
   private boolean isClosed;
 
   /** Starts to write. Frames that were added before have waited for this call. */
@@ -94,19 +100,55 @@ final class FrameWriter {
     if (channel == null || isWriting) {
       return;
     }
+    Channel target = channel;
     isWriting = true;
     try {
-      while (!smallFrames.isEmpty() && channel.isWritable()) {
-        writeSmallFrames(channel);
-      }
-      if (!isFragmentPending
-          && channel.isWritable()
-          && (transfer != null || !largeFrames.isEmpty())) {
-        writeFragment(channel);
+      while (hasImmediateFrame() && target.isWritable()) {
+        writeSmallFrames(target);
       }
     } finally {
       isWriting = false;
     }
+    if (!isWriteSubmitted && canWrite(target)) {
+      isWriteSubmitted = true;
+      WriteScheduler.submitWrite(target.eventLoop(), () -> runScheduledWrite(target));
+    }
+  }
+
+  private boolean hasImmediateFrame() {
+    return !smallFrames.isEmpty()
+        && smallFrames.element().payload.byteCount() <= MAX_IMMEDIATE_BYTES;
+  }
+
+  private boolean canWrite(Channel target) {
+    return target.isWritable()
+        && (!smallFrames.isEmpty()
+            || (!isFragmentPending && (transfer != null || !largeFrames.isEmpty())));
+  }
+
+  /** Writes and encrypts one small frame or one fragment. */
+  private void runScheduledWrite(Channel target) {
+    isWriteSubmitted = false;
+    if (!canWrite(target)) {
+      return;
+    }
+    isWriting = true;
+    try {
+      if (smallFrames.isEmpty()) {
+        writeFragment(target);
+      } else {
+        writeSmallFrames(target);
+      }
+      // The handler would defer the flush, and with it the encryption, until after the time slice.
+      ChannelHandlerContext consolidator =
+          target.pipeline().context(FlushConsolidationHandler.class);
+      if (consolidator != null) {
+        consolidator.flush();
+      }
+    } finally {
+      isWriting = false;
+    }
+    writeFrames();
   }
 
   /** Copies leading frames into one buffer, which TLS encrypts faster than several. */
@@ -119,7 +161,7 @@ final class FrameWriter {
         bytes.writeBytes(buffer.duplicate());
       }
       entry.endListener.run();
-    } while (!smallFrames.isEmpty() && bytes.readableBytes() < MIN_BUFFER_BYTES);
+    } while (hasImmediateFrame() && bytes.readableBytes() < MIN_BUFFER_BYTES);
     target.writeAndFlush(bytes).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
   }
 
@@ -144,16 +186,12 @@ final class FrameWriter {
         target
             .eventLoop()
             .schedule(() -> abortConnection(target), FRAGMENT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    // The next fragment is a new task of the event loop, which reads and serves others meanwhile.
     writeFrame(target, Frame.FRAGMENT, current.entry.callId, fragment)
-        .addListener(_ ->
-            target
-                .eventLoop()
-                .execute(() -> {
-                  timeout.cancel(false);
-                  isFragmentPending = false;
-                  writeFrames();
-                }));
+        .addListener(_ -> {
+          timeout.cancel(false);
+          isFragmentPending = false;
+          writeFrames();
+        });
   }
 
   /** Closes below TLS, whose closing handshake would wait for the peer. */
