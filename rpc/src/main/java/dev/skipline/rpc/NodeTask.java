@@ -27,6 +27,11 @@ public final class NodeTask implements AutoCloseable {
     account = new ResourceAccount(context.workloadGroup());
   }
 
+  /** Returns {@link TaskContext#queryId}. */
+  public long getQueryId() {
+    return context.queryId();
+  }
+
   public ResourceAccount getAccount() {
     return account;
   }

@@ -1,8 +1,8 @@
 package dev.skipline.worker.read;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.core.task.TaskMemory;
@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -45,15 +44,19 @@ final class ExchangeTasks {
           Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD,
           1,
           Runtime.getRuntime().availableProcessors());
+
+  /** A task waits for its sources' pages too, so it takes more tasks than cores to use them all. */
+  static final int REGULAR_SLOT_COUNT = MAX_THREAD_COUNT + 1;
+
+  static final int PREEMPTIBLE_SLOT_COUNT = Math.ceilDiv(MAX_THREAD_COUNT, 2);
   private static final int MIN_CHUNKS_PER_THREAD = 16;
-  private static final long POLL_MILLIS = 50;
 
   private final RpcClient client;
   private final RetainedResults results;
   private final SpillSpace spillSpace;
 
-  /** A task waits for its sources' pages too, so it takes more tasks than cores to use them all. */
-  private final Semaphore permits = new Semaphore(MAX_THREAD_COUNT + 1, true);
+  private final FragmentScheduler scheduler =
+      new FragmentScheduler(REGULAR_SLOT_COUNT, PREEMPTIBLE_SLOT_COUNT);
 
   /** A scan may take minutes, so its first thread waits for no other, and no task waits for it. */
   private final Semaphore extraScanThreads = new Semaphore(MAX_THREAD_COUNT - 1);
@@ -72,13 +75,22 @@ final class ExchangeTasks {
   }
 
   ReadProtocol.Body runFragment(ExchangeProtocol.FragmentTask request, NodeTask task) {
-    acquirePermit(task);
+    return scheduler.runTask(
+        task, (cancellation, memory) -> runAttempt(request, task, cancellation, memory));
+  }
+
+  private ReadProtocol.Body runAttempt(
+      ExchangeProtocol.FragmentTask request,
+      NodeTask task,
+      Cancellation cancellation,
+      MemoryBudget memory) {
+    var environment = new PageFetcher.Environment(client, results, cancellation, memory);
     List<FragmentRunner.Input> inputs = new ArrayList<>();
     try {
       for (ExchangeProtocol.TaskInput input : request.inputs()) {
         inputs.add(
             new FragmentRunner.Input(
-                new InputReader(createEnvironment(task), input, request.limits().maxPageBytes()),
+                new InputReader(environment, input, request.limits().maxPageBytes()),
                 input.merge()));
       }
       return results.writeOutput(
@@ -86,7 +98,7 @@ final class ExchangeTasks {
           request.limits(),
           0,
           output -> {
-            createRunner(request.fragment().decode(task.getMemory()), task)
+            createRunner(request.fragment().decode(memory), cancellation, memory)
                 .runOnBuckets(inputs, request.runs(), output);
             return ScanStatistics.ZERO;
           });
@@ -94,15 +106,7 @@ final class ExchangeTasks {
       return loss.getReport();
     } finally {
       inputs.forEach(input -> input.reader().close());
-      permits.release();
     }
-  }
-
-  private void acquirePermit(NodeTask task) {
-    do {
-      task.getCancellation().throwIfCanceled();
-    } while (!Uninterruptibles.tryAcquireUninterruptibly(
-        permits, POLL_MILLIS, TimeUnit.MILLISECONDS));
   }
 
   /** Returns the fragment that partitions the partial aggregates of a scan by key. */
@@ -149,7 +153,8 @@ final class ExchangeTasks {
                 task,
                 () -> {
                   try {
-                    createRunner(fragment, task).runOnRows(scan.openCursor(), output);
+                    createRunner(fragment, task.getCancellation(), task.getMemory())
+                        .runOnRows(scan.openCursor(), output);
                   } catch (RuntimeException | Error failure) {
                     scan.discardRemaining();
                     throw failure;
@@ -179,9 +184,11 @@ final class ExchangeTasks {
   }
 
   ReadProtocol.Body combinePartials(ExchangeProtocol.CombineTask request, NodeTask task) {
+    var environment =
+        new PageFetcher.Environment(client, results, task.getCancellation(), task.getMemory());
     List<Batch> combined;
     try (PageFetcher fetcher =
-        new PageFetcher(createEnvironment(task), request.sources(), null, true, Long.MAX_VALUE)) {
+        new PageFetcher(environment, request.sources(), null, true, Long.MAX_VALUE)) {
       if (request.layout() instanceof ScanOutput.GroupBounds layout) {
         task.getMemory().reserveBytes((long) Float.BYTES * layout.bucketCount());
         BucketBounds bounds = new BucketBounds(layout.bucketCount());
@@ -211,13 +218,9 @@ final class ExchangeTasks {
     }
   }
 
-  private PageFetcher.Environment createEnvironment(NodeTask task) {
-    return new PageFetcher.Environment(client, results, task.getCancellation(), task.getMemory());
-  }
-
-  private FragmentRunner createRunner(Fragment fragment, NodeTask task) {
+  private FragmentRunner createRunner(
+      Fragment fragment, Cancellation cancellation, MemoryBudget memory) {
     return new FragmentRunner(
-        fragment,
-        new OperatorContext(task.getMemory(), task.getCancellation(), spillSpace, Map.of()));
+        fragment, new OperatorContext(memory, cancellation, spillSpace, Map.of()));
   }
 }

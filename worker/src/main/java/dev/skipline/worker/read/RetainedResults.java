@@ -236,7 +236,11 @@ final class RetainedResults {
     synchronized (entry) {
       if (entry.result != null) {
         try {
-          partitionResult(entry, requireNonNull(merge));
+          // A local reader that is canceled or preempted must not destroy what other tasks read.
+          return entry
+              .task
+              .getCancellation()
+              .callBound(() -> partitionResult(entry, requireNonNull(merge)));
         } catch (RuntimeException | Error failure) {
           discardResult(request.resultId());
           throw failure;
@@ -251,7 +255,7 @@ final class RetainedResults {
     }
   }
 
-  private void partitionResult(Entry entry, GroupMerge merge) {
+  private TaskOutput partitionResult(Entry entry, GroupMerge merge) {
     Deque<Batch> partials = new ArrayDeque<>();
     requireNonNull(entry.result).partials().forEach(partials::addAll);
     entry.result = null;
@@ -264,5 +268,6 @@ final class RetainedResults {
       packed.forEach(output::addPacked);
     }
     output.seal();
+    return output;
   }
 }
