@@ -86,16 +86,32 @@ public final class Admission {
     }
   }
 
-  private static boolean isContinuation(QueryContext context) {
+  /** Returns whether the statement has scanned, so that a refusal would waste work. */
+  public static boolean isContinuation(QueryContext context) {
     return context.getStatistics().getCount(Counter.SCANS) > 0;
+  }
+
+  /** Returns the number of scans and stages that wait for a permit. */
+  public synchronized int countWaiters() {
+    return queues.values().stream().mapToInt(AdmissionQueue::countWaiters).sum();
   }
 
   private AdmissionQueue getQueue(AdmissionClass admissionClass) {
     return requireNonNull(queues.get(admissionClass));
   }
 
+  /** Returns whether a statement needs a permit for {@code byteCount} of intermediate results. */
+  public boolean isLargeState(long byteCount) {
+    return AdmissionClass.isLargeState(byteCount, source.getLoad());
+  }
+
   /** Waits until the work may start, or throws INSUFFICIENT_RESOURCES. */
   public Permit acquirePermit(QueryContext context, WorkCost cost) {
+    return acquirePermit(context, cost, isContinuation(context));
+  }
+
+  /** A continuation goes first, and overload does not refuse it. */
+  public Permit acquirePermit(QueryContext context, WorkCost cost, boolean isContinuation) {
     ClusterLoad cluster = source.getLoad();
     AdmissionClass admissionClass = AdmissionClass.classifyWork(cost, cluster);
     AdmissionQueue queue = getQueue(admissionClass);
@@ -103,7 +119,7 @@ public final class Admission {
         new AdmissionQueue.Ticket(
             context.getAccount().getGroup(),
             admissionClass.computeCharge(cost, cluster),
-            isContinuation(context));
+            isContinuation);
     long remainingNanos = TimeUnit.MILLISECONDS.toNanos(context.getRemainingMillis());
     long startNanos = System.nanoTime();
     synchronized (this) {

@@ -1,5 +1,6 @@
 package dev.skipline.broker.admission;
 
+import dev.skipline.planner.fragment.ExchangePolicy;
 import java.time.Duration;
 
 /**
@@ -25,6 +26,9 @@ enum AdmissionClass {
   private static final double MIN_SMALL_STATE_SHARE = 1.0 / 1024;
 
   private static final double MIN_LARGE_STATE_SHARE = 1.0 / 24;
+
+  /** The planner leaves results below this size to a broker, where they need no permit either. */
+  private static final long MIN_EXCHANGE_STATE_BYTES = ExchangePolicy.DEFAULT.minScanBytes();
 
   /** The share of the query memory that one broker fills with either class of state. */
   private static final double STATE_WINDOW_SHARE = 1.0 / 3;
@@ -96,6 +100,15 @@ enum AdmissionClass {
       return SHORT_DISK;
     }
     return cpuNanos >= MIN_MEDIUM_NANOS ? MEDIUM_CPU : SHORT_CPU;
+  }
+
+  /**
+   * Returns whether intermediate results of {@code byteCount} put a statement in {@link
+   * #LARGE_STATE}. They never count as {@link #SMALL_STATE}, where lookups would wait behind them.
+   */
+  static boolean isLargeState(long byteCount, ClusterLoad cluster) {
+    return byteCount
+        >= Math.max(MIN_EXCHANGE_STATE_BYTES, MIN_SMALL_STATE_SHARE * cluster.memoryBytes());
   }
 
   /** Returns the share of the window that {@code cost} takes, by its dominant resource. */

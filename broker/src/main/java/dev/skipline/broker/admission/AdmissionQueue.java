@@ -134,6 +134,10 @@ final class AdmissionQueue {
     admitWaiters(nowNanos);
   }
 
+  int countWaiters() {
+    return waiters.size();
+  }
+
   private long computeRank(double charge, long nowNanos) {
     // Tickets for memory wait in order, since a large one fits only once the others have ended.
     return nowNanos

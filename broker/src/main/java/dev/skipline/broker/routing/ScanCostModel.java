@@ -70,6 +70,12 @@ public final class ScanCostModel {
   /** Covers all shapes, and gives a new one the disk time that the cluster's scans need now. */
   private final AtomicReference<Rates> overallRates = new AtomicReference<>(new Rates(1, 0, 0));
 
+  private final ResultSizeModel resultSizes = new ResultSizeModel();
+
+  public ResultSizeModel getResultSizes() {
+    return resultSizes;
+  }
+
   private static <V> Cache<Long, V> createCache() {
     return Caffeine.newBuilder().maximumSize(MAX_SHAPE_COUNT).executor(Runnable::run).build();
   }
@@ -94,7 +100,7 @@ public final class ScanCostModel {
     return new Scan(filterHash, hash, ScanTask.sumRows(tasks), tasks.size());
   }
 
-  private static long combine(long hash, long value) {
+  static long combine(long hash, long value) {
     return HashCommon.murmurHash3(hash * 31 + value + 1);
   }
 

@@ -7,6 +7,7 @@ import dev.skipline.broker.admission.WorkCost;
 import dev.skipline.broker.dispatch.Dispatcher;
 import dev.skipline.broker.dispatch.RemoteResult;
 import dev.skipline.broker.dispatch.RemoteResults;
+import dev.skipline.broker.routing.ResultSizeModel;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.routing.ScanCostModel;
 import dev.skipline.core.filter.Filter;
@@ -66,6 +67,11 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
   private boolean hasRecordedCost;
   private long readRowCount;
   private final int maxSourceCount;
+
+  /** Null if the size of the result decides no admission, or has been recorded. */
+  private ResultSizeModel.@Nullable Shape resultShape;
+
+  private long resultBytes;
 
   /** Null if all results must come to the broker. */
   private @Nullable PartialPlacement placement;
@@ -135,6 +141,9 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
           getFragmentBytes()
               + filters.getPrefix().getByteCount()
               + filters.getPrefix().getDecodedBytes());
+      if (output instanceof ScanOutput.Groups && rowCount >= Router.MIN_WIDE_SCAN_ROWS) {
+        resultShape = ResultSizeModel.describeScan(tasks, output, null);
+      }
       permit = router.getAdmission().acquirePermit(context, estimateWorkCost());
       admissionNanos = System.nanoTime();
       context.getStatistics().addCount(Counter.SCANS, 1);
@@ -155,10 +164,27 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
     long memoryBytes = (requestBytes + getFragmentBytes()) * maxSourceCount;
     if (rowCount * estimate.readFraction() >= Router.MIN_WIDE_SCAN_ROWS
         && output instanceof ScanOutput.Groups groups
-        && router.isWideGrouping(tableId, groups)) {
+        && router.isWideGrouping(tableId, groups)
+        // A lookup may have the keys and aggregates of a wide grouping.
+        && resultShape != null
+        && router
+            .getAdmission()
+            .isLargeState(router.getCostModel().getResultSizes().estimateBytes(resultShape))) {
       memoryBytes += router.estimateWideGroupingCost().memoryBytes();
     }
     return new WorkCost(estimate.cpuNanos(), estimate.diskNanos(), memoryBytes);
+  }
+
+  /** Makes this scan record the size of its result for {@code newShape}. */
+  public void setResultShape(ResultSizeModel.Shape newShape) {
+    resultShape = newShape;
+  }
+
+  private void recordResultSize() {
+    if (resultShape != null) {
+      router.getCostModel().getResultSizes().recordBytes(resultShape, resultBytes);
+      resultShape = null;
+    }
   }
 
   private void recordCost(double readFraction, long unreportedCpuNanos) {
@@ -282,10 +308,11 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
       // The consumer charges what it keeps of the previous page.
       rowMemory.setBytes(0);
       Dispatcher.Accepted<ScanTask> accepted = dispatcher.awaitReply();
-      if (accepted == null && combineRemotePartials()) {
-        continue;
-      }
       if (accepted == null) {
+        recordResultSize();
+        if (combineRemotePartials()) {
+          continue;
+        }
         permit.close();
         recordCost((double) readRowCount / rowCount, 0);
         checkCoverage();
@@ -296,6 +323,7 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
         dispatcher.addTasks(accepted.tasks());
       } else if (accepted.body() instanceof ReadProtocol.RetainedResult held) {
         addStatistics(held.statistics());
+        resultBytes += held.sumBytes();
         RemoteResult result = new RemoteResult(accepted.node(), held, accepted.tasks());
         result.recordOutput(context.getStatistics());
         remoteResults.addResult(result);
@@ -455,6 +483,7 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
     for (int i = 0; i < groups.length; i++) {
       int group = groups[i];
       List<Batch> batches = result.partials().get(i);
+      resultBytes += resultShape == null ? 0 : Batch.sumBytes(batches);
       for (int j = 0; j < batches.size(); j++) {
         partials.add(
             new Partial(
@@ -475,6 +504,10 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
   public void close() {
     permit.close();
     recordUnfinishedCost();
+    // The part that has arrived can only show that the result is large.
+    if (router.getAdmission().isLargeState(resultBytes)) {
+      recordResultSize();
+    }
     dispatcher.close();
     remoteResults.close();
     partials.clear();

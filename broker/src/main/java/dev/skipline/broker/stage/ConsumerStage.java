@@ -88,6 +88,7 @@ abstract class ConsumerStage implements Stage {
     int futileCount = 0;
     for (int round = 0; layout == null || outputs.contains(null); round++) {
       inputs.forEach(Stage::completeOutputs);
+      context.permit().acquireIfLarge(sumBrokerSourceBytes());
       int missingCount = layout == null ? Integer.MAX_VALUE : Collections.frequency(outputs, null);
       Set<UUID> blamedIds = runRound(round);
       if (blamedIds == null) {
@@ -112,6 +113,11 @@ abstract class ConsumerStage implements Stage {
 
   private List<StageOutput> listSources() {
     return inputs.stream().flatMap(input -> input.listOutputs().stream()).toList();
+  }
+
+  private long sumBrokerSourceBytes() {
+    return StageOutput.sumBytes(listSources())
+        - StageOutput.sumBytes(List.copyOf(listRemoteSources()));
   }
 
   private List<RemoteResult> listRemoteSources() {

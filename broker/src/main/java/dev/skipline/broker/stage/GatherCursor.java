@@ -4,7 +4,6 @@ import com.google.common.collect.Sets;
 import dev.skipline.broker.dispatch.RemoteResult;
 import dev.skipline.broker.dispatch.RemoteResults;
 import dev.skipline.broker.dispatch.StageOutput;
-import dev.skipline.broker.routing.Router;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.type.DataType;
@@ -87,12 +86,7 @@ final class GatherCursor implements BatchCursor {
 
   /** Returns the outputs that have not been read. */
   private List<StageOutput> completeOutputs() {
-    Router router = context.router();
-    // One permit for all stages, so that none is refused after others have done their work.
-    try (var _ =
-        router.getAdmission().acquirePermit(context.query(), router.estimateWideGroupingCost())) {
-      stage.completeOutputs();
-    }
+    context.permit().runStages(stage::completeOutputs);
     List<StageOutput> unread = listUnreadOutputs();
     if (stage.listOutputs().size() - unread.size() < startedOutputs.size()) {
       throw new SqlException(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.dispatch.RemoteResult;
 import dev.skipline.broker.dispatch.StageOutput;
+import dev.skipline.broker.routing.ResultSizeModel;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.DistributedScan;
 import dev.skipline.broker.scan.MergeLayouts;
@@ -53,14 +54,19 @@ final class ScanStage implements Stage {
     Router router = context.router();
     ExchangeProtocol.TaskLimits limits =
         context.createLimits(Math.min(tasks.size(), router.getNodeCount()));
-    return new DistributedScan(
-        router,
-        new GroupExchange(router),
-        tasks,
-        output,
-        new ExchangeProtocol.ScanFragment(
-            ExchangeProtocol.EncodedFragment.encode(fragment), limits),
-        context.query());
+    ResultSizeModel.Shape shape = ResultSizeModel.describeScan(tasks, output, fragment);
+    context.permit().acquireIfLarge(router.getCostModel().getResultSizes().estimateBytes(shape));
+    DistributedScan scan =
+        new DistributedScan(
+            router,
+            new GroupExchange(router),
+            tasks,
+            output,
+            new ExchangeProtocol.ScanFragment(
+                ExchangeProtocol.EncodedFragment.encode(fragment), limits),
+            context.query());
+    scan.setResultShape(shape);
+    return scan;
   }
 
   /** {@code scanStarter} starts a scan that runs a fragment. */

@@ -33,7 +33,8 @@ record StageContext(
     QueryContext query,
     ExchangePolicy policy,
     OperatorContext operators,
-    OutputSpace outputSpace) {
+    OutputSpace outputSpace,
+    StagePermit permit) {
   /** The broker's outputs spill once they take this share of the statement's memory. */
   private static final int OUTPUT_MEMORY_DIVISOR = 4;
 
@@ -45,7 +46,8 @@ record StageContext(
         policy,
         operators,
         new OutputSpace(
-            operators.spillSpace(), query.getMemory().getLimitBytes() / OUTPUT_MEMORY_DIVISOR));
+            operators.spillSpace(), query.getMemory().getLimitBytes() / OUTPUT_MEMORY_DIVISOR),
+        new StagePermit(router, query));
   }
 
   /** Returns the limits for each of {@code taskCount} tasks. */
