@@ -19,7 +19,7 @@ import dev.skipline.engine.operator.OperatorContext;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.spill.SpillSpace;
-import dev.skipline.planner.access.ScanStream;
+import dev.skipline.broker.read.ScanStream;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics.Counter;
