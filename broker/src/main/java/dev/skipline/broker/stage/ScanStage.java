@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.dispatch.RemoteResult;
 import dev.skipline.broker.dispatch.StageOutput;
-import dev.skipline.broker.routing.ResultSizeModel;
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.broker.read.ScanStream;
+import dev.skipline.broker.routing.ResultSizeModel;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.DistributedScan;
 import dev.skipline.broker.scan.MergeLayouts;

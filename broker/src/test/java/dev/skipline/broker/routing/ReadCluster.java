@@ -38,6 +38,7 @@ import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.PausableProxy;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcServer;
+import dev.skipline.rpc.TestServers;
 import dev.skipline.storage.manifest.Manifest;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Part;
@@ -75,6 +76,7 @@ public final class ReadCluster implements AutoCloseable {
   public static final int SERVER_COUNT = 6;
   public static final Column VALUE = new Column(1, "value", DataType.BIGINT);
   public static final int ROWS_PER_CHUNK = 65_536;
+  private static final long NODE_HEAP_BYTES = 4L << 30;
   private static final ClusterSecret SECRET = new ClusterSecret("0123456789abcdef0123456789abcdef");
 
   public final List<FileStore> stores = new ArrayList<>();
@@ -134,7 +136,7 @@ public final class ReadCluster implements AutoCloseable {
     for (int nodeId = 0; nodeId < serverCount; nodeId++) {
       int scanningNodeId = nodeId;
       FileStore store = new FileStore(directory.resolve("storage-" + nodeId));
-      RpcServer server = new RpcServer(SECRET);
+      RpcServer server = TestServers.createServer(SECRET, NODE_HEAP_BYTES);
       Scrubber scrubber = new Scrubber(store);
       ReadService reads =
           new ReadService(
