@@ -25,6 +25,8 @@ public final class ResultSizeModel {
   private static final Duration EXPIRY = Duration.ofMinutes(10);
 
   /**
+   * A scan's shape and size.
+   *
    * @param hash covers the scan's {@link ScanCostModel.Scan#hash} and its fragment's operators
    * @param certainBytes the size of the rows that are known to pass every filter
    */
