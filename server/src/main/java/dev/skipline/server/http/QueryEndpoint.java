@@ -47,6 +47,7 @@ public final class QueryEndpoint {
     QueryEndpoint endpoint = new QueryEndpoint(services);
     http.addRoute("POST", "/v1/query", endpoint::handleRequest);
     http.addRoute("POST", "/v1/token", endpoint::sendToken);
+    http.addRoute("POST", "/v1/logout", endpoint::revokeToken);
   }
 
   /** Needs the password, so that a token cannot extend its own life. */
@@ -57,6 +58,12 @@ public final class QueryEndpoint {
         200, HttpService.JSON_TYPE, JsonMapper.shared().writeValueAsBytes(Map.of("token", token)));
   }
 
+  private void revokeToken(HttpExchange exchange) {
+    HttpCredentials.revokeToken(exchange, services.authenticator());
+    exchange.sendResponse(
+        200, HttpService.JSON_TYPE, JsonMapper.shared().writeValueAsBytes(Map.of()));
+  }
+
   private void handleRequest(HttpExchange exchange) throws IOException {
     try (MemoryBudget requestMemory = services.sessions().createBudget("HTTP request")) {
       User user = HttpCredentials.authenticateUser(exchange, services.authenticator());
@@ -64,10 +71,11 @@ public final class QueryEndpoint {
       QueryRequest request = QueryRequest.read(exchange);
       exchange.sql = requireNonNull(request.sql());
       exchange.hasErrorTrailer = Boolean.TRUE.equals(request.errorTrailer());
+      DeferredResponse response =
+          new DeferredResponse(exchange, services.sessions().getSpillSpace());
       try (Session session = services.sessions().openSession(user, request.getSettings())) {
         var _ = exchange.disconnect.thenRun(session::cancelStatement);
         session.getControl().addTerminationListener(_ -> exchange.closeConnection());
-        DeferredResponse response = new DeferredResponse(exchange);
         long startNanos = System.nanoTime();
         ParsedStatement statement = parseStatement(session, request);
         if (request.isCsv()) {
@@ -78,6 +86,8 @@ public final class QueryEndpoint {
         }
         services.metrics().recordSuccess(startNanos);
         response.finishResponse();
+      } finally {
+        response.releaseSpillFile();
       }
     } catch (JacksonIOException disconnect) {
       throw requireNonNull(disconnect.getCause());
