@@ -25,6 +25,9 @@ stays out of the preemptible slots for twice all the time that it has lost. Neit
 Preemption exposed a second fault, found by reading. The first local reader of a scan's partial aggregates partitions them, under its
 own cancellation, and a failure discarded the result for all readers. That now runs under the result's cancellation.
 
+Nodes report a request's wait for a slot, or for its request's memory, with its periodic usage, so it shows for a running or timed-out
+statement too. `queued_ms` gets each stage's longest wait. The sum would exceed the statement's duration, since tasks wait concurrently.
+
 **Cost.** A node runs up to half as many tasks again while statements of very different ages meet. Their memory is charged to the same pool.
 
 **Measurement.** Three storage nodes of 1 GiB, 3 million rows, all on four cores of a busy machine; one run each. A window query

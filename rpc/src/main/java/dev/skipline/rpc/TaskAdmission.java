@@ -5,6 +5,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskContext;
+import dev.skipline.core.task.WaitTimer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -98,7 +99,12 @@ final class TaskAdmission {
     Waiter waiter = new Waiter(task, bytes, System.nanoTime(), new CompletableFuture<>());
     waiters.add(waiter);
     admitWaiters();
-    return waiter.admission;
+    if (waiter.admission.isDone()) {
+      return waiter.admission;
+    }
+    WaitTimer timer = task.getAccount().getAdmissionWait();
+    timer.beginWait();
+    return waiter.admission.whenComplete((_, _) -> timer.endWait());
   }
 
   private void admitWaiters() {

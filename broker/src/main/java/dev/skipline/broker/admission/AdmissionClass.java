@@ -108,7 +108,8 @@ enum AdmissionClass {
    */
   static boolean isLargeState(long byteCount, ClusterLoad cluster) {
     return byteCount
-        >= Math.max(MIN_EXCHANGE_STATE_BYTES, (long) (MIN_SMALL_STATE_SHARE * cluster.memoryBytes()));
+        >= Math.max(
+            MIN_EXCHANGE_STATE_BYTES, (long) (MIN_SMALL_STATE_SHARE * cluster.memoryBytes()));
   }
 
   /** Returns the share of the window that {@code cost} takes, by its dominant resource. */

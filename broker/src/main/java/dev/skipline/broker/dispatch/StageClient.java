@@ -3,12 +3,14 @@ package dev.skipline.broker.dispatch;
 import dev.skipline.broker.routing.RoutedNode;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.planner.database.StageProfile;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.TaskRequest;
 import dev.skipline.worker.read.ReadProtocol;
 import dev.skipline.worker.read.ReadProtocol.Reply;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ final class StageClient {
 
   private final RpcClient client;
   private final QueryContext context;
+  private final AtomicLong longestAdmissionWaitNanos = new AtomicLong();
   private @Nullable StageProfile profile;
 
   StageClient(RpcClient client, QueryContext context) {
@@ -50,7 +53,10 @@ final class StageClient {
             request,
             context.createTaskContext(),
             Dispatcher.REQUEST_TIMEOUT,
-            meter::recordUsage);
+            usage -> {
+              meter.recordUsage(usage);
+              recordAdmissionWait(usage.admissionWaitNanos());
+            });
     CompletableFuture<Reply> recordedReply =
         reply.whenComplete((result, _) -> {
           ReadProtocol.Usage usage = result == null ? ReadProtocol.Usage.NONE : result.usage();
@@ -67,5 +73,13 @@ final class StageClient {
                   usage.cpuNanos()));
         });
     return new Call(reply, recordedReply, meter);
+  }
+
+  /** A stage's requests wait concurrently, so only the longest wait counts. Thread-safe. */
+  private void recordAdmissionWait(long nanos) {
+    long countedNanos = longestAdmissionWaitNanos.getAndAccumulate(nanos, Math::max);
+    if (nanos > countedNanos) {
+      context.getStatistics().addCount(Counter.QUEUED_NANOS, nanos - countedNanos);
+    }
   }
 }

@@ -9,6 +9,7 @@ public final class ResourceAccount {
   private final AtomicLong cpuNanos = new AtomicLong();
   private final AtomicLong diskNanos = new AtomicLong();
   private final long createdNanos = System.nanoTime();
+  private final WaitTimer admissionWait = new WaitTimer();
   private final WaitTimer cpuWait = new WaitTimer();
   private final WaitTimer diskWait = new WaitTimer();
 
@@ -70,11 +71,25 @@ public final class ResourceAccount {
 
   public synchronized TaskUsage getUsage() {
     return new TaskUsage(
-        getCpuNanos(), chunksRead, rowsRead, bytesRead, diskBytes, diskReads, diskWait.getNanos());
+        getCpuNanos(),
+        chunksRead,
+        rowsRead,
+        bytesRead,
+        diskBytes,
+        diskReads,
+        diskWait.getNanos(),
+        admissionWait.getNanos());
   }
 
   public long getElapsedNanos() {
     return System.nanoTime() - createdNanos;
+  }
+
+  /**
+   * Returns the timer that runs while it waits for the memory or the slot that it needs to start.
+   */
+  public WaitTimer getAdmissionWait() {
+    return admissionWait;
   }
 
   /** Returns the timer that runs while some of its work waits for a core. */

@@ -8,6 +8,7 @@ public record TaskUsage(
     long bytesRead,
     long diskBytes,
     long diskReads,
-    long diskWaitNanos) {
-  public static final TaskUsage NONE = new TaskUsage(0, 0, 0, 0, 0, 0, 0);
+    long diskWaitNanos,
+    long admissionWaitNanos) {
+  public static final TaskUsage NONE = new TaskUsage(0, 0, 0, 0, 0, 0, 0, 0);
 }

@@ -64,7 +64,7 @@ final class FragmentScheduler {
     if (attempt.admission().isDone()) {
       return;
     }
-    WaitTimer timer = task.getAccount().getCpuWait();
+    WaitTimer timer = task.getAccount().getAdmissionWait();
     timer.beginWait();
     try {
       while (!task.getCancellation()

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -56,6 +57,7 @@ class ExchangeTasksTest {
   private final MemoryBudget memory = new MemoryBudget("test", Long.MAX_VALUE, null);
   private final CompletableFuture<ExchangeProtocol.Page> withheldPage = new CompletableFuture<>();
   private final Semaphore pulls = new Semaphore(0);
+  private final Map<String, Long> admissionWaitNanos = new ConcurrentHashMap<>();
   private long nextQueryId;
 
   @BeforeEach
@@ -126,7 +128,8 @@ class ExchangeTasksTest {
         address,
         TaskRequest.encode(ExchangeProtocol.RUN_FRAGMENT, task),
         new TaskContext(queryId, group, TaskContext.NO_DEADLINE, SemanticsVersion.CURRENT),
-        TIMEOUT);
+        TIMEOUT,
+        usage -> admissionWaitNanos.merge(group.name(), usage.admissionWaitNanos(), Math::max));
   }
 
   /** Returns once all its tasks run. */
@@ -159,5 +162,7 @@ class ExchangeTasksTest {
 
     withheldPage.complete(new ExchangeProtocol.Page(packValues(), 1, PageRange.ofBuckets(0, 0)));
     longReplies.forEach(this::assertValues);
+    assertThat(admissionWaitNanos.get("dashboards")).isPositive();
+    assertThat(admissionWaitNanos.get("user:alice")).isZero();
   }
 }
