@@ -27,6 +27,9 @@ enum AdmissionClass {
 
   private static final double MIN_LARGE_STATE_SHARE = 1.0 / 24;
 
+  /** About 70 statements with smaller outputs fit the nodes' memory for outputs, and more spill. */
+  private static final double MIN_EXCHANGE_STATE_SHARE = 1.0 / 256;
+
   /** The planner leaves results below this size to a broker, where they need no permit either. */
   private static final long MIN_EXCHANGE_STATE_BYTES = ExchangePolicy.DEFAULT.minScanBytes();
 
@@ -109,7 +112,7 @@ enum AdmissionClass {
   static boolean isLargeState(long byteCount, ClusterLoad cluster) {
     return byteCount
         >= Math.max(
-            MIN_EXCHANGE_STATE_BYTES, (long) (MIN_SMALL_STATE_SHARE * cluster.memoryBytes()));
+            MIN_EXCHANGE_STATE_BYTES, (long) (MIN_EXCHANGE_STATE_SHARE * cluster.memoryBytes()));
   }
 
   /** Returns the share of the window that {@code cost} takes, by its dominant resource. */

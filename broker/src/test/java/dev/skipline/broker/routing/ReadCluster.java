@@ -76,7 +76,7 @@ public final class ReadCluster implements AutoCloseable {
   public static final int SERVER_COUNT = 6;
   public static final Column VALUE = new Column(1, "value", DataType.BIGINT);
   public static final int ROWS_PER_CHUNK = 65_536;
-  private static final long NODE_HEAP_BYTES = 4L << 30;
+  private static final long NODE_HEAP_BYTES = 1L << 30;
   private static final ClusterSecret SECRET = new ClusterSecret("0123456789abcdef0123456789abcdef");
 
   public final List<FileStore> stores = new ArrayList<>();
