@@ -31,3 +31,13 @@ instead of six at a time. The nodes' budgets still bound the memory. The share o
 
 **Tests.** `StageAdmissionTest` fills the window, and checks which statements wait, and before or after which scan. The tests of
 `integration/memory` pass unchanged.
+
+**Measurement.** Three storage nodes of 1 GiB with 5.6 million call records, all on four cores of a busy machine. One user runs six long joins, and
+three times a window query whose filter, an expression, keeps about 700 rows. The second build also has the fixes of K20 and K21.
+
+| Build | Beside the joins |
+|---|---|
+| b457c9a | All three reached their timeout of 4 s, with a `queued_ms` of up to 3,993 |
+| With this change | 0.17, 0.15 and 0.09 s, with a `queued_ms` of 0 |
+
+The care mix itself had no error at this size on b457c9a, at 10 queries/s without the joins. It has not been repeated on 30 nodes.

@@ -1,0 +1,16 @@
+# K24: shared threads inherit the low priority of loads (open)
+
+**Found by** a model, as a tester. The effect on latency was not measured.
+
+**Cause.** On Linux a new thread has its creator's nice value, and an unprivileged one cannot lower that value. Pools start threads from
+whichever thread submits work. On a broker, `SplitSpool` submits to the RPC workers from the load's input thread. On a storage node,
+`ReplicaWriter` starts virtual threads, and so their carriers, from a write thread. Queries then use those threads until they expire.
+
+| Option | Verdict |
+|---|---|
+| Submit through a thread of normal priority | Covers the RPC workers only. Any unpark of a virtual thread can start a carrier. |
+| `SCHED_RESET_ON_FORK` | Resets only negative nice values. |
+| Restore the priority when a shared thread starts | Needs `CAP_SYS_NICE` or a raised `RLIMIT_NICE`. |
+| Run write tasks in `CpuScheduler` as the background group, without nice | Removes the cause. Not built: the encoders need preemption points, and journal/load-interference.md must be measured again. |
+
+**Test.** `ThreadPriorityTest` is expected to fail.
