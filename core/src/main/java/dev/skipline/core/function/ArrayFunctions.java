@@ -12,6 +12,7 @@ import dev.skipline.core.join.ArrayElements;
 import dev.skipline.core.join.KeyLookup;
 import dev.skipline.core.join.KeySet;
 import dev.skipline.core.type.ValueOrder;
+import dev.skipline.core.vector.BatchLimits;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.Vector;
@@ -28,6 +29,9 @@ final class ArrayFunctions {
   /** By identity, for as long as a kernel uses it. */
   private static final Map<List<?>, Map<@Nullable Object, Long>> CONSTANT_INDEXES =
       new MapMaker().weakKeys().weakValues().makeMap();
+
+  /** An element's object header and its slot in the list. */
+  private static final int BOXING_BYTES = 24;
 
   private ArrayFunctions() {}
 
@@ -49,6 +53,12 @@ final class ArrayFunctions {
   }
 
   private static Vector buildArrays(Vector[] arguments, int rowCount) {
+    // Every element becomes an object of its own, even if all arguments share one column's bytes.
+    long byteCount = 0;
+    for (Vector argument : arguments) {
+      byteCount += argument.estimateCopyBytes(0, rowCount) + (long) BOXING_BYTES * rowCount;
+    }
+    BatchLimits.reserveBuffer(byteCount);
     Object[] arrays = new Object[rowCount];
     for (int row = 0; row < rowCount; row++) {
       List<@Nullable Object> elements = new ArrayList<>(arguments.length);

@@ -72,6 +72,17 @@ class ParquetCopyMemoryTest {
         .containsExactly("250000|249750000");
   }
 
+  /** Each element is a copy of 1 MB, so one array is larger than the heap. */
+  @Test
+  void refusesAnArrayBeforeItsElementsAreCopied() {
+    String query =
+        "SELECT ARRAY[%s] FROM (SELECT repeat(md5(g::text), 30000) AS value FROM generate_series(1, 2) g ORDER BY 1 LIMIT 2) t"
+            .formatted(joinItems(400, ", ", _ -> "value"));
+    assertThatThrownBy(() -> exportQuery(cluster.nodes, query, directory.resolve("array.parquet")))
+        .isInstanceOfSatisfying(
+            SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("54000"));
+  }
+
   @Test
   void runsExportsConcurrently() throws Exception {
     List<Callable<Long>> exports =
