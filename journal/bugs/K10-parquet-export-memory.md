@@ -32,3 +32,19 @@ A cast to `numeric(p, s)` with p over 18 rounds, and then has the type `numeric`
 column would have changed the kernels and the stored rollup expressions of every such cast. `DeclaredNumerics` instead follows the
 cast through the bound plan's projections, group keys and unions. An expression around the cast, such as `CASE` or a scalar
 subquery, has no declared type; a cast of the result column always has.
+
+## What a model tester found afterwards
+
+It compared every type, as a scalar and in arrays, in pyarrow 25 and DuckDB 1.5.1 with the SQL result, including empty results and
+150,000 mixed rows in five row groups. It also ran up to 40 wide, slow or disconnecting exports at once on a 256 MB broker. Those
+completed or failed with `53000` or `53200`, and no value was rounded. Four things were wrong:
+
+| Finding | Cause | Fix |
+|---|---|---|
+| DuckDB read 7.2e16 for `1::numeric(39, 30)`, and pyarrow refused `numeric(100, 50)`. | Following the cast produced decimals of over 38 digits. pyarrow read the first file correctly, so the file was valid. | Such a type counts as undeclared, as in the last release. A value that does not fit fails with `22003`. |
+| Twelve exports of `ARRAY[a, a, …]` with 16 texts of 1 MB ended the broker. So did the same query as text. | The array constructor copied each element, and was charged only afterwards. | It reserves the copies first, like the other functions that return arrays, so a large batch is also split. |
+| A cast key of `ROLLUP`, or a cast in a union with `NULL`, failed with the advice to add that cast. | A plain NULL disagreed with every declared type, and subtotals wrap their keys in `CASE`. | NULL agrees with any type, and a `CASE` has the type on which its results agree. |
+| A result without columns failed with `XX000`. | Hardwood's schema builder threw. | `0A000`. |
+
+A cast inside a scalar subquery, a lateral subquery, or a materialized or recursive `WITH` query still declares nothing. The value is
+then exact or refused, and the manual says to cast in the outermost `SELECT`.

@@ -196,7 +196,7 @@ final class ColumnBuffer {
             && number.precision() - number.scale() > decimal.precision() - decimal.scale())) {
       throw SqlException.of(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
-          "a value of column \"%s\" does not fit decimal(%d, %d); cast the column to numeric(precision, scale)",
+          "a value of column \"%s\" does not fit decimal(%d, %d); cast the result column to numeric(precision, scale) with a precision of at most 38",
           name,
           decimal.precision(),
           decimal.scale());

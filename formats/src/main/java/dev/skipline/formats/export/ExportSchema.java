@@ -26,8 +26,15 @@ final class ExportSchema {
 
   private ExportSchema() {}
 
-  /** {@code firstBatch} decides the scale of each numeric whose type has none. */
+  /**
+   * {@code firstBatch} decides the scale of each numeric whose type has none or has over 38 digits.
+   * DuckDB reads wrong values from a wider decimal, and Arrow refuses one of over 76 digits.
+   */
   static FileSchema buildSchema(List<Column> columns, @Nullable Batch firstBatch) {
+    if (columns.isEmpty()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "a Parquet file must have at least one column");
+    }
     FileSchema.Builder schema = FileSchema.builder("result");
     Set<String> names = new HashSet<>();
     for (int index = 0; index < columns.size(); index++) {
@@ -39,7 +46,8 @@ final class ExportSchema {
             column.name());
       }
       DataType type = Objects.requireNonNullElse(column.type().elementType(), column.type());
-      if (type.kind() == TypeKind.NUMERIC && type.precision() == 0) {
+      if (type.kind() == TypeKind.NUMERIC
+          && (type.precision() == 0 || type.precision() > WideDecimals.MAX_PRECISION)) {
         int scale = hasOnlyIntegers(firstBatch, index) ? 0 : FRACTIONAL_SCALE;
         type = DataType.ofWideDecimal(WideDecimals.MAX_PRECISION, scale);
       }

@@ -4,9 +4,11 @@ import static dev.skipline.integration.ParquetFiles.exportQuery;
 import static dev.skipline.integration.ParquetFiles.queryFile;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.integration.TestCluster;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,12 +92,34 @@ class ParquetCopyTest {
         "SELECT id::numeric(20, 1) / 4 AS v FROM numbers WHERE id = 1; DECIMAL(38,20)|0.25000000000000000000",
         "SELECT 1.5::numeric(20, 2) AS v; DECIMAL(20,2)|1.50",
         "SELECT * FROM (VALUES (NULL::numeric(30, 25))) t(v); DECIMAL(30,25)|null",
-        "SELECT (SELECT max(id) FROM numbers)::numeric(21, 1) AS v; DECIMAL(21,1)|199999.0"
+        "SELECT (SELECT max(id) FROM numbers)::numeric(21, 1) AS v; DECIMAL(21,1)|199999.0",
+        "SELECT (id * 1e19)::numeric(38, 2) AS v FROM numbers WHERE id = 1 GROUP BY ROLLUP (1) ORDER BY 1 LIMIT 1; DECIMAL(38,2)|10000000000000000000.00",
+        "SELECT NULL AS v UNION ALL SELECT id::numeric(20, 1) FROM numbers WHERE id = 1 ORDER BY 1 LIMIT 1; DECIMAL(20,1)|1.0",
+        "SELECT CASE WHEN bucket > 0 THEN id::numeric(30, 25) END AS v FROM numbers WHERE id = 1; DECIMAL(30,25)|1.0000000000000000000000000",
+        "SELECT CASE WHEN bucket = 0 THEN id::numeric(20, 1) ELSE 0.25 END AS v FROM numbers WHERE id = 1; DECIMAL(38,20)|0.25000000000000000000",
+        "SELECT id::numeric(39, 30) AS v FROM numbers WHERE id = 1; DECIMAL(38,20)|1.00000000000000000000",
+        "SELECT id::numeric(100, 0) AS v FROM numbers WHERE id = 1; DECIMAL(38,0)|1",
+        "SELECT ARRAY[id]::numeric(60, 2)[] AS v FROM numbers WHERE id = 1; DECIMAL(38,20)[]|[1.00000000000000000000]"
       })
   void followsACastToAWideNumeric(String query, String expected) throws Exception {
     exportQuery(cluster, query, file);
     assertThat(queryFile(file, "SELECT typeof(v), coalesce(v::text, 'null') FROM exported"))
         .containsExactly(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "SELECT (id * 1e-25)::numeric(39, 30) FROM numbers WHERE id = 1; 22003",
+        "SELECT (SELECT (max(id) * 1e-25)::numeric(38, 30) FROM numbers); 22003",
+        "SELECT FROM numbers; 0A000"
+      })
+  void refusesAResultThatTheFileCannotHold(String query, String expectedState) {
+    assertThatThrownBy(() -> exportQuery(cluster, query, file))
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            failure -> assertThat(failure.getSQLState()).isEqualTo(expectedState));
   }
 
   @Test

@@ -20,6 +20,9 @@ import java.util.Objects;
  * cast rounds its operand, but its result has the type NUMERIC without modifiers.
  */
 public final class DeclaredNumerics {
+  /** Stands for the type of a plain NULL, which agrees with any modifiers. */
+  private static final DataType NULL_TYPE = DataType.UNKNOWN;
+
   /** A cast of a constant leaves no call in the plan. */
   private final IdentityHashMap<Expression, DataType> foldedCasts = new IdentityHashMap<>(0);
 
@@ -40,7 +43,8 @@ public final class DeclaredNumerics {
     List<Column> columns = new ArrayList<>();
     for (Column column : query.listColumns()) {
       DataType type = findType(query.plan().outputs().get(columns.size()), types);
-      columns.add(new Column(column.id(), column.name(), type));
+      columns.add(
+          new Column(column.id(), column.name(), type.equals(NULL_TYPE) ? column.type() : type));
     }
     return columns;
   }
@@ -60,8 +64,8 @@ public final class DeclaredNumerics {
       for (int index = 0; index < alternatives.get(row).size(); index++) {
         ColumnReference output = plan.outputs().get(index);
         DataType type = findType(alternatives.get(row).get(index), types);
-        boolean agrees = row == 0 || type.equals(types.get(output.column()));
-        types.put(output.column(), agrees ? type : output.type());
+        DataType previous = row == 0 ? NULL_TYPE : types.getOrDefault(output.column(), NULL_TYPE);
+        types.put(output.column(), mergeTypes(previous, type, output.type()));
       }
     }
   }
@@ -76,8 +80,29 @@ public final class DeclaredNumerics {
           when call.function().equals("cast")
               && getScalarType(call.arguments().getFirst().type()).kind() == TypeKind.NUMERIC ->
           call.arguments().getFirst().type();
-      default -> foldedCasts.getOrDefault(value, value.type());
+      case Call call when call.function().equals("case") -> findCaseType(call, types);
+      case Constant constant ->
+          foldedCasts.getOrDefault(value, constant.value() == null ? NULL_TYPE : value.type());
+      default -> value.type();
     };
+  }
+
+  /** The arguments are pairs of a condition and a result, and then the result of ELSE. */
+  private DataType findCaseType(Call call, Map<Integer, DataType> types) {
+    List<Expression> arguments = call.arguments();
+    DataType type = findType(arguments.getLast(), types);
+    for (int index = 1; index < arguments.size(); index += 2) {
+      type = mergeTypes(type, findType(arguments.get(index), types), call.type());
+    }
+    return type;
+  }
+
+  /** Returns {@code baseType} if the two types disagree. */
+  private static DataType mergeTypes(DataType left, DataType right, DataType baseType) {
+    if (left.equals(NULL_TYPE)) {
+      return right;
+    }
+    return right.equals(NULL_TYPE) || right.equals(left) ? left : baseType;
   }
 
   private static DataType getScalarType(DataType type) {
