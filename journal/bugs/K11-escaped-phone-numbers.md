@@ -9,3 +9,10 @@ punctuation of numbers stays. `=1+1` is still escaped, since a spreadsheet would
 
 Listing the dangerous forms instead (a name before a parenthesis, `|`, `!`) would also spare `-note`. It was not built: a form that
 the list misses runs code, and a needless apostrophe does not. No spreadsheet program was run for this change.
+
+## Other separators
+
+A model tester found that `x;=1+1` was written without quotes, and likewise with a tab. An import that splits at those characters as
+well as at commas gets a cell that starts with `=`. Such fields are now quoted, which changes no value. That cannot protect an import
+that splits only at semicolons, because the quote is then inside a cell. An apostrophe after each semicolon could, but would change
+harmless text such as `a;-b`. No spreadsheet was run.

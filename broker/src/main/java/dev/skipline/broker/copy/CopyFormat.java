@@ -89,6 +89,9 @@ final class CopyFormat {
     ESCAPED_CHARACTERS.chars().forEach(character -> specialBytes[character] = true);
     specialBytes[delimiter] = true;
     specialBytes[quote] = true;
+    for (int character = 0; escapesFormulas && character < specialBytes.length; character++) {
+      specialBytes[character] |= SpreadsheetText.isAlternativeSeparator((byte) character);
+    }
   }
 
   private static byte parseCharacter(String name, String value) {
@@ -160,7 +163,11 @@ final class CopyFormat {
   private boolean hasSpecialCharacter(byte[] text, int start, int end) {
     for (int index = start; index < end; index++) {
       byte character = text[index];
-      if (character == delimiter || character == quote || character == '\n' || character == '\r') {
+      if (character == delimiter
+          || character == quote
+          || character == '\n'
+          || character == '\r'
+          || (escapesFormulas && SpreadsheetText.isAlternativeSeparator(character))) {
         return true;
       }
     }

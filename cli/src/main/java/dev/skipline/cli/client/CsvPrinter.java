@@ -69,7 +69,11 @@ final class CsvPrinter implements ResultPrinter {
     }
     for (int index = 0; index < value.length; index++) {
       byte character = value[index];
-      if (character == ',' || character == '"' || character == '\n' || character == '\r') {
+      if (character == ','
+          || character == '"'
+          || character == '\n'
+          || character == '\r'
+          || SpreadsheetText.isAlternativeSeparator(character)) {
         return writeQuoted(value, start);
       }
       line[start + index] = character;

@@ -31,6 +31,14 @@ public final class SpreadsheetText {
     return FORMULA_START.matcher(text).lookingAt() && !SIGNED_DIGITS.matcher(text).matches();
   }
 
+  /**
+   * Returns whether a spreadsheet may split fields at {@code character} as well as at commas. A
+   * field that contains it needs quotes, or its remainder could become a formula.
+   */
+  public static boolean isAlternativeSeparator(byte character) {
+    return character == ';' || character == '\t';
+  }
+
   private static boolean mayStartFormula(byte first) {
     return switch (first) {
       case '=', '+', '-', '@', FULL_WIDTH_FIRST_BYTE -> true;

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CsvFormulaTest {
   private static final String QUERY =
-      "SELECT '+357 99 123456' a, '+1 (555) 010-0199' b, INTERVAL '-2 days' c, '+SUM(1)' d, ' =A1' e";
+      "SELECT '+357 99 123456' a, '+1 (555) 010-0199' b, INTERVAL '-2 days' c, '+SUM(1)' d, ' =A1' e, 'x;=A1' f, E'x\\t=A1' g, ARRAY['x;=A1'] h";
 
   /** The console and the HTTP API use the COPY form. */
   @ParameterizedTest
@@ -19,6 +19,7 @@ class CsvFormulaTest {
     assertThat(
             CommandResult.runSkipline("sql", "--url", url, "--format=csv", "-c", sql)
                 .assertSuccess())
-        .startsWith("a,b,c,d,e\n+357 99 123456,+1 (555) 010-0199,-2 days,'+SUM(1),' =A1\n");
+        .startsWith(
+            "a,b,c,d,e,f,g,h\n+357 99 123456,+1 (555) 010-0199,-2 days,'+SUM(1),' =A1,\"x;=A1\",\"x\t=A1\",\"{x;=A1}\"\n");
   }
 }
