@@ -35,3 +35,15 @@ hold a password is not stored. The price is that the history ends with the tab. 
 | `EXPLAIN`, and the errors of DDL and `COPY` | The privilege was already checked first. |
 
 `MetadataPrivilegeTest` reads every built-in table as such a user, so it covers later tables too.
+
+## What a model tester tried afterwards
+
+No revoked token worked on either of two brokers: not after a restart, `GRANT`, `ALTER USER`, or with its numbers or padding
+rewritten. A cluster of b457c9a kept its users and tokens through a mixed phase and `finalize-upgrade`. A user without privileges
+found no value, load ID or view literal in any built-in table, function or subquery. After about 1,500 logouts the Raft directory
+had not grown, and a storage node held 4 MiB of markers.
+
+One error misled: with every node upgraded, a logout still said that they were not. It now names `finalize-upgrade`.
+
+Expiries are whole seconds, so after more than 100 logouts within one second, the user's new tokens of that second are refused too.
+That errs towards a logout, affects only that user, and was left.

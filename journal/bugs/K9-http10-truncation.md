@@ -15,3 +15,6 @@ Chunks are now used only if the request's version is at least 1.1. The old test 
 true for a version that Netty does not know, such as 0.9.
 
 `HttpFramingTest` covers both formats, the error trailer and `Connection: close`.
+
+A model tester later sent HTTP/1.0 requests to a broker with a spill quota of 1 MiB. Larger CSV and JSON results got status 500 and
+`53100`, a late error got status 400, and a result that fitted had the right `Content-Length`.

@@ -131,7 +131,7 @@ public final class Authenticator {
     if (!supportsRevocation()) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "a token cannot be revoked before every node is upgraded; change the password instead");
+          "a token cannot be revoked before \"skipline admin finalize-upgrade\" has run; change the password instead");
     }
     QueryContext context = createContext();
     context.addAuthorization(Authorization.of(user, null));
