@@ -1,5 +1,7 @@
 package dev.skipline.catalog.raft;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skipline.core.codec.Tag;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a catalog member reports to another.
@@ -20,6 +23,8 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param voterSets the membership in its log: two sets during a change, otherwise one
  * @param isCaughtUp whether it has a {@link RecoveryFloor} and a log that reaches it
  * @param hasLeader whether it leads, or has recently heard from a leader
+ * @param rank null from releases that order logs by their last entries
+ * @param isVerified whether it knows that its log has been checked against the commit markers
  */
 public record MemberStatus(
     long runId,
@@ -30,7 +35,9 @@ public record MemberStatus(
     List<List<NodeAddress>> voterSets,
     boolean isCaughtUp,
     boolean hasLeader,
-    Set<Long> fenceTokens) {
+    Set<Long> fenceTokens,
+    @Tag(Tag.FIRST_HINT) @Nullable LogRank rank,
+    boolean isVerified) {
   /** How many members may have lost entries, as far as the caller knows. */
   enum Restarts {
     @Tag(1)
@@ -66,15 +73,8 @@ public record MemberStatus(
       long lastLogTerm,
       long lastLogIndex) {}
 
-  /**
-   * Orders logs by their entries, whatever their IDs: a greater log has every marked entry of a
-   * lesser one. A single member elects itself even on an old disk, so its terms count last.
-   */
-  static final Comparator<MemberStatus> LOG_ORDER =
-      Comparator.comparing((MemberStatus status) -> !status.isEmpty())
-          .thenComparingLong(MemberStatus::getEntryGeneration)
-          .thenComparing(status -> status.listVoters().size() > 1)
-          .thenComparing(MemberStatus::getLastEntry);
+  /** See {@link LogRank}. */
+  static final Comparator<MemberStatus> LOG_ORDER = Comparator.comparing(MemberStatus::getRank);
 
   static final RpcMethod<StatusRequest, MemberStatus> GET =
       new RpcMethod<>("raft.getStatus", StatusRequest.class, MemberStatus.class);
@@ -89,12 +89,16 @@ public record MemberStatus(
     return rpc.callAll(members, GET, request, TIMEOUT);
   }
 
+  LogRank getRank() {
+    return requireNonNullElse(rank, new LogRank(!isEmpty(), lastLogTerm, lastLogIndex));
+  }
+
   TermIndex getLastEntry() {
     return TermIndex.valueOf(lastLogTerm, lastLogIndex);
   }
 
   /** Returns the generation of the log ID under which the last entry was written. */
-  long getEntryGeneration() {
+  private long getEntryGeneration() {
     return LogId.getGenerationOfTerm(lastLogTerm);
   }
 
