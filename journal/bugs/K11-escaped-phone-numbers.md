@@ -15,4 +15,5 @@ the list misses runs code, and a needless apostrophe does not. No spreadsheet pr
 A model tester found that `x;=1+1` was written without quotes, and likewise with a tab. An import that splits at those characters as
 well as at commas gets a cell that starts with `=`. Such fields are now quoted, which changes no value. That cannot protect an import
 that splits only at semicolons, because the quote is then inside a cell. An apostrophe after each semicolon could, but would change
-harmless text such as `a;-b`. No spreadsheet was run.
+harmless text such as `a;-b`. A first version quoted every semicolon, which changed the output for harmless text and failed
+`SqlCommandTest`. No spreadsheet was run.

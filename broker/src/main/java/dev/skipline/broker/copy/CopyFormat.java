@@ -167,7 +167,7 @@ final class CopyFormat {
           || character == quote
           || character == '\n'
           || character == '\r'
-          || (escapesFormulas && SpreadsheetText.isAlternativeSeparator(character))) {
+          || (escapesFormulas && SpreadsheetText.mayPrecedeFormula(text, index, end))) {
         return true;
       }
     }

@@ -73,7 +73,7 @@ final class CsvPrinter implements ResultPrinter {
           || character == '"'
           || character == '\n'
           || character == '\r'
-          || SpreadsheetText.isAlternativeSeparator(character)) {
+          || SpreadsheetText.mayPrecedeFormula(value, index, value.length)) {
         return writeQuoted(value, start);
       }
       line[start + index] = character;

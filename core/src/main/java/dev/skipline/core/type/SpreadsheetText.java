@@ -31,12 +31,18 @@ public final class SpreadsheetText {
     return FORMULA_START.matcher(text).lookingAt() && !SIGNED_DIGITS.matcher(text).matches();
   }
 
-  /**
-   * Returns whether a spreadsheet may split fields at {@code character} as well as at commas. A
-   * field that contains it needs quotes, or its remainder could become a formula.
-   */
+  /** Returns whether a spreadsheet may split fields at {@code character} as well as at commas. */
   public static boolean isAlternativeSeparator(byte character) {
     return character == ';' || character == '\t';
+  }
+
+  /**
+   * Returns whether a split at {@code bytes[index]} could start a formula, so quotes are needed.
+   */
+  public static boolean mayPrecedeFormula(byte[] bytes, int index, int end) {
+    return isAlternativeSeparator(bytes[index])
+        && index + 1 < end
+        && mayStartFormula(bytes[index + 1]);
   }
 
   private static boolean mayStartFormula(byte first) {
