@@ -1,8 +1,8 @@
 # State of every known bug
 
 Models found all of these. Each has a file in [bugs/](bugs). D is lost data, W a wrong answer, S security, C a crash or hang, B another
-broken promise, J and L what the journal and manual admitted, R a bug of the [unreleased tree](choice-of-base.md) (the *base*), and N a
-later find. "Fixed earlier" means that the base had the fix. A *case* is the finder's script, which exits with 0 if it passes, 1 on the
+broken promise, J and L what the journal and manual admitted, R a bug of the [unreleased tree](choice-of-base.md) (the *base*), and N and K
+later finds. "Fixed earlier" means that the base had the fix. A *case* is the finder's script, which exits with 0 if it passes, 1 on the
 defect and 2 if its set-up fails. An empty cost was not measured.
 
 | ID | State | Test | Case | Cost |
@@ -17,7 +17,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | D12 D14 W7 W8 C13 C15 (Parquet) | fixed earlier, verified | LoadCommandTest, HeaderDetectionTest, ParquetEncodingTest | telecom 25/25 (options named by the 4 accepted errors not rerun); files/ as expected, except brotli.parquet: its nested column is refused by name |  |
 | D15 | fixed earlier | GracePeriodTest | none | disk space for 24 hours |
 | D17 | fixed | MediumDamageTest (skipped without mount privilege) | defect, then pass | checks read the disk |
-| D18 | fixed where detectable | CommandInputTest.signalToPipelineCommitsNoRows, KnownIssueTest (expected failure) | pass | 200 ms per `sql` COPY |
+| D18 | fixed where detectable; the rest is a limit in the manual | CommandInputTest.signalToPipelineCommitsNoRows | pass | 200 ms per `sql` COPY |
 | D19 | fixed | CatalogLossTest.membersKeepTheirLogsThroughSyncErrors (seen failing); the cluster ID part has no test | both pass (on the base too, though logs were discarded there) | log is read once more at each opening; bin/test installs gcc |
 | D20 | fixed | CommandInputTest.readsArgumentsAndEnvironmentAsUtf8InAnyLocale | both pass | arguments must be UTF-8 |
 | D21 | fixed | TextMisreadTest.refusesInputAndNamesCause, CommandInputTest.inputOfZeroBytesReplacesNoLoad | both pass | an empty input cannot replace a load |
@@ -29,9 +29,9 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | D27 | fixed | RestoreHistoryTest.nodesJoinASecondRestoreThatRanWithoutThem, .singleNodeWithoutMarkersShowsWhichGenerationIsUsed (both seen failing) | pass | the version may jump twice |
 | D28 | fixed | TombstoneExecutorTest (not run without the fix); the leader's check before a drop and the drain race have no test | pass on base and after | a move reads 3 copies, not 1 |
 | D29 | fixed (refused) | CommandInputTest.refusesCopyThatWouldMissItsRows | pass | one COPY FROM STDIN per run |
-| D30 | fixed where detectable | ParquetDamageTest.damagedFooterChangesNoRow, KnownIssueTest (expected failure) | pass |  |
+| D30 | fixed where detectable; the rest is a limit in the manual | ParquetDamageTest.damagedFooterChangesNoRow | pass |  |
 | D31 | fixed | LoadOutcomeTest.delayedStatementKeepsLaterLoadWithTheSameId | status 2 on the base; adapted copy passes with AND without the fix | 55000/40001 for racing replacements |
-| D32 | fixed for `load`; narrowed for plain COPY, and the rest open after an attempt | LoadOutcomeTest, InputGathererTest, KnownIssueTest (expected failure) | pass | COPY option AWAIT_SHARDS; 20 s keepalive; staggered plain shards commit up to 25 s later |
+| D32 | fixed, by refusing shards without `AWAIT_SHARDS` | LoadOutcomeTest (its statements were seen to fail in psql on b457c9a) | none | an upgrade step |
 | D33, L2 | fixed | RestoreHistoryTest.changeWithoutMarkerIsNotAcknowledgedAndItsBackupIsNotExtended, .nodesJoinASecondRestoreThatRanWithoutThem (seen failing) | pass | DDL fails while all storage nodes are down |
 | D34 | fixed earlier | RestoreHistoryTest.changeWithoutMarkerIsNotAcknowledgedAndItsBackupIsNotExtended | pass | none |
 | D35 | fixed | RestoreHistoryTest.emptyCatalogServesOnceTheForeignNodesAreEmptied (seen failing), CatalogLossTest.emptyCatalogRemembersThatItNeedsARestore | pass | stopping a stray node no longer unblocks an empty catalog |
@@ -52,7 +52,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | W19 | fixed | SessionTest.volatileOutputRunsOnlyForRowsWithinLimit, SessionStateTest | pass | a filter with a side effect runs row by row |
 | W20 FORCE_NULL | fixed | SqlCommandTest.appliesColumnListOptionsOnlyToNamedColumns | its line is ok; the script exits 1 on three HTTP lines |  |
 | W20 (protocol) | fixed | RequestOutcomeTest.repeatedParameterHasOneType, HttpApiTest, SessionSemanticsTest | pass | one more catalog read; two more binding passes if inference fails |
-| W20 (queries) | fixed, except N230 | RewriteDifferentialTest, SubqueryGroupKeyTest | pass | some grouping sets are refused |
+| W20 (queries) | fixed | RewriteDifferentialTest, SubqueryGroupKeyTest | pass | some grouping sets are refused |
 | W21 | fixed earlier | RestoreHistoryTest.clientFollowsNeitherASiblingRestoreNorAnotherCluster | new_cluster passes; forced_restore: original 2, adapted passes | such a broker needs a restart |
 | W22 | fixed | ParquetDamageTest, TextMisreadTest.readsLeadingRowsThatExceedOneBlock | both pass | 1 wire member |
 | S3 | fixed | SessionSafetyTest.commitChecksPrivilegesAgain, commitChecksTheUserOfEveryShard | pass | New catalog command |
@@ -125,7 +125,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N20 | fixed, by refusal | LegacyLoadIdsTest | rows correct; it expects no refusal | |
 | N21 | fixed | ClusterLayoutTest | pass | |
 | N22 | fixed | LoadIdTest.undoneResetDoesNotAllowLoadWithoutId | pass |  |
-| N23 | fixed for files; repeated load versions open after a failed attempt | RestoreHistoryTest (one expected failure) | pass | IDs start higher after a forced restore |
+| N23 | fixed, for up to nine forced restores by f259730 | RestoreHistoryTest (seen failing) | none | versions start higher after a forced restore |
 | N25 | fixed | DeletedDirectoryTest, RestoreHistoryTest | pass; durability/06 used this fault, and passes as an adapted copy | a listing per marker write |
 | N24 | fixed | RestoreHistoryTest.refusesUncheckedBackupWhileKnownNodesAreStopped | not rerun | a forced restore needs one known node |
 | N26 | fixed | HttpShutdownTest | none | a stop waits for unread responses |
@@ -167,14 +167,38 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N210, N211 | fixed | SessionTest (seen failing) | none | none |
 | N212 | fixed for up to 32 loads at once | RemovalLineageTest (seen failing; one expected failure) | none | a copy per load whose stray rows expire |
 | N220 | fixed for new loads | ParquetInputTest.storesCharValuesWithoutPadding (seen failing) | pass | a pass over `char(n)` values |
-| N230, N231 | open after failed attempts | SubqueryGroupKeyTest (expected failures) | | |
+| N230, N231 | fixed with K4 | GroupKeyDifferentialTest (seen failing), SubqueryGroupKeyTest | pass | |
 | N240 | fixed | DriveTest.recreatesMarkerDirectoryOnCopyOfItsVolume (seen failing) | none | none |
 | N261 | fixed | BackupFileTest (seen failing) | none | none |
 | N250 | fixed | ArrayCastTest (seen failing) | pass | up to two more passes over the array |
-| N270 | fixed, if a removed member's log has the change | RecoveryStepTest (seen failing), CatalogMemberTest | not rerun | none |
+| N270 | its fix was replaced by that of K1 | RecoveryStepTest, CatalogMemberTest | | |
 | N271 | fixed | RestoreHistoryTest (seen failing), CatalogRestoreTest | not rerun | a snapshot field after a forced restore |
-| N232 | open; no fix was finished | KnownIssueTest (expected failures) | defect | |
-| N233 | open; no fix was finished | none | defect | |
+| N232, N237 | fixed with K5 | StringTypeDifferentialTest (seen failing) | pass | |
+| N233 | nested `nullif` is fixed; the repeated parameter is open | StringTypeDifferentialTest | pass | |
+| N280 | open | LoadRerunTest (expected failure) | none | |
+| K1 | see its entry | MemberChangeSimulationTest (seen failing), RemovedMemberTest, RecoveryStepTest | see its entry | upgrade steps |
+| K2 | fixed | StorageFormDifferentialTest (seen failing), RollupSemanticsTest | pass | affected rollups are rebuilt |
+| K3 | fixed | TopBoundDifferentialTest (seen failing) | pass | one more scan for a descending `percentile_cont` of floats |
+| K4 | fixed | GroupKeyDifferentialTest (seen failing) | pass | a few rare keys are refused |
+| K5 | fixed | StringTypeDifferentialTest (seen failing) | pass | upgrade steps |
+| K6 | fixed; a `--decimal-separator`, `--time-zone` or `--null` meant for another column is undetectable | OptionScopeTest (seen failing) | pass, with the option that the error names | some real epochs need a column list |
+| K7 | fixed, except N280 | LoadRerunTest (seen failing) | none | |
+| K8 | fixed; a load from before the upgrade is recognized only when all its files return with the same options | LoadRerunTest (seen failing), FileMatcherTest | none | 32 bytes per file |
+| K9 | fixed | HttpFramingTest (seen failing) | pass | large HTTP/1.0 responses are spilled |
+| K10 | fixed | ParquetCopyMemoryTest, ParquetCopyTest (seen failing in part) | 3 pass | no page index |
+| K11 | fixed | CsvFormulaTest (seen failing) | none | |
+| K12 | fixed | ConsoleTest, MetadataPrivilegeTest (seen failing), RevokedTokensTest | none | a Raft entry per logout |
+| K13 | fixed | CpuAccountingTest, StatementUsageTest, HealingTest (not run without the fix; a script showed the usage defect on b457c9a) | none | a small frame per request |
+| K14 | fixed; the original failure was not repeated | HungDiskShutdownTest (not run without the fix; a script showed a hang on b457c9a) | none | exit takes up to 25 s on a hung disk |
+| K15 | fixed | MarkerServiceTest, DriveCloseTest (seen failing) | none | a read lock per write |
+| K16 | fixed | LateRowsTest (seen failing), RetentionPendingPartsTest | none | expired days wait for the rewrite of stray parts |
+| K20 | fixed | ExchangeTasksTest (seen failing), FragmentQueueTest | pass | preempted tasks restart |
+| K21 | fixed | FrameWriterTest (seen failing) | pass | |
+| K22 | fixed for a local reproduction; not repeated at scale | StageAdmissionTest (seen failing) | none | |
+| K23, K31, K34 | open | RefusedStatementTest (expected failures) | defect | |
+| K24 | open | ThreadPriorityTest (expected failure) | none | |
+| K30, K33 | open | none | | |
+| K32 | fixed | SwitchLayoutTest (seen failing) | 5 pass | |
 | Lead (historyVerified) | not reproduced; one window closed by reading, untested | CatalogLossTest.resumedLeaderChecksTheMarkersAfterTheOthersWereRolledBack | none | none |
 | leads: escapes, IPv6 | fixed, not reproduced first | CommandInputTest.escapesControlCharactersInErrors, ClusterReconfigurationTest.printsIpv6AddressAsOptionsAcceptIt | none |  |
 | Lead: hung read | fixed | DistributedScanTest.repeatsHungRequestOnAnotherReplica, .repeatsHungStageTaskOnAnotherNode | none | a very slow scan may be repeated |
