@@ -234,8 +234,8 @@ final class ExpressionParser {
           case "null" -> ofOperation("is_null", operand);
           case "true" -> ofOperation("is_true", operand);
           case "false" -> ofOperation("is_false", operand);
-          // NOT keeps NULL and requires a boolean operand.
-          case "unknown" -> ofOperation("is_null", ofOperation("not", operand));
+          // AND of one operand keeps its value and requires a boolean.
+          case "unknown" -> ofOperation("is_null", ofOperation("and", operand));
           default -> throw tokens.createSyntaxError();
         };
     tokens.readToken();

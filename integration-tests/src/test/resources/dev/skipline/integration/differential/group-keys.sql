@@ -28,3 +28,12 @@ SELECT i, (SELECT i + '1'::int) FROM key_left GROUP BY i, ROLLUP ((SELECT i + 1)
 SELECT n, (SELECT n + '1.5'), (SELECT n + 1.50) FROM key_left GROUP BY n, ROLLUP ((SELECT n + 1.5))
 SELECT i, (SELECT i + 2) FROM key_left GROUP BY i, ROLLUP ((SELECT i + 1))
 SELECT (SELECT i + '1') FROM key_left GROUP BY (SELECT i + 1)
+-- A negated test does not contain the positive one, nor a simple CASE its comparisons.
+SELECT i, count(*) FROM key_left GROUP BY ROLLUP (i IS NULL, i) HAVING i IS NOT NULL
+SELECT i NOT IN (1, 2), i NOT BETWEEN 1 AND 2, NOT i = 1 FROM key_left GROUP BY CUBE (i, i IN (1, 2), i >= 1, i = 1)
+SELECT t NOT LIKE 'a%', t NOT ILIKE 'a%', t !~ 'a' FROM key_left GROUP BY CUBE (t, t LIKE 'a%', t ILIKE 'a%', t ~ 'a')
+SELECT (i = 1) IS NOT TRUE, (i = 1) IS UNKNOWN, (i = 1) IS NOT UNKNOWN FROM key_left GROUP BY CUBE (i, i = 1, (i = 1) IS TRUE)
+SELECT NOT starts_with(t, 'a'), t IS NOT DISTINCT FROM 'a' FROM key_left GROUP BY CUBE (t, starts_with(t, 'a'), t IS DISTINCT FROM 'a')
+SELECT i IS NOT NULL, i NOT BETWEEN 1 AND 2 FROM key_left GROUP BY i, ROLLUP (1, 2)
+SELECT CASE i WHEN 1 THEN 5 END, grouping(i) FROM key_left GROUP BY CUBE (i, i = 1, CASE WHEN i = 1 THEN 5 END)
+SELECT CASE i WHEN 1 THEN 5 END + 1, CASE WHEN i = 1 THEN 5 END FROM key_left GROUP BY CUBE (i, CASE i WHEN 1 THEN 5 END)

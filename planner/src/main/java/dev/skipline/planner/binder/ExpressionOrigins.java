@@ -33,6 +33,28 @@ final class ExpressionOrigins {
   /** Binding replaces these by an operand if the other operands are constant. */
   private static final Set<String> CONDITIONALS = Set.of("case", "coalesce", "and", "or");
 
+  /** In PostgreSQL, the negation of one of these is another operator, such as IS NOT NULL. */
+  private static final Set<String> NEGATABLE_FUNCTIONS =
+      Set.of(
+          "=",
+          "<>",
+          "<",
+          "<=",
+          ">",
+          ">=",
+          "like",
+          "ilike",
+          "~",
+          "~*",
+          "in",
+          "any",
+          "is_null",
+          "is_true",
+          "is_false");
+
+  /** Distinguishes {@code CASE x WHEN 1} from {@code CASE WHEN x = 1}. */
+  private static final String SIMPLE_CASE = "simple case";
+
   /**
    * What the bound value of an expression omits. The two together identify the expression.
    *
@@ -113,7 +135,51 @@ final class ExpressionOrigins {
     if (!readsColumn) {
       unmarkedOrigins.put(node, origin);
     }
-    return !readsColumn || origin.equals(findOrigin(value)) ? value : createMarker(value, origin);
+    Expression body = readsColumn ? unmarkImpliedTests(node, value, origin) : value;
+    return !readsColumn || origin.equals(findOrigin(body)) ? body : createMarker(body, origin);
+  }
+
+  /**
+   * Removes the markers of the tests in {@code value} that are no subexpressions of {@code node} in
+   * PostgreSQL, and so must not read a key: {@code x IS NULL} in {@code x IS NOT NULL}, and {@code
+   * x = 1} in {@code CASE x WHEN 1}.
+   */
+  private static Expression unmarkImpliedTests(Node node, Expression value, Origin origin) {
+    if (!(unwrapMarkers(value) instanceof Call call)) {
+      return value;
+    }
+    if (node instanceof Node.Operation(String name, _) && name.equals("not")) {
+      return call.function().equals("not") ? unmarkNegatedOperands(call) : value;
+    }
+    if (node instanceof Node.Shorthand(_, Node.Operation(String name, _))
+        && name.equals("case")
+        && call.function().equals("case")) {
+      origin.retained.add(SIMPLE_CASE);
+      List<Expression> arguments = new ArrayList<>(call.arguments());
+      for (int index = 0; index < arguments.size() - 1; index += 2) {
+        arguments.set(index, unwrapMarkers(arguments.get(index)));
+      }
+      return new Call(call.function(), arguments, call.type());
+    }
+    return value;
+  }
+
+  private static Call unmarkNegatedOperands(Call connective) {
+    List<Expression> operands = new ArrayList<>(connective.arguments());
+    operands.replaceAll(operand ->
+        switch (unwrapMarkers(operand)) {
+          case Call call when call.function().equals("and") || call.function().equals("or") ->
+              unmarkNegatedOperands(call);
+          case Call call when NEGATABLE_FUNCTIONS.contains(call.function()) -> call;
+          default -> operand;
+        });
+    return new Call(connective.function(), operands, connective.type());
+  }
+
+  private static Expression unwrapMarkers(Expression value) {
+    return value instanceof Call call && call.function().equals(MARKER)
+        ? unwrapMarkers(call.arguments().getFirst())
+        : value;
   }
 
   private static boolean dropsVarcharLength(Expression value) {
