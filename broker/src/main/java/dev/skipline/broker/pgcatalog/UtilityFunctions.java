@@ -13,7 +13,6 @@ import dev.skipline.sql.SqlLimits;
 import dev.skipline.sql.SqlParser;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -33,13 +32,6 @@ public final class UtilityFunctions {
           BrokerFunction.of(DataType.BOOLEAN, _ -> false, DataType.BIGINT);
       case "cardinality" ->
           BrokerFunction.of(INTEGER, arguments -> arguments.getArray(0).size(), ANY_ARRAY);
-      case "array_remove" ->
-          BrokerFunction.of(
-                  DataType.ofArray(DataType.TEXT),
-                  UtilityFunctions::removeElements,
-                  DataType.ofArray(DataType.TEXT),
-                  DataType.TEXT)
-              .asNonStrict();
       case "array_length", "array_upper" ->
           BrokerFunction.of(
               INTEGER,
@@ -89,15 +81,6 @@ public final class UtilityFunctions {
               });
       default -> null;
     };
-  }
-
-  private static @Nullable Object removeElements(BrokerFunction.Arguments arguments) {
-    Object removed = arguments.values().get(1);
-    return arguments.hasValue(0)
-        ? arguments.getArray(0).stream()
-            .filter(element -> !Objects.equals(element, removed))
-            .toList()
-        : null;
   }
 
   private static boolean hasDimension(BrokerFunction.Arguments arguments) {

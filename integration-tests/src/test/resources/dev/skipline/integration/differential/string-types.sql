@@ -21,3 +21,10 @@ SELECT array_agg(t ORDER BY t)::text, max(t)::text FROM (VALUES ('int4'::regtype
 SELECT 'int4'::regtype::text, 'name'::regtype::text, 'varchar'::regtype::text, 'oid[]'::regtype::text, 'char(2)'::regtype::text, '23'::regtype::text, 1::regtype::text
 SELECT 'public'::regnamespace::text, 'PUBLIC'::regnamespace::text, '11'::regnamespace::text, 0::regnamespace::text, 1::regnamespace::text
 WITH RECURSIVE r(k, n) AS (SELECT 'aliased'::regclass, 1 UNION ALL SELECT k, n + 1 FROM r WHERE n < 2) SELECT k::text FROM r
+WITH RECURSIVE r(k) AS (SELECT 'aliased'::regclass UNION SELECT c.oid FROM r JOIN pg_class c ON c.oid = k) SELECT k::text FROM r
+-- array_remove converts its arguments to a common element type, and compares by value.
+SELECT array_remove(array_agg(n ORDER BY n), NULL)::text, array_remove(array_agg(n ORDER BY n), '1')::text, (array_remove(array_agg(n ORDER BY n), 1::bigint))[1] + 1 FROM (VALUES (1), (NULL), (2)) v(n)
+SELECT array_remove(ARRAY[1.0, 2.50], 1)::text, array_remove(ARRAY[1, 2], 1.5)::text, array_remove(ARRAY['-0'::float8, 'NaN'], 0)::text, array_remove(ARRAY[interval '1 day'], '24 hours')::text
+SELECT array_remove(ARRAY[date '2026-01-01', NULL], NULL)::text, array_remove('{a,b}', 'a')::text, array_remove('{1,2}', 1)::text, array_remove(NULL, 1)::text
+SELECT array_remove(ARRAY['aliased'::regclass, NULL], NULL)::text, array_remove(ARRAY['int4'::regtype, 'text'], 'text'::regtype)::text
+SELECT array_remove(ARRAY[n, 2], 2)::text, count(*) FROM (VALUES (1), (1), (2)) v(n) GROUP BY array_remove(ARRAY[n, 2], 2)

@@ -516,10 +516,8 @@ final class ExpressionBinder {
               arguments.getFirst(),
               bindScalarFunction("similar_to_escape", arguments.subList(1, 3)));
     }
-    if (call.name().equals("array_remove")
-        && !arguments.isEmpty()
-        && StringType.of(arguments.getFirst().type()) == StringType.NONE) {
-      throw SqlErrors.createUnsupportedError("array_remove of an array that does not hold strings");
+    if (call.name().equals(ArrayRemoval.FUNCTION)) {
+      return ArrayRemoval.bindCall(arguments, context);
     }
     return context.objectIdentifiers.convertResult(
         call.name(), bindScalarFunction(call.name(), arguments));

@@ -91,7 +91,9 @@ final class RecursiveQuery {
     }
     for (int index = 0; index < types.size(); index++) {
       DataType type = types.get(index);
-      DataType commonType = context.factory.findCommonType(List.of(type, values.get(index).type()));
+      List<DataType> termTypes = List.of(type, values.get(index).type());
+      DataType commonType =
+          ObjectIdentifiers.findCommonType(termTypes, context.factory.findCommonType(termTypes));
       if (!removeModifiers(commonType).equals(type)) {
         throw SqlException.of(
             SqlState.DATATYPE_MISMATCH,
