@@ -176,6 +176,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N232, N237 | fixed with K5 | StringTypeDifferentialTest (seen failing) | pass | |
 | N233 | nested `nullif` is fixed; the repeated parameter is open | StringTypeDifferentialTest | pass | |
 | N280 | open | LoadRerunTest (expected failure) | none | |
+| N281 | open; see [sql-fix-review.md](sql-fix-review.md) | KnownIssueTest (expected failures) | none | |
 | K1 | see its entry | MemberChangeSimulationTest (seen failing), RemovedMemberTest, RecoveryStepTest | see its entry | upgrade steps |
 | K2 | fixed | StorageFormDifferentialTest (seen failing), RollupSemanticsTest | pass | affected rollups are rebuilt |
 | K3 | fixed | TopBoundDifferentialTest (seen failing) | pass | one more scan for a descending `percentile_cont` of floats |
