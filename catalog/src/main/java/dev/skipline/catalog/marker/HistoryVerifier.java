@@ -7,6 +7,7 @@ import dev.skipline.catalog.marker.MarkerReader.Reply;
 import dev.skipline.catalog.marker.MarkerReader.RollForward;
 import dev.skipline.catalog.raft.AppliedLog;
 import dev.skipline.catalog.raft.LeaderLog;
+import dev.skipline.catalog.raft.MemberStatus;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.CatalogState;
@@ -15,6 +16,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.NodeAddress;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -227,23 +229,38 @@ public final class HistoryVerifier {
                 nonVoters, log.getVoterSets(), CatalogRestore.describeNodes(state, absentIds));
   }
 
-  /**
-   * Describes members of {@code state} that could be serving without this log, or returns null. If
-   * they have succeeded this log's members, a majority of them must have the log.
-   */
+  /** Describes members of {@code state} that could be serving without this log, or returns null. */
   private @Nullable String findOtherQuorum(CatalogState state) {
     List<List<NodeAddress>> memberSets = state.recovery().memberSets();
     Set<Set<NodeAddress>> voterSets = MarkerWriter.toSets(log.getVoterSets());
     boolean isSucceeded = Collections.disjoint(voterSets, MarkerWriter.toSets(memberSets));
     for (List<NodeAddress> members : memberSets) {
-      int requiredCount = isSucceeded ? members.size() / 2 + 1 : (members.size() + 1) / 2;
-      if (!voterSets.contains(Set.copyOf(members))
-          && log.countMembersInLog(members) < requiredCount) {
+      if (!voterSets.contains(Set.copyOf(members)) && canFormOtherQuorum(members, isSucceeded)) {
         return "the commit markers name the catalog members %s, but this member's log names %s; start it with those members as --catalog. If all members have old disks, start those members with empty directories and run `skipline admin restore`"
             .formatted(members, log.getVoterSets());
       }
     }
     return null;
+  }
+
+  /**
+   * If {@code members} have succeeded this log's members, a majority of them must follow this log.
+   * A log keeps its ID through changes of members, so one that votes only by its own entries does
+   * not count.
+   */
+  private boolean canFormOtherQuorum(List<NodeAddress> members, boolean isSucceeded) {
+    Map<NodeAddress, MemberStatus> statuses = log.fetchStatusesInLog(members);
+    if (!isSucceeded) {
+      return statuses.size() < (members.size() + 1) / 2;
+    }
+    List<NodeAddress> voters = log.getVoterSets().stream().flatMap(List::stream).toList();
+    long followerCount =
+        statuses.entrySet().stream()
+            .filter(member ->
+                voters.contains(member.getKey())
+                    || !member.getValue().hasStoredVoter(member.getKey()))
+            .count();
+    return followerCount <= members.size() / 2;
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.skipline.catalog.state.CatalogSnapshot;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.rpc.NodeAddress;
 import java.util.List;
+import java.util.Map;
 
 /** What the commit marker protocol needs from the Raft leader of one term. */
 public interface LeaderLog {
@@ -40,8 +41,8 @@ public interface LeaderLog {
   /** Returns whether every member has acknowledged every applied entry. */
   boolean isStoredOnAllMembers();
 
-  /** Asks {@code members}, and returns how many have this leader's log ID. */
-  int countMembersInLog(List<NodeAddress> members);
+  /** Asks {@code members}, and returns the statuses of those with this leader's log ID. */
+  Map<NodeAddress, MemberStatus> fetchStatusesInLog(List<NodeAddress> members);
 
   /** Returns the {@code addresses} that neither list a voter nor answer as one by another name. */
   List<NodeAddress> listNonVoters(List<NodeAddress> addresses);

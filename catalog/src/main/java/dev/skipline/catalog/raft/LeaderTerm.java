@@ -116,8 +116,8 @@ public record LeaderTerm(RaftMember member, long term) implements LeaderLog {
   }
 
   @Override
-  public int countMembersInLog(List<NodeAddress> members) {
-    return member.fetchStatusesInLog(members).size();
+  public Map<NodeAddress, MemberStatus> fetchStatusesInLog(List<NodeAddress> members) {
+    return member.fetchStatusesInLog(members);
   }
 
   @Override

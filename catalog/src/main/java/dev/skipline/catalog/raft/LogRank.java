@@ -33,7 +33,7 @@ public record LogRank(boolean hasStorageNodes, long term, long index)
     while (newestFirst.hasNext()) {
       Entry entry = newestFirst.next();
       long term = entry.termIndex().getTerm();
-      if (hasSingleVoter
+      if ((hasSingleVoter && term != rank.term)
           || rank.index < 0
           || LogId.getGenerationOfTerm(term) != LogId.getGenerationOfTerm(rank.term)) {
         rank = new LogRank(hasStorageNodes, term, entry.termIndex().getIndex());

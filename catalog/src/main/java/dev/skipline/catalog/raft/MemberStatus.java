@@ -118,6 +118,11 @@ public record MemberStatus(
     return lastLogIndex < 0;
   }
 
+  /** Returns whether an entry of the log, not just a configured list, makes {@code member} vote. */
+  public boolean hasStoredVoter(NodeAddress member) {
+    return !isEmpty() && listVoters().contains(member);
+  }
+
   List<NodeAddress> listVoters() {
     return voterSets.stream().flatMap(List::stream).distinct().toList();
   }

@@ -59,7 +59,9 @@ public sealed interface RecoveryStep {
     boolean hasHeardAll = statuses.keySet().containsAll(configuredMembers);
     if (own.listVoters().equals(List.of(self))) {
       // No other member can confirm this log, so every configured one must answer with no greater.
-      Predicate<MemberStatus> isGreater = other -> LOG_ORDER.compare(other, own) > 0;
+      // A copy that lists only this member is left to the markers: no other member could lead it.
+      Predicate<MemberStatus> isGreater =
+          other -> !other.listVoters().equals(List.of(self)) && LOG_ORDER.compare(other, own) > 0;
       if (statuses.values().stream().noneMatch(isGreater)) {
         return floor != null && hasHeardAll ? new Resume(floor) : new Wait();
       }
@@ -90,7 +92,8 @@ public sealed interface RecoveryStep {
 
   /**
    * Chooses the step of a leader whose state is superseded by commit markers that name other
-   * members, {@code markedMemberSets}. Those markers have every marked entry of its log.
+   * members, {@code markedMemberSets}. It joins only a log that lists it: the markers of an
+   * unrelated group may come from old disks, and lack entries of this log.
    */
   static RecoveryStep chooseStepOfOutdatedLeader(
       NodeAddress self,
@@ -101,9 +104,10 @@ public sealed interface RecoveryStep {
             self,
             statuses,
             other ->
-                markedMemberSets.stream()
-                    .map(Set::copyOf)
-                    .anyMatch(Set.copyOf(other.voterSets().getFirst())::equals));
+                other.listVoters().contains(self)
+                    && markedMemberSets.stream()
+                        .map(Set::copyOf)
+                        .anyMatch(Set.copyOf(other.voterSets().getFirst())::equals));
     return successor != null ? joinLog(successor) : new Wait();
   }
 

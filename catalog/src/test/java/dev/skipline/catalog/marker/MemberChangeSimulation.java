@@ -31,6 +31,7 @@ final class MemberChangeSimulation {
       List<SimulatedStorageNode.Disk> nodeDisks) {}
 
   final CatalogSimulation simulation;
+  private final boolean rollsBackRemovedMembers;
   private final Random random;
   private final SimulatedGroup catalog;
   private final List<DiskCopies> copies = new ArrayList<>();
@@ -38,7 +39,9 @@ final class MemberChangeSimulation {
   /** Null once the cluster has healed. */
   private @Nullable Member rolledBackMember;
 
-  MemberChangeSimulation(long seed) {
+  /** With {@code rollsBackRemovedMembers}, all removed members get old disks, and no other node. */
+  MemberChangeSimulation(long seed, boolean rollsBackRemovedMembers) {
+    this.rollsBackRemovedMembers = rollsBackRemovedMembers;
     simulation = new CatalogSimulation(seed, FaultProfile.ONE_MEMBER_DISK, null, 5);
     random = simulation.random;
     catalog = simulation.catalog;
@@ -130,7 +133,9 @@ final class MemberChangeSimulation {
         member.disk = catalog.createEmptyDisk();
       }
     }
-    if (rollsBackDisks) {
+    if (rollsBackRemovedMembers) {
+      rollBackRemovedMembers();
+    } else if (rollsBackDisks) {
       rollBackDisks();
     }
     simulation.injectsFaults = true;
@@ -149,6 +154,17 @@ final class MemberChangeSimulation {
     }
     simulation.injectsFaults = false;
     healCluster();
+  }
+
+  private void rollBackRemovedMembers() {
+    int copyIndex = random.nextInt(copies.size());
+    DiskCopies old = copies.get(copyIndex);
+    simulation.trace.add("removed members have disk copy " + copyIndex);
+    for (Member member : catalog.members) {
+      if (!simulation.members.contains(member.address)) {
+        member.disk = old.memberDisks().get(catalog.members.indexOf(member));
+      }
+    }
   }
 
   private void rollBackDisks() {

@@ -11,7 +11,16 @@ class MemberChangeSimulationTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void keepsLoadsAndHeals(long seed) {
-    MemberChangeSimulation run = new MemberChangeSimulation(seed);
+    assertPasses(new MemberChangeSimulation(seed, false));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsLoadsAndHealsBesideOldDisksOfRemovedMembers(long seed) {
+    assertPasses(new MemberChangeSimulation(seed, true));
+  }
+
+  private static void assertPasses(MemberChangeSimulation run) {
     assertThatNoException().as(() -> run.simulation.trace.toString()).isThrownBy(run::run);
   }
 

@@ -2,10 +2,12 @@ package dev.skipline.catalog.marker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.skipline.catalog.TestCatalog;
 import dev.skipline.catalog.marker.SimulatedGroup.Member;
 import dev.skipline.catalog.raft.AppliedLog;
 import dev.skipline.catalog.raft.LeaderLog;
+import dev.skipline.catalog.raft.MemberStatus;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogEntry;
 import dev.skipline.catalog.state.CatalogSnapshot;
@@ -15,8 +17,10 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One term of a member, with the real {@link MarkerWriter} and {@link HistoryVerifier}. */
@@ -172,15 +176,13 @@ final class SimulatedLeader implements LeaderLog {
   }
 
   @Override
-  public int countMembersInLog(List<NodeAddress> members) {
+  public Map<NodeAddress, MemberStatus> fetchStatusesInLog(List<NodeAddress> members) {
     return simulation.oldRule == OldRule.TRUSTED_STORED_MEMBERS
-        ? members.size()
-        : (int)
-            members.stream()
-                .map(group::getMember)
-                .filter(
-                    other -> other.isReachable() && other.disk.logId().equals(member.disk.logId()))
-                .count();
+        ? Maps.toMap(members, _ -> member.getStatus())
+        : members.stream()
+            .map(group::getMember)
+            .filter(other -> other.isReachable() && other.disk.logId().equals(member.disk.logId()))
+            .collect(Collectors.toMap(other -> other.address, other -> other.getStatus()));
   }
 
   @Override

@@ -25,6 +25,18 @@ class LogRankTest {
   }
 
   @Test
+  void countsTheChangeToASingleMember() {
+    List<LogRank.Entry> newestFirst =
+        List.of(
+            new LogRank.Entry(TermIndex.valueOf(TERM + 1, 8), true),
+            new LogRank.Entry(TermIndex.valueOf(TERM, 7), true),
+            new LogRank.Entry(TermIndex.valueOf(TERM, 6), true),
+            new LogRank.Entry(TermIndex.valueOf(TERM, 5), false));
+
+    assertThat(computeRank(newestFirst, 1)).isEqualTo(new LogRank(true, TERM, 7));
+  }
+
+  @Test
   void countsElectionsOfSeveralMembersOnlyInTheGenerationOfTheLastCommand() {
     assertThat(computeRank(NEWEST_FIRST, 3)).isEqualTo(new LogRank(true, TERM + 2, 7));
   }

@@ -141,6 +141,37 @@ class RecoveryStepTest {
   }
 
   @Test
+  void singleMemberKeepsItsLogBesideAGreaterCopyThatOnlyItCouldLead() {
+    NodeAddress single = MEMBERS.getFirst();
+    Map<NodeAddress, MemberStatus> statuses =
+        Map.of(
+            single,
+            createStatus(new LogId(1, 2), 19, List.of(single)),
+            MEMBERS.get(1),
+            createStatus(new LogId(1, 1), 21, List.of(single)));
+
+    assertThat(RecoveryStep.chooseStep(single, statuses, MEMBERS.subList(0, 2), false))
+        .isInstanceOf(RecoveryStep.Resume.class);
+  }
+
+  @Test
+  void outdatedLeaderJoinsOnlyALogThatListsIt() {
+    NodeAddress leader = MEMBERS.get(1);
+    NodeAddress other = MEMBERS.getFirst();
+    LogId otherId = new LogId(1, 2);
+    Map<NodeAddress, MemberStatus> statuses = new HashMap<>();
+    statuses.put(leader, createStatus(new LogId(1, 1), 40, List.of(List.of(leader)), true));
+    statuses.put(other, createStatus(otherId, 20, List.of(List.of(other)), true));
+    assertThat(RecoveryStep.chooseStepOfOutdatedLeader(leader, statuses, List.of(List.of(other))))
+        .isEqualTo(new RecoveryStep.Wait());
+
+    List<NodeAddress> both = List.of(other, leader);
+    statuses.put(other, createStatus(otherId, 20, both));
+    assertThat(RecoveryStep.chooseStepOfOutdatedLeader(leader, statuses, List.of(both)))
+        .isEqualTo(new RecoveryStep.JoinLog(otherId, both));
+  }
+
+  @Test
   void emptyMembersDoNotResumeALogThatTheyHaveOnlyJoined() {
     List<NodeAddress> voters = MEMBERS.subList(0, 3);
     Map<NodeAddress, MemberStatus> statuses =
