@@ -22,6 +22,10 @@ record LogInspector(RaftLog log, CatalogStateMachine stateMachine) {
     return LogRank.computeRank(hasStorageNodes(lastIndex), iterateBackward(lastIndex), voterSets);
   }
 
+  LogRank computeCommandRank(long lastIndex) {
+    return LogRank.computeCommandRank(hasStorageNodes(lastIndex), iterateBackward(lastIndex));
+  }
+
   private boolean hasStorageNodes(long lastIndex) {
     long appliedIndex = stateMachine.getLastAppliedTermIndex().getIndex();
     if (!stateMachine.getAppliedLog().state().nodes().isEmpty()) {

@@ -29,11 +29,24 @@ public record LogRank(boolean hasStorageNodes, long term, long index)
   public static LogRank computeRank(
       boolean hasStorageNodes, Iterator<Entry> newestFirst, List<List<NodeAddress>> voterSets) {
     boolean hasSingleVoter = voterSets.size() == 1 && voterSets.getFirst().size() == 1;
+    return computeRank(hasStorageNodes, newestFirst, hasSingleVoter);
+  }
+
+  /**
+   * Returns the rank without any term after that of the last command. Old disks of removed members
+   * can elect leaders among themselves, but append no command.
+   */
+  public static LogRank computeCommandRank(boolean hasStorageNodes, Iterator<Entry> newestFirst) {
+    return computeRank(hasStorageNodes, newestFirst, true);
+  }
+
+  private static LogRank computeRank(
+      boolean hasStorageNodes, Iterator<Entry> newestFirst, boolean ignoresLaterTerms) {
     LogRank rank = new LogRank(false, 0, -1);
     while (newestFirst.hasNext()) {
       Entry entry = newestFirst.next();
       long term = entry.termIndex().getTerm();
-      if ((hasSingleVoter && term != rank.term)
+      if ((ignoresLaterTerms && term != rank.term)
           || rank.index < 0
           || LogId.getGenerationOfTerm(term) != LogId.getGenerationOfTerm(rank.term)) {
         rank = new LogRank(hasStorageNodes, term, entry.termIndex().getIndex());

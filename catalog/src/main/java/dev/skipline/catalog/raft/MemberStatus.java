@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasLeader whether it leads, or has recently heard from a leader
  * @param rank null from releases that order logs by their last entries
  * @param isVerified whether it knows that its log has been checked against the commit markers
+ * @param commandRank see {@link LogRank#computeCommandRank}; null whenever {@code rank} is
  */
 public record MemberStatus(
     long runId,
@@ -37,7 +38,8 @@ public record MemberStatus(
     boolean hasLeader,
     Set<Long> fenceTokens,
     @Tag(Tag.FIRST_HINT) @Nullable LogRank rank,
-    boolean isVerified) {
+    boolean isVerified,
+    @Nullable LogRank commandRank) {
   /** How many members may have lost entries, as far as the caller knows. */
   enum Restarts {
     @Tag(1)
@@ -75,6 +77,10 @@ public record MemberStatus(
 
   /** See {@link LogRank}. */
   static final Comparator<MemberStatus> LOG_ORDER = Comparator.comparing(MemberStatus::getRank);
+
+  /** A member sets its log aside for no unverified log that is less in this order. */
+  static final Comparator<MemberStatus> COMMAND_ORDER =
+      Comparator.comparing(status -> requireNonNullElse(status.commandRank, status.getRank()));
 
   static final RpcMethod<StatusRequest, MemberStatus> GET =
       new RpcMethod<>("raft.getStatus", StatusRequest.class, MemberStatus.class);

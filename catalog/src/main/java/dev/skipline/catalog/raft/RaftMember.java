@@ -241,6 +241,7 @@ public final class RaftMember implements AutoCloseable {
   MemberStatus getStatus() {
     TermIndex lastEntry = getLastEntry();
     List<List<NodeAddress>> voterSets = getVoterSets();
+    LogInspector inspector = new LogInspector(division.getRaftLog(), stateMachine);
     return new MemberStatus(
         runId,
         logId,
@@ -251,9 +252,9 @@ public final class RaftMember implements AutoCloseable {
         isCaughtUp(),
         hasLeader(),
         fences.getTokens(),
-        new LogInspector(division.getRaftLog(), stateMachine)
-            .computeRank(lastEntry.getIndex(), voterSets),
-        transport.getMarkedPosition().get() != LeaderLog.UNVERIFIED);
+        inspector.computeRank(lastEntry.getIndex(), voterSets),
+        transport.getMarkedPosition().get() != LeaderLog.UNVERIFIED,
+        inspector.computeCommandRank(lastEntry.getIndex()));
   }
 
   public List<List<NodeAddress>> getVoterSets() {

@@ -1,5 +1,6 @@
 package dev.skipline.catalog.raft;
 
+import static dev.skipline.catalog.raft.MemberStatus.COMMAND_ORDER;
 import static dev.skipline.catalog.raft.MemberStatus.LOG_ORDER;
 import static java.util.Objects.requireNonNull;
 
@@ -61,7 +62,8 @@ public sealed interface RecoveryStep {
       // No other member can confirm this log, so every configured one must answer with no greater.
       // A copy that lists only this member is left to the markers: no other member could lead it.
       Predicate<MemberStatus> isGreater =
-          other -> !other.listVoters().equals(List.of(self)) && LOG_ORDER.compare(other, own) > 0;
+          other ->
+              !other.listVoters().equals(List.of(self)) && COMMAND_ORDER.compare(other, own) > 0;
       if (statuses.values().stream().noneMatch(isGreater)) {
         return floor != null && hasHeardAll ? new Resume(floor) : new Wait();
       }
@@ -170,7 +172,8 @@ public sealed interface RecoveryStep {
               Maps.filterValues(
                       voters,
                       other ->
-                          LOG_ORDER.compare(other, own) >= 0
+                          (LOG_ORDER.compare(other, own) >= 0
+                                  && COMMAND_ORDER.compare(other, own) >= 0)
                               || (isListed
                                   && other.isVerified()
                                   && other.getRank().hasStorageNodes()))

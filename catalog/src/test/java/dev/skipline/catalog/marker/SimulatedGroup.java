@@ -14,6 +14,7 @@ import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.rpc.NodeAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -165,6 +166,7 @@ final class SimulatedGroup {
 
     MemberStatus getStatus() {
       TermIndex last = getLastEntry();
+      boolean hasStorageNodes = !getAppliedLog().state().nodes().isEmpty();
       return new MemberStatus(
           0,
           disk.logId(),
@@ -175,13 +177,15 @@ final class SimulatedGroup {
           isCaughtUp(),
           hasLeader(),
           Set.of(),
-          LogRank.computeRank(
-              !getAppliedLog().state().nodes().isEmpty(),
-              IntStream.iterate(disk.log().size() - 1, index -> index >= 0, index -> index - 1)
-                  .mapToObj(this::getRankedEntry)
-                  .iterator(),
-              getVoterSets()),
-          markedPosition != LeaderLog.UNVERIFIED);
+          LogRank.computeRank(hasStorageNodes, iterateBackward(), getVoterSets()),
+          markedPosition != LeaderLog.UNVERIFIED,
+          LogRank.computeCommandRank(hasStorageNodes, iterateBackward()));
+    }
+
+    private Iterator<LogRank.Entry> iterateBackward() {
+      return IntStream.iterate(disk.log().size() - 1, index -> index >= 0, index -> index - 1)
+          .mapToObj(this::getRankedEntry)
+          .iterator();
     }
 
     private LogRank.Entry getRankedEntry(int index) {

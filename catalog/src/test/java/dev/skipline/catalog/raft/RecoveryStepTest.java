@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -154,6 +155,40 @@ class RecoveryStepTest {
         .isInstanceOf(RecoveryStep.Resume.class);
   }
 
+  /** The removed members have disks of index 20, and have elected a leader in a later term. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsItsLogBesideOneThatIsGreaterOnlyByAnElection(int memberCount) {
+    List<NodeAddress> former =
+        Stream.concat(MEMBERS.stream(), Stream.of(new NodeAddress("catalog.invalid", 5))).toList();
+    List<NodeAddress> current = former.subList(0, memberCount);
+    Map<NodeAddress, MemberStatus> statuses = new HashMap<>();
+    for (NodeAddress member : former) {
+      statuses.put(
+          member,
+          current.contains(member)
+              ? createStatus(new LogId(1, 2), 40, current)
+              : new MemberStatus(
+                  0,
+                  new LogId(1, 1),
+                  9,
+                  9,
+                  21,
+                  List.of(former),
+                  true,
+                  true,
+                  Set.of(),
+                  new LogRank(true, 9, 21),
+                  false,
+                  new LogRank(true, 1, 20)));
+    }
+
+    assertThat(RecoveryStep.chooseStep(former.getFirst(), statuses, former, false))
+        .isInstanceOf(RecoveryStep.Resume.class);
+    assertThat(RecoveryStep.chooseStep(former.getFirst(), statuses, former, true))
+        .isNotInstanceOf(RecoveryStep.JoinLog.class);
+  }
+
   @Test
   void outdatedLeaderJoinsOnlyALogThatListsIt() {
     NodeAddress leader = MEMBERS.get(1);
@@ -198,6 +233,7 @@ class RecoveryStepTest {
         hasLeader,
         Set.of(),
         null,
-        false);
+        false,
+        null);
   }
 }
