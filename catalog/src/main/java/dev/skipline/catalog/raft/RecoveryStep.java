@@ -1,5 +1,6 @@
 package dev.skipline.catalog.raft;
 
+import static dev.skipline.catalog.raft.MemberStatus.COMMAND_ORDER;
 import static dev.skipline.catalog.raft.MemberStatus.LOG_ORDER;
 import static java.util.Objects.requireNonNull;
 
@@ -59,7 +60,10 @@ public sealed interface RecoveryStep {
     boolean hasHeardAll = statuses.keySet().containsAll(configuredMembers);
     if (own.listVoters().equals(List.of(self))) {
       // No other member can confirm this log, so every configured one must answer with no greater.
-      Predicate<MemberStatus> isGreater = other -> LOG_ORDER.compare(other, own) > 0;
+      // A copy that lists only this member is left to the markers: no other member could lead it.
+      Predicate<MemberStatus> isGreater =
+          other ->
+              !other.listVoters().equals(List.of(self)) && COMMAND_ORDER.compare(other, own) > 0;
       if (statuses.values().stream().noneMatch(isGreater)) {
         return floor != null && hasHeardAll ? new Resume(floor) : new Wait();
       }
@@ -90,7 +94,8 @@ public sealed interface RecoveryStep {
 
   /**
    * Chooses the step of a leader whose state is superseded by commit markers that name other
-   * members, {@code markedMemberSets}. Those markers have every marked entry of its log.
+   * members, {@code markedMemberSets}. It joins only a log that lists it: the markers of an
+   * unrelated group may come from old disks, and lack entries of this log.
    */
   static RecoveryStep chooseStepOfOutdatedLeader(
       NodeAddress self,
@@ -101,9 +106,10 @@ public sealed interface RecoveryStep {
             self,
             statuses,
             other ->
-                markedMemberSets.stream()
-                    .map(Set::copyOf)
-                    .anyMatch(Set.copyOf(other.voterSets().getFirst())::equals));
+                other.listVoters().contains(self)
+                    && markedMemberSets.stream()
+                        .map(Set::copyOf)
+                        .anyMatch(Set.copyOf(other.voterSets().getFirst())::equals));
     return successor != null ? joinLog(successor) : new Wait();
   }
 
@@ -166,7 +172,8 @@ public sealed interface RecoveryStep {
               Maps.filterValues(
                       voters,
                       other ->
-                          LOG_ORDER.compare(other, own) >= 0
+                          (LOG_ORDER.compare(other, own) >= 0
+                                  && COMMAND_ORDER.compare(other, own) >= 0)
                               || (isListed
                                   && other.isVerified()
                                   && other.getRank().hasStorageNodes()))
