@@ -38,10 +38,19 @@ final class ClusterSessions {
   private static final RpcMethod<CountRequest, SessionCounts> COUNT =
       new RpcMethod<>("session.count", CountRequest.class, SessionCounts.class);
 
-  /** The user on whose behalf a broker asks, without the password's verifier. */
-  public record Caller(String name, long id, boolean isAdministrator) {
+  /**
+   * The user on whose behalf a broker asks, without the password's verifier.
+   *
+   * @param acceptsLaterColumns whether the broker accepts rows with columns after {@code broker}.
+   *     One of protocol version 4 does not.
+   */
+  public record Caller(
+      String name,
+      long id,
+      boolean isAdministrator,
+      @Tag(Tag.FIRST_HINT) boolean acceptsLaterColumns) {
     static Caller of(User user) {
-      return new Caller(user.name(), user.id(), user.hasPrivilege(User.Privilege.ADMIN));
+      return new Caller(user.name(), user.id(), user.hasPrivilege(User.Privilege.ADMIN), true);
     }
 
     /** Query text may hold personal data, so only administrators have access to other users. */
@@ -116,11 +125,14 @@ final class ClusterSessions {
             });
     peers.registerHandler(
         method,
-        caller ->
-            new Rows(
-                RowCollector.buildBatch(
-                    Lists.transform(table.columns(), Column::type),
-                    addressedRows.apply(caller).toList())));
+        caller -> {
+          Batch batch =
+              RowCollector.buildBatch(
+                  Lists.transform(table.columns(), Column::type),
+                  addressedRows.apply(caller).toList());
+          int columnCount = caller.acceptsLaterColumns ? columns.size() : brokerIndex + 1;
+          return new Rows(new Batch(batch.rowCount(), batch.columns().subList(0, columnCount)));
+        });
     return table;
   }
 

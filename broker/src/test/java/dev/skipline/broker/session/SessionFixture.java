@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skipline.broker.querylog.QueryLogArchive;
 import dev.skipline.broker.statement.ParsedStatement;
 import dev.skipline.broker.statement.StatementResult;
+import dev.skipline.core.codec.RecordCodec;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
@@ -17,9 +18,11 @@ import dev.skipline.rpc.RpcMethod;
 import dev.skipline.rpc.RpcServer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -33,6 +36,10 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class SessionFixture {
   @TempDir Path logDirectory;
   final InMemoryDatabase database = new InMemoryDatabase();
+
+  /** The calls that the broker offers to other brokers, by name. */
+  final Map<String, PeerCall<?, ?>> peerCalls = new HashMap<>();
+
   SessionManager manager;
   Session session;
 
@@ -134,7 +141,13 @@ abstract class SessionFixture {
     return lines;
   }
 
-  private static final class NoPeers implements BrokerPeers {
+  record PeerCall<Q, R>(RpcMethod<Q, R> method, RpcServer.BlockingHandler<Q, R> handler) {
+    R handleRequest(ByteBuffer request) throws Exception {
+      return handler.handleRequest(RecordCodec.decode(method.requestType(), request));
+    }
+  }
+
+  private final class NoPeers implements BrokerPeers {
     @Override
     public String getLocalAddress() {
       return "localhost:7400";
@@ -142,7 +155,9 @@ abstract class SessionFixture {
 
     @Override
     public <Q, R> void registerHandler(
-        RpcMethod<Q, R> method, RpcServer.BlockingHandler<Q, R> handler) {}
+        RpcMethod<Q, R> method, RpcServer.BlockingHandler<Q, R> handler) {
+      peerCalls.put(method.name(), new PeerCall<>(method, handler));
+    }
 
     @Override
     public <Q, R> List<R> callPeers(RpcMethod<Q, R> method, Q request, Duration timeout) {
