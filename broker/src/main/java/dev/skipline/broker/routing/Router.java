@@ -160,16 +160,7 @@ public final class Router {
 
   /** Returns {@code part} with the replicas that repair has given it since a query's snapshot. */
   public Part findCurrentPart(Part part) {
-    return state.tables().values().stream()
-        .flatMap(table ->
-            table
-                .getParts(part.projectionId())
-                .getPartsByDay()
-                .getOrDefault(part.day(), List.of())
-                .stream())
-        .filter(current -> current.getId().equals(part.getId()))
-        .findAny()
-        .orElse(part);
+    return state.findCurrentPart(part);
   }
 
   /** Frees a held result early; it would expire anyway. */

@@ -11,8 +11,10 @@ import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.PSortedSet;
@@ -269,6 +271,20 @@ public record CatalogState(
     Table table = findTable(tableId);
     Part part = table == null ? null : reference.findPart(table);
     return part != null ? part : retained.findPart(tableId, reference);
+  }
+
+  /**
+   * Returns {@code part} with its current replicas; unchanged if it is neither live nor retained.
+   */
+  public Part findCurrentPart(Part part) {
+    PartReference reference = PartReference.of(part);
+    return Stream.concat(
+            tables.values().stream().map(Table::partsByProjection),
+            retained.partsByTable().values().stream())
+        .map(reference::findPart)
+        .filter(Objects::nonNull)
+        .findAny()
+        .orElse(part);
   }
 
   /** Returns whether the write has committed or aborted, so that it can add no more files. */
