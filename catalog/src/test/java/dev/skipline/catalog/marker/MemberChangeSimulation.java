@@ -1,0 +1,283 @@
+package dev.skipline.catalog.marker;
+
+import static dev.skipline.catalog.marker.CatalogSimulation.ignoreRefusal;
+
+import dev.skipline.catalog.marker.SimulatedGroup.Disk;
+import dev.skipline.catalog.marker.SimulatedGroup.Member;
+import dev.skipline.rpc.NodeAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seeded run in which the members change among five addresses, to any count from one to four.
+ * Removed members start again, with their directories or empty ones, and {@code --catalog} options
+ * stay outdated. Each round ends with a restart of everything in a random order, with one member's
+ * disk and two storage disks from any earlier time. A violation is an AssertionError.
+ */
+final class MemberChangeSimulation {
+  private static final int ROUND_COUNT = 3;
+  private static final int SHORT_HEALING_STEPS = 150;
+  private static final int MAX_HEALING_STEPS = 400;
+
+  /** The disks of all members and of all storage nodes at one time. */
+  private record DiskCopies(
+      List<NodeAddress> members,
+      List<Disk> memberDisks,
+      List<SimulatedStorageNode.Disk> nodeDisks) {}
+
+  final CatalogSimulation simulation;
+  private final Random random;
+  private final SimulatedGroup catalog;
+  private final List<DiskCopies> copies = new ArrayList<>();
+
+  /** Null once the cluster has healed. */
+  private @Nullable Member rolledBackMember;
+
+  MemberChangeSimulation(long seed) {
+    simulation = new CatalogSimulation(seed, FaultProfile.ONE_MEMBER_DISK, null, 5);
+    random = simulation.random;
+    catalog = simulation.catalog;
+    catalog.onLogDiscard = simulation.workload::checkDiscardedLog;
+  }
+
+  void run() {
+    simulation.operator.healCluster();
+    catalog.isCalledByClients = member -> !hasOtherCluster(member);
+    copyDisks();
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      for (int count = 1 + random.nextInt(3); count > 0; count--) {
+        changeMembers();
+        healCluster();
+        if (random.nextInt(3) == 0) {
+          restartCluster(false);
+        }
+        copyDisks();
+      }
+      restartCluster(true);
+    }
+  }
+
+  private void copyDisks() {
+    copies.add(
+        new DiskCopies(
+            simulation.members,
+            catalog.members.stream().map(member -> member.disk).toList(),
+            simulation.nodes.stream().map(node -> node.disk.copy()).toList()));
+  }
+
+  private void changeMembers() {
+    List<NodeAddress> previous = simulation.members;
+    List<NodeAddress> changed =
+        shuffle(catalog.members).stream()
+            .limit(1 + random.nextInt(4))
+            .map(member -> member.address)
+            .toList();
+    simulation.trace.add("members " + listPorts(previous) + " -> " + listPorts(changed));
+    for (Member member : catalog.members) {
+      if (changed.contains(member.address) && !previous.contains(member.address)) {
+        member.stop();
+        member.disk = catalog.createEmptyDisk();
+        member.configuredMembers =
+            Stream.concat(previous.stream(), Stream.of(member.address)).toList();
+        member.start();
+      }
+    }
+    // Like CatalogLeader.setMembers, it adds one member at a time and then removes the others.
+    for (NodeAddress added : changed) {
+      setMembers(Stream.concat(simulation.members.stream(), Stream.of(added)).distinct().toList());
+    }
+    List<NodeAddress> removed = new ArrayList<>(previous);
+    removed.removeAll(changed);
+    if (!removed.isEmpty() && simulation.members.size() > 2 && random.nextBoolean()) {
+      catalog.getMember(simulation.chooseElement(removed)).stop();
+    }
+    setMembers(changed);
+    for (Member member : catalog.members) {
+      if (!changed.contains(member.address) && random.nextInt(4) > 0) {
+        member.stop();
+      } else if (changed.contains(member.address) && random.nextInt(3) == 0) {
+        member.configuredMembers = changed;
+      }
+    }
+  }
+
+  private void setMembers(List<NodeAddress> members) {
+    for (int step = 0; !hasMembers(members); step++) {
+      if (step == MAX_HEALING_STEPS) {
+        throw new AssertionError("the members do not change" + simulation.operator.describeState());
+      }
+      SimulatedLeader leader = findServingLeader();
+      if (leader != null && step % 20 == 0) {
+        ignoreRefusal(() -> leader.setMembers(members, () -> {}));
+      }
+      simulation.runStep();
+    }
+    simulation.members = members;
+    simulation.nodes.forEach(node -> node.catalogMembers = members);
+  }
+
+  private void restartCluster(boolean rollsBackDisks) {
+    catalog.members.forEach(Member::stop);
+    simulation.nodes.forEach(SimulatedStorageNode::stop);
+    for (Member member : catalog.members) {
+      if (!simulation.members.contains(member.address) && random.nextInt(4) == 0) {
+        simulation.trace.add("removed member " + member.address.port() + " is emptied");
+        member.disk = catalog.createEmptyDisk();
+      }
+    }
+    if (rollsBackDisks) {
+      rollBackDisks();
+    }
+    simulation.injectsFaults = true;
+    for (int stage = 0; stage < 3; stage++) {
+      List<Member> started = catalog.members.stream().filter(_ -> random.nextBoolean()).toList();
+      simulation.trace.add(
+          "start " + listPorts(started.stream().map(member -> member.address).toList()));
+      started.forEach(Member::start);
+      simulation.nodes.stream()
+          .filter(_ -> random.nextInt(3) > 0)
+          .forEach(SimulatedStorageNode::start);
+      simulation.runSteps(random.nextInt(100));
+      if (random.nextInt(3) == 0) {
+        simulation.chooseElement(catalog.members).stop();
+      }
+    }
+    simulation.injectsFaults = false;
+    healCluster();
+  }
+
+  private void rollBackDisks() {
+    int copyIndex = random.nextInt(copies.size());
+    DiskCopies old = copies.get(copyIndex);
+    Member member =
+        random.nextInt(3) == 0
+            ? simulation.chooseElement(catalog.members)
+            : catalog.getMember(simulation.chooseElement(old.members()));
+    boolean isSingle = simulation.members.equals(List.of(member.address));
+    if (isSingle && !old.members().equals(simulation.members)) {
+      return; // A rollback of all members across a change of members needs a restore.
+    }
+    rolledBackMember = member;
+    member.disk = old.memberDisks().get(catalog.members.indexOf(member));
+    simulation.trace.add("member " + member.address.port() + " has disk copy " + copyIndex);
+    // Only the markers protect the log of a single member.
+    if (isSingle || random.nextInt(3) == 0) {
+      simulation.nodes.forEach(node -> node.catalogMembers = old.members());
+      return;
+    }
+    for (SimulatedStorageNode node : shuffle(simulation.nodes).subList(0, 2)) {
+      simulation.trace.add("node " + node.disk.nodeId + " has disk copy " + copyIndex);
+      node.replaceDisk(old.nodeDisks().get(simulation.nodes.indexOf(node)).copy());
+    }
+  }
+
+  /** Starts the current members, the storage nodes and possibly all removed members. */
+  private void healCluster() {
+    boolean startsRemovedMembers = random.nextBoolean();
+    simulation.trace.add("healing, with all removed members " + startsRemovedMembers);
+    simulation.nodes.forEach(SimulatedStorageNode::start);
+    catalog.members.stream()
+        .filter(member -> startsRemovedMembers || simulation.members.contains(member.address))
+        .forEach(Member::start);
+    if (!awaitLoads(SHORT_HEALING_STEPS)) {
+      stopSecondCluster();
+      simulation.members.stream()
+          .map(catalog::getMember)
+          .filter(this::needsCorrectOption)
+          .forEach(this::correctOption);
+      if (!awaitLoads(MAX_HEALING_STEPS)) {
+        emptyRolledBackMember();
+      }
+    }
+    simulation.nodes.forEach(node -> node.catalogMembers = simulation.members);
+    rolledBackMember = null;
+  }
+
+  private void stopSecondCluster() {
+    if (catalog.members.stream().anyMatch(member -> member.isRunning && hasOtherCluster(member))) {
+      catalog.members.stream()
+          .filter(member -> !simulation.members.contains(member.address))
+          .forEach(Member::stop);
+    }
+  }
+
+  /** Emptied members that know no current one begin a cluster of their own. */
+  private boolean hasOtherCluster(Member member) {
+    return !member.disk.log().isEmpty()
+        && !member.getAppliedLog().state().clusterId().equals(simulation.clusterId);
+  }
+
+  /** An outdated option must do if it lists another current member, and no stopped one. */
+  private boolean needsCorrectOption(Member member) {
+    List<NodeAddress> others = new ArrayList<>(member.configuredMembers);
+    others.remove(member.address);
+    return Collections.disjoint(others, simulation.members)
+        || !others.stream().map(catalog::getMember).allMatch(Member::isReachable);
+  }
+
+  private void correctOption(Member member) {
+    member.stop();
+    member.configuredMembers = simulation.members;
+    member.start();
+  }
+
+  /** Only one of two members, or one whose old disk is of another cluster, may need this. */
+  private void emptyRolledBackMember() {
+    Member member = rolledBackMember;
+    if (member != null && (simulation.members.size() == 2 || hasOtherCluster(member))) {
+      simulation.trace.add("operator empties member " + member.address.port());
+      catalog.members.forEach(Member::stop);
+      member.disk = catalog.createEmptyDisk();
+      simulation.members.stream().map(catalog::getMember).forEach(this::correctOption);
+    }
+    if (!awaitLoads(MAX_HEALING_STEPS)) {
+      throw new AssertionError("the cluster does not heal" + simulation.operator.describeState());
+    }
+  }
+
+  /** Returns whether the current members acknowledge loads, which all of them then have. */
+  private boolean awaitLoads(int maxStepCount) {
+    int loadCount = simulation.workload.acknowledgedLoadCount;
+    for (int step = 0; step < maxStepCount; step++) {
+      simulation.runStep();
+      SimulatedLeader leader = findServingLeader();
+      if (simulation.workload.acknowledgedLoadCount > loadCount + 1
+          && leader != null
+          && hasMembers(simulation.members)
+          && simulation.operator.isHealed(leader)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean hasMembers(List<NodeAddress> members) {
+    SimulatedLeader leader = findServingLeader();
+    return leader != null
+        && MarkerWriter.toSets(leader.getVoterSets()).equals(Set.of(Set.copyOf(members)))
+        && members.stream()
+            .map(catalog::getMember)
+            .allMatch(member ->
+                member.hasLeader() && member.getVoterSets().equals(leader.getVoterSets()));
+  }
+
+  private @Nullable SimulatedLeader findServingLeader() {
+    SimulatedLeader leader = catalog.findConfirmedLeader();
+    return leader != null && leader.history.findRefusal() == null ? leader : null;
+  }
+
+  private <T> List<T> shuffle(List<T> elements) {
+    List<T> shuffled = new ArrayList<>(elements);
+    Collections.shuffle(shuffled, random);
+    return shuffled;
+  }
+
+  private static List<Integer> listPorts(List<NodeAddress> addresses) {
+    return addresses.stream().map(NodeAddress::port).toList();
+  }
+}
