@@ -5,6 +5,9 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.ingest.worker.WriteProtocol.GatherRequest;
 import dev.skipline.ingest.worker.WriteProtocol.GatherResult;
 import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.RpcMethod;
+import dev.skipline.rpc.RpcServer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +18,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves GATHER. A member counts only while its call is pending. Thread-safe. */
 final class InputGatherer {
+  /** A broker of protocol version 4 calls it for every shard. */
+  private static final RpcMethod<SupersedeRequest, Empty> SUPERSEDE =
+      new RpcMethod<>("write.supersede", SupersedeRequest.class, Empty.class).asBulk();
+
+  public record SupersedeRequest(List<String> key, int index, long writeId) {}
+
   private record Member(GatherRequest request, CompletableFuture<GatherResult> result) {
     void failAsSuperseded() {
       result.completeExceptionally(
@@ -31,6 +40,12 @@ final class InputGatherer {
   }
 
   private final Map<List<String>, NavigableMap<Integer, Member>> groups = new HashMap<>();
+
+  void registerHandlers(RpcServer server) {
+    server.register(WriteProtocol.GATHER, this::addMember);
+    // The call fails a member that waits without AWAIT_SHARDS, and addMember refuses those.
+    server.register(SUPERSEDE, _ -> CompletableFuture.completedFuture(Empty.INSTANCE));
+  }
 
   CompletableFuture<GatherResult> addMember(GatherRequest request) {
     if (request.shardAgeMillis() != null && !request.input().needsConfirmation()) {

@@ -110,8 +110,7 @@ public final class LoadWorker implements AutoCloseable {
     server.registerBlocking(WriteProtocol.CHECKSUM, this::computeChecksum);
 
     server.register(WriteProtocol.FETCH, this::startFetch);
-    InputGatherer gatherer = new InputGatherer();
-    server.register(WriteProtocol.GATHER, gatherer::addMember);
+    new InputGatherer().registerHandlers(server);
     var _ =
         cleaner.scheduleWithFixedDelay(
             FatalErrors.guardPeriodicTask(this::closeExpiredSessions), 5, 5, TimeUnit.SECONDS);
