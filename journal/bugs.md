@@ -23,7 +23,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | D21 | fixed | TextMisreadTest.refusesInputAndNamesCause, CommandInputTest.inputOfZeroBytesReplacesNoLoad | both pass | an empty input cannot replace a load |
 | D22, D13 | fixed, by refusal | SessionSafetyTest.retryOfFailedLoadNeedsAllItsSettings, copyInFailedTransactionUsesUpItsSettings | status 2 (it expects no refusal); adapted copy 0 | A retry repeats its SETs. One step of LoadIdTest.failedLoadUsesUpItsSettings asserted the bug and now expects 55000 |
 | D23 | fixed | SessionSafetyTest.timeoutEndsDropThatWaitsForTheCatalog | pass | None measured |
-| D24 | fixed | LoadOutcomeTest.cancelledShardIsNotCommitted | both pass | catalog command |
+| D24 | fixed | LoadOutcomeTest.cancelledShardIsNotCommitted | one passes; the other has status 2 since D32's fix, and passes with `AWAIT_SHARDS` before each `COMMIT` | catalog command |
 | D25 | fixed | LoadOutcomeTest.divisionAmongShardsIsNotPartOfTheContent, ContentDigestsTest | pass | new digests; a lone differing shard waits 20 s for 23505; a removed legacy ID refuses over 20 files |
 | D26 | fixed earlier | RestoreHistoryTest.abandonedMarkerIsNotReplayed | original 2, adapted passes | a restore needs every holder's address |
 | D27 | fixed | RestoreHistoryTest.nodesJoinASecondRestoreThatRanWithoutThem, .singleNodeWithoutMarkersShowsWhichGenerationIsUsed (both seen failing) | pass | the version may jump twice |
@@ -177,7 +177,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N233 | nested `nullif` is fixed; the repeated parameter is open | StringTypeDifferentialTest | pass | |
 | N280 | open | LoadRerunTest (expected failure) | none | |
 | N281 | open; see [sql-fix-review.md](sql-fix-review.md) | KnownIssueTest (expected failures) | none | |
-| K1 | see its entry | MemberChangeSimulationTest (seen failing), RemovedMemberTest, RecoveryStepTest | see its entry | upgrade steps |
+| K1 | fixed, unless no running node lists an added member | MemberChangeSimulationTest (seen failing), RemovedMemberTest (one expected failure), RecoveryStepTest | pass | upgrade steps |
 | K2 | fixed | StorageFormDifferentialTest (seen failing), RollupSemanticsTest | pass | affected rollups are rebuilt |
 | K3 | fixed | TopBoundDifferentialTest (seen failing) | pass | one more scan for a descending `percentile_cont` of floats |
 | K4 | fixed | GroupKeyDifferentialTest (seen failing) | pass | a few rare keys are refused |

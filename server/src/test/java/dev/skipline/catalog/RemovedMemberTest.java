@@ -71,6 +71,21 @@ class RemovedMemberTest {
     started.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
   }
 
+  /** An expected failure: the README lists this remainder of K1. */
+  @Test
+  void oldDiskServesIfNoRunningNodeListsTheAddedMember() throws Exception {
+    cluster = new InProcessCluster(directory, 1, 3);
+    addMemberAndRollBack();
+
+    setOption(SINGLE);
+    cluster.startNodes(SINGLE, "storage-1", "storage-2");
+    Set<String> tableNames = readTableNames(TIMEOUT);
+    assertThatThrownBy(
+            () -> assertThat(tableNames).contains("acknowledged"),
+            "K1 no longer fails: remove its known issue in README.md")
+        .isInstanceOf(AssertionError.class);
+  }
+
   /** Leaves all nodes stopped. Only the added member and storage-3 then have the table. */
   private void addMemberAndRollBack() throws Exception {
     List<String> rolledBack = Stream.concat(Stream.of(SINGLE), Stream.of(OLD_NODES)).toList();
