@@ -177,6 +177,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | N233 | nested `nullif` is fixed; the repeated parameter is open | StringTypeDifferentialTest | pass | |
 | N280 | open | LoadRerunTest (expected failure) | none | |
 | N281 | open; see [sql-fix-review.md](sql-fix-review.md) | KnownIssueTest (expected failures) | none | |
+| N282 | fixed | FailureDetectorTest (seen failing) | none | |
 | K1 | fixed, unless no running node lists an added member | MemberChangeSimulationTest (seen failing), RemovedMemberTest (one expected failure), RecoveryStepTest | pass | upgrade steps |
 | K2 | fixed | StorageFormDifferentialTest (seen failing), RollupSemanticsTest | pass | affected rollups are rebuilt |
 | K3 | fixed | TopBoundDifferentialTest (seen failing) | pass | one more scan for a descending `percentile_cont` of floats |

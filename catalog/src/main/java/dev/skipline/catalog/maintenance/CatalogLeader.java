@@ -173,7 +173,7 @@ public final class CatalogLeader implements AutoCloseable {
           heartbeat.nodeId(),
           address);
     }
-    detector.recordHeartbeat(heartbeat);
+    detector.recordHeartbeat(state, heartbeat);
     List<Tombstone> tombstones = new ArrayList<>();
     int fileCount = 0;
     for (Tombstone tombstone : state.getNodeFiles(heartbeat.nodeId()).tombstones()) {

@@ -26,7 +26,7 @@ public final class FailureDetector {
   /** Keeps the sum over all nodes from overflowing. */
   private static final long MAX_USABLE_BYTES = 1L << 50;
 
-  private record Report(Heartbeat heartbeat, long receivedNanos) {}
+  private record Report(Heartbeat heartbeat, long registrationPosition, long receivedNanos) {}
 
   private record Registration(long position, long noticedNanos) {}
 
@@ -50,8 +50,12 @@ public final class FailureDetector {
         : silence;
   }
 
-  void recordHeartbeat(Heartbeat heartbeat) {
-    reports.put(heartbeat.nodeId(), new Report(heartbeat, System.nanoTime()));
+  /**
+   * {@code state} was read after {@code heartbeat} arrived, so it has the sender's registration.
+   */
+  void recordHeartbeat(CatalogState state, Heartbeat heartbeat) {
+    long position = state.getNodeFiles(heartbeat.nodeId()).registrationPosition();
+    reports.put(heartbeat.nodeId(), new Report(heartbeat, position, System.nanoTime()));
   }
 
   /**
@@ -66,10 +70,16 @@ public final class FailureDetector {
         report == null ? silenceNanos : Math.min(silenceNanos, now - report.receivedNanos()));
   }
 
-  /** Returns whether {@code nodeId} has sent a heartbeat since {@code otherId} registered. */
+  /**
+   * Returns whether the process that {@code state} has for {@code nodeId} has sent a heartbeat
+   * since {@code otherId} registered. A process that registered after {@code state} may have
+   * another disk.
+   */
   boolean wasHeardSince(CatalogState state, int nodeId, int otherId) {
     Report report = reports.get(nodeId);
-    return report != null && report.receivedNanos() - getRegistrationNanos(state, otherId) > 0;
+    return report != null
+        && report.registrationPosition() == state.getNodeFiles(nodeId).registrationPosition()
+        && report.receivedNanos() - getRegistrationNanos(state, otherId) > 0;
   }
 
   /** Returns when this leader first saw the node's current registration. */
