@@ -47,3 +47,60 @@ The errors were refusals for overload (53000) and client timeouts.
 - `system.queries` accounted for 95 to 111 of the 122 to 146 ms that the processes used. The rest includes loads, compilation, garbage collection and
   cancelled work. On a machine with more runnable threads than cores, the same build's accounting overstated instead: 261 against 223 ms.
 - The same queries cost 122 to 146 ms in three runs, so a gain under 20% needs more runs than that.
+
+## Cost of the fixes after b457c9a
+
+A first comparison suggested that the fixes cost the broker a third more CPU per query. A second one, on one shared data directory, did not reproduce
+that, so no code was changed. The cause of the first result is unknown.
+
+Each comparison ran on an otherwise idle machine of 32 cores (AMD EPYC, 128 GiB): three runs per build, alternating, release first. Both builds used the
+newer build's driver and `SKIPLINE_DATA_SEED=5203`. "Short p99" is the driver's figure for searches, lookups and dashboards.
+
+### First comparison: 0fb099b, one data directory per build
+
+```sh
+bin/rehearsal run DIRECTORY --rate 50 --duration 90 --warmup 40 --verify 8 --timeout 30 --query-seed 7
+```
+
+| Figure | b457c9a | 0fb099b |
+|---|---|---|
+| Broker CPU ms per query | 8.93, 9.96, 8.38 | 14.60, 12.05, 11.05 |
+| Storage CPU ms per query | 148, 194, 166 | 189, 149, 141 |
+| Short p99 ms | 203, 177, 130 | 355, 240, 261 |
+| Short p99 ms, worst 10 s window | 931, 317, 311 | 1,037, 486, 802 |
+| p50 ms of reference.dashboard | 11, 14, 11 | 13, 10, 11 |
+
+No run had an error in its 4,582 queries or a wrong answer among the 8 verified. The ranges of broker CPU and short p99 do not overlap. The suspects were
+the separate directories, JIT compilation, a few heavy queries merging on the broker, the new CPU accounting (ebf3390, 31a875a), access planning, the
+binder, and noise.
+
+### Second comparison: 7a47ce0, one data directory for both
+
+7a47ce0 contains 0fb099b. The release loaded the directory, and the upgrade was never finalized.
+
+```sh
+bin/rehearsal run DIRECTORY --rate 50 --duration 50 --warmup 30 --verify 0 --timeout 30 --query-seed 7
+```
+
+Java Flight Recorder ran in both builds' brokers. Thread CPU comes from `/proc/PID/task/*/stat`, over 45 s that start 33 s after the driver does.
+
+| Figure | b457c9a | 7a47ce0 |
+|---|---|---|
+| Broker CPU ms per query | 18.43, 14.56, 15.91 | 17.43, 14.26, 14.80 |
+| Storage CPU ms per query | 175, 168, 190 | 180, 171, 156 |
+| Short p99 ms | 396, 302, 276 | 333, 262, 286 |
+| Short p99 ms, worst 10 s window | 1,295, 363, 1,161 | 509, 748, 403 |
+| Broker CPU s, whole process | 43.0, 33.9, 37.5 | 40.5, 33.8, 33.1 |
+| Session threads | 16.4, 13.6, 15.5 | 15.4, 13.5, 13.0 |
+| JIT compiler threads | 10.5, 7.2, 6.1 | 8.5, 5.8, 6.9 |
+| RPC client threads, query and bulk | 6.6, 6.0, 7.3 | 6.9, 6.5, 5.8 |
+| G1 concurrent and worker threads | 4.3, 2.8, 4.4 | 4.4, 3.7, 3.2 |
+| `cpu-sampler` thread | 0.67, 0.61, 0.68 | 0.71, 0.60, 0.58 |
+
+- **The ranges overlap in every row.** The median broker CPU is 14.8 ms against the release's 15.9, which is no gain either: one build's runs differ by up to 27%.
+- **The profiles agree.** Grouped by the innermost Skipline class, `Batch` and `KeyRange` lead all six recordings, with 67 to 101 of 1,211 to 1,463 samples each.
+  No class of the binder or of access planning exceeds 16 samples in any recording.
+- JIT compilation still takes 16 to 24% of the broker's CPU after the warm-up, and varies by 4 s between runs of the release.
+- **What this does not show.** The second comparison also changed the commit, the warm-up, the duration and the verification, and added the recorder. The release
+  itself cost 15.9 ms instead of 8.9, so the two tables cannot be compared, and the separate directories are not proven to be the cause. A regression
+  in a rare query that only the longer run sends, or in fully compiled code, could be missed. The test for that is the first command on one shared directory.
