@@ -99,7 +99,7 @@ Java Flight Recorder ran in both builds' brokers. Thread CPU comes from `/proc/P
 
 - **The ranges overlap in every row.** The median broker CPU is 14.8 ms against the release's 15.9, which is no gain either: one build's runs differ by up to 27%.
 - **The profiles agree.** Grouped by the innermost Skipline class, `Batch` and `KeyRange` lead all six recordings, with 67 to 101 of 1,211 to 1,463 samples each.
-  No class of the binder or of access planning exceeds 16 samples in any recording.
+  `KeyRange`, in the optimizer, has 67, 92 and 101 in the release and 75, 73 and 81 in 7a47ce0.
 - JIT compilation still takes 16 to 24% of the broker's CPU after the warm-up, and varies by 4 s between runs of the release.
 - **What this does not show.** The second comparison also changed the commit, the warm-up, the duration and the verification, and added the recorder. The release
   itself cost 15.9 ms instead of 8.9, so the two tables cannot be compared, and the separate directories are not proven to be the cause. A regression
