@@ -104,3 +104,4 @@ Java Flight Recorder ran in both builds' brokers. Thread CPU comes from `/proc/P
 - **What this does not show.** The second comparison also changed the commit, the warm-up, the duration and the verification, and added the recorder. The release
   itself cost 15.9 ms instead of 8.9, so the two tables cannot be compared, and the separate directories are not proven to be the cause. A regression
   in a rare query that only the longer run sends, or in fully compiled code, could be missed. The test for that is the first command on one shared directory.
+- A local cluster's broker runs G1, while `server --role broker` selects ZGC. The rehearsal's tail latencies therefore include pauses that a deployed broker may not have.

@@ -81,3 +81,6 @@ the bound is total CPU time: 583 s on 32 cores. That led to the TLS change and t
 Each of the 256 earlier classes reported as many test cases as under Surefire (1,908 in all), except one that had gained a test.
 A planted failed assertion, a failing `@AfterAll`, and a JVM that halted with status 0 beside a running cluster each failed the run, and no process
 remained.
+
+With those changes, a run of 2,125 tests passed in 635 s and 14,760 CPU s. One of 2,231 took 656 s, and found a race in the product
+([N282](bugs/N282-new-disks-accepted-by-a-stale-witness.md)). A full run on 2 cores has not been made.

@@ -226,6 +226,7 @@ final class CompatibilityData {
         """);
     loadRows(cluster, 0);
     writeCalls(cluster);
+    CompatibilityUploads.writeUploadAndLogout(cluster, 0);
     try (Connection connection = cluster.connect()) {
       for (int entry = 0; entry < ENTRIES_PER_CATALOG_SNAPSHOT; entry++) {
         TestCluster.executeSql(connection, "ALTER TABLE events SET (retention_days = 0)");
@@ -235,6 +236,7 @@ final class CompatibilityData {
     // These changes are in the log after the snapshot. The repeated removal must change nothing.
     loadRows(cluster, 1);
     loadRows(cluster, 2);
+    CompatibilityUploads.writeUploadAndLogout(cluster, 2);
     cluster.executeSql(
         """
         ALTER TABLE events DROP LOAD 'load-2';

@@ -27,7 +27,12 @@ class CompatibilityTest {
       " FROM system.removals WHERE 'load-2' = ANY (load_ids)";
 
   @ParameterizedTest
-  @CsvSource({"0.1.0.tar.zst, 1, 5", "protocol-2.tar.zst, 2, 5", "protocol-4.tar.zst, 4, 6"})
+  @CsvSource({
+    "0.1.0.tar.zst, 1, 5",
+    "protocol-2.tar.zst, 2, 5",
+    "protocol-4.tar.zst, 4, 6",
+    "protocol-5.tar.zst, 5, 8"
+  })
   void opensArchivedDataDirectory(String archiveName, int protocolVersion, String loadVersion)
       throws Exception {
     try (TestCluster cluster = CompatibilityData.extractArchive(archiveName)) {
@@ -54,6 +59,10 @@ class CompatibilityTest {
           new ArrayList<>(List.of("counters", "events", "admin", "analyst"));
       if (protocolVersion >= 3) {
         expectedNames.add("calls");
+      }
+      if (protocolVersion >= 5) {
+        expectedNames.add("uploads");
+        CompatibilityUploads.assertFilesAreRecognized(cluster);
       }
       assertThat(
               cluster.queryRows(
