@@ -52,5 +52,29 @@ These gave the right rows: renamed and reordered files; `--per-file` between pla
 file in parallel; reruns after `DROP LOAD`, a replacement, retention, each of their restores, and `DROP TABLE`; a broker killed during
 150 per-file loads; shards of the old and the new command in one load; a killed shard client; and a rolling upgrade from b457c9a, with
 indexes, rollups and removals, under the old `load --per-file`. The new command fails with 0A000 on an old broker, as the changelog implies.
-Replacements by a header, blank rows, an empty Parquet file or empty shards were refused. Blank lines still are rows in a file of one
-column, as are separators alone with `--null`, so such a file can replace a load.
+Replacements by a header, blank rows, an empty Parquet file or empty shards were refused. Blank lines in a file of one
+column, and separators alone with `--null`, could still replace a load (N280).
+
+## Partial reruns of loads from before `finalize-upgrade`
+
+Some of the files of such a load still doubled rows. Its record has a sum of digests, 2,000 names, the row count, the days and the first and
+last event time. Whether one file is a term of the sum is undecidable without the other files.
+
+| Option | Why not |
+|---|---|
+| Refuse by name | It misses renamed files, and refuses `part-0.parquet` of every later hour. |
+| Refuse every file while the table has such a load | Each later load would need an option. |
+| Compare the file's rows with the stored rows of the load | Exact, but a distributed join in every load; not built. |
+| **Refuse a file unless its row count or event times rule it out** | Chosen (`PossibleDuplicates`) |
+
+The sort already reports rows and time bounds per day, so the broker merges them per file (`RowExtent`). A few stray rows can stretch a load's range over years,
+so a file is also ruled out if the load lacks its main day and that day has too many rows to be stray.
+
+The price is a false refusal of a new file that fits into such a load: late rows within its range, or any smaller file if the table has no time column.
+The error names the load and the option. A load of one file is suspected only under its own name, since files of equal size and range are common there,
+one per site for example, and its digest has already ruled out equal bytes. That covers a later `gzip` or partition column.
+
+Still undecidable, and loaded: a rerun whose options change the row count or the times; a single file that is both renamed and recompressed or read
+with other options; part of a load of version 0.1.0, whose record does not tell files from a plain `COPY`. Two partial runs that commit at once below feature level 5 can also both pass.
+
+`CompatibilityTest.partialRerunOfLoadAtFeatureLevel4IsRefused` failed without the fix.

@@ -3,4 +3,11 @@
 A model tester found this beside K7. In a file of one column a blank line is the only way to write NULL, and with `--null` a line of separators is a
 row of empty strings (K6). Both are rows, so a failed export that leaves a header and such a line passes K7's check and replaces the load.
 
-Open; no fix was attempted. A fix would count those rows in `DecodeFindings`, add the counts of all shards at the commit, and refuse a replacement that has no other row.
+**Fix.** `TextBlockDecoder` counts the loaded rows whose fields are all empty or spaces. An input has content if it has more rows than that.
+Each stream and shard reports whether it has any, and shard 0 refuses a replacement without content, as it does one without rows. Such rows
+still load where they replace nothing. `COPY` and the `load` command share this path; HTTP accepts no `COPY FROM`.
+
+Skipping the rows was rejected, since PostgreSQL loads them. An explicit NULL (`\N`, the `--null` text, Parquet, binary) counts as content: a failed export does not write it.
+Both new fields are hints, so rows that a node of protocol version 4 decodes or gathers count as content during a rolling upgrade.
+
+**Tests.** `LoadRerunTest.replacementOfBlankLinesInOneColumnIsRefused` and `replacementOfSeparatorRowsIsRefused` failed without the fix.

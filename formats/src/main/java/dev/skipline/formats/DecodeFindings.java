@@ -1,5 +1,6 @@
 package dev.skipline.formats;
 
+import dev.skipline.core.codec.Tag;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param hasDecimalComma whether some number has no reading with a decimal point
  * @param hasDecimalPoint whether some number has no reading with a decimal comma; searched only in
  *     an input that {@linkplain TextDialect#suggestsDecimalComma suggests a decimal comma}
+ * @param blankRowCount the rows that are loaded although all of their fields are empty or spaces
  */
 public record DecodeFindings(
     @Nullable AmbiguousNumber ambiguousNumber,
     boolean hasDecimalComma,
     boolean hasDecimalPoint,
     SkippedRows emptyRows,
-    SkippedRows repeatedHeaders) {
+    SkippedRows repeatedHeaders,
+    @Tag(Tag.FIRST_HINT) long blankRowCount) {
   public static final DecodeFindings NONE = ofNumbers(null, false, false);
 
   /** The error to report if the input does not decide the meaning of a number's point. */
@@ -38,7 +41,7 @@ public record DecodeFindings(
   static DecodeFindings ofNumbers(
       @Nullable AmbiguousNumber ambiguousNumber, boolean hasDecimalComma, boolean hasDecimalPoint) {
     return new DecodeFindings(
-        ambiguousNumber, hasDecimalComma, hasDecimalPoint, SkippedRows.NONE, SkippedRows.NONE);
+        ambiguousNumber, hasDecimalComma, hasDecimalPoint, SkippedRows.NONE, SkippedRows.NONE, 0);
   }
 
   public DecodeFindings merge(DecodeFindings other) {
@@ -51,6 +54,7 @@ public record DecodeFindings(
         hasDecimalComma || other.hasDecimalComma,
         hasDecimalPoint || other.hasDecimalPoint,
         emptyRows.merge(other.emptyRows),
-        repeatedHeaders.merge(other.repeatedHeaders));
+        repeatedHeaders.merge(other.repeatedHeaders),
+        blankRowCount + other.blankRowCount);
   }
 }

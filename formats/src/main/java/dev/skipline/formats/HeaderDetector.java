@@ -400,7 +400,7 @@ final class HeaderDetector {
       }
     }
     report.addFindings(
-        new DecodeFindings(null, false, false, emptyRows, DecodeFindings.SkippedRows.NONE));
+        new DecodeFindings(null, false, false, emptyRows, DecodeFindings.SkippedRows.NONE, 0));
   }
 
   private SqlException createFileError(String reason) {

@@ -20,7 +20,7 @@ public final class InputReport {
   private DecodeFindings findings = DecodeFindings.NONE;
   private boolean requiresDecimalPoint;
   private boolean refusesRepeatedHeaders;
-  private boolean hasRows;
+  private RowExtent extent = RowExtent.EMPTY;
   private boolean isLoneEndMarker;
 
   public InputReport(String fileName) {
@@ -70,8 +70,12 @@ public final class InputReport {
     refusesRepeatedHeaders = true;
   }
 
-  public synchronized void addRowCount(long splitRowCount) {
-    hasRows |= splitRowCount > 0;
+  public synchronized void addRows(RowExtent splitExtent) {
+    extent = extent.merge(splitExtent);
+  }
+
+  public synchronized RowExtent getExtent() {
+    return extent;
   }
 
   synchronized void markLoneEndMarker() {
@@ -84,7 +88,12 @@ public final class InputReport {
   }
 
   public synchronized boolean hasRows() {
-    return hasRows;
+    return extent.rowCount() > 0;
+  }
+
+  /** Returns whether some row has a field that is not blank. */
+  public synchronized boolean hasContent() {
+    return extent.rowCount() > findings.blankRowCount();
   }
 
   public synchronized void addFindings(DecodeFindings splitFindings) {

@@ -46,6 +46,7 @@ final class TextBlockDecoder implements BlockDecoder {
   private boolean hasDecimalPoint;
   private SkippedRows emptyRows = SkippedRows.NONE;
   private SkippedRows repeatedHeaders = SkippedRows.NONE;
+  private long blankRowCount;
 
   TextBlockDecoder(
       InputContext input, TextDialect dialect, FieldLayout layout, List<String> headerNames) {
@@ -108,7 +109,8 @@ final class TextBlockDecoder implements BlockDecoder {
         parsers.stream().anyMatch(ValueParser::hasDecimalComma),
         hasDecimalPoint,
         emptyRows,
-        repeatedHeaders);
+        repeatedHeaders,
+        blankRowCount);
   }
 
   /** Appends up to 64 rows to {@code fields}, and returns the number of the next record. */
@@ -183,6 +185,9 @@ final class TextBlockDecoder implements BlockDecoder {
                 + (field + 1)
                 + " has a value but no name in the header; use --ignore-extra-columns to skip it");
       }
+    }
+    if (areBlank(first, end)) {
+      blankRowCount++;
     }
     tokenizer.truncateFields(expectedEnd);
     rowNumbers.add(row);

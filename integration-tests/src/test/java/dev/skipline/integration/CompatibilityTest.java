@@ -106,6 +106,14 @@ class CompatibilityTest {
   }
 
   @Test
+  void partialRerunOfLoadAtFeatureLevel4IsRefused() throws Exception {
+    try (TestCluster cluster = CompatibilityData.extractArchive("protocol-4.tar.zst")) {
+      cluster.startAllNodes();
+      CompatibilityReruns.assertPartialRerunsAreRefused(cluster);
+    }
+  }
+
+  @Test
   @EnabledIfSystemProperty(named = OUTPUT_PROPERTY, matches = ".+")
   void writesArchiveOfCurrentBuild() throws Exception {
     Path archive = Path.of(System.getProperty(OUTPUT_PROPERTY));

@@ -1,8 +1,12 @@
 package dev.skipline.catalog.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.core.type.TypeKind;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,6 +56,13 @@ public record LoadOrigin(
         lastTime,
         fileNames.size(),
         Base64.getEncoder().encodeToString(packed));
+  }
+
+  /** Returns the microseconds per unit of the time column, which {@code schema} must have. */
+  public static long getTimeUnitMicros(TableSchema schema) {
+    return schema.getColumn(requireNonNull(schema.timeColumnId())).type().kind() == TypeKind.DATE
+        ? Timestamps.MICROS_PER_DAY
+        : 1;
   }
 
   /** Returns the first of the names, in order. */

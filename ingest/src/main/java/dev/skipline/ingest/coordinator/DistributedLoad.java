@@ -13,8 +13,6 @@ import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
-import dev.skipline.core.type.Timestamps;
-import dev.skipline.core.type.TypeKind;
 import dev.skipline.formats.InputOptions;
 import dev.skipline.formats.InputReport;
 import dev.skipline.formats.InputSplitter;
@@ -79,6 +77,9 @@ final class DistributedLoad implements TableLoad {
   private DuplicatePolicy duplicatePolicy = DuplicatePolicy.NONE;
   private long reportedRowCount;
   private boolean isUsable = true;
+
+  /** Whether another transaction whose runs this one has received has a row that is not blank. */
+  private boolean hasReceivedContent;
 
   /** What is left for COMMIT after AWAIT_SHARDS. */
   private @Nullable CommitStep remainingStep;
@@ -430,7 +431,7 @@ final class DistributedLoad implements TableLoad {
     }
     authorizations.forEach(context::addAuthorization);
     List<Part> parts = shuffle.buildParts((_, _) -> List.of(job.getWriteId()), true, context);
-    if (parts.isEmpty()) {
+    if (parts.isEmpty() || isBlank()) {
       checkReplacesNoLoad();
     }
     new LoadIsolator(coordinator.catalog, coordinator.client, job)
@@ -440,12 +441,16 @@ final class DistributedLoad implements TableLoad {
             load.withOrigin(describeOrigin(parts, context)), parts, replacedLoads, duplicates);
   }
 
+  private boolean isBlank() {
+    return !inputs.hasContent() && !hasReceivedContent;
+  }
+
   /** Keeps the empty output of a failed export from removing loads. */
   private void checkReplacesNoLoad() {
     if (!replacedLoads.loadIds().isEmpty()) {
       throw new SqlException(
           SqlState.BAD_COPY_FILE_FORMAT,
-          "an input without rows cannot replace a load; use ALTER TABLE ... DROP LOAD to remove one");
+          "an input without rows, or with only blank rows, cannot replace a load; use ALTER TABLE ... DROP LOAD to remove one");
     }
   }
 
@@ -462,11 +467,7 @@ final class DistributedLoad implements TableLoad {
     if (timedParts.isEmpty()) {
       return LoadOrigin.of(context.getUserName(), null, null, fileNames);
     }
-    TableSchema schema = job.getSchema();
-    long unitMicros =
-        schema.getColumn(requireNonNull(schema.timeColumnId())).type().kind() == TypeKind.DATE
-            ? Timestamps.MICROS_PER_DAY
-            : 1;
+    long unitMicros = LoadOrigin.getTimeUnitMicros(job.getSchema());
     return LoadOrigin.of(
         context.getUserName(),
         unitMicros * timedParts.stream().mapToLong(Part::minTime).min().orElseThrow(),
@@ -493,11 +494,13 @@ final class DistributedLoad implements TableLoad {
         Map.copyOf(brokersByWriteId),
         position.index() == 0 ? List.of() : List.copyOf(fileNames),
         List.copyOf(authorizations),
-        needsConfirmation);
+        needsConfirmation,
+        isBlank());
   }
 
   private void addRuns(SortedInput input) {
     shuffle.addRuns(input.runs());
+    hasReceivedContent |= !input.isBlank();
     brokersByWriteId.putAll(input.brokersByWriteId());
     fileNames.addAll(input.fileNames());
     authorizations.addAll(input.authorizations());

@@ -8,6 +8,7 @@ import dev.skipline.catalog.state.LoadedFiles;
 import dev.skipline.catalog.state.UniqueFile;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.ingest.rewrite.Retention;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import dev.skipline.storage.part.Table;
@@ -170,7 +171,7 @@ final class DuplicateCheck {
 
   private void checkFindings(CatalogState state, String loadId, List<Finding> findings) {
     if (findings.isEmpty()) {
-      checkNameNotLoaded(state);
+      checkLoadsWithoutEntries(state);
       return;
     }
     for (Finding finding : findings) {
@@ -221,21 +222,16 @@ final class DuplicateCheck {
         : "omit them to add only the others";
   }
 
-  /** Throws if the one file of the load may be in a load whose digest cannot show that. */
-  private void checkNameNotLoaded(CatalogState state) {
+  /** Throws if a file may be in a load whose digest cannot show that. */
+  private void checkLoadsWithoutEntries(CatalogState state) {
     String idPrefix = policy.idPrefix();
-    if (idPrefix == null || !policy.isPerFile() || files.isEmpty()) {
+    if (idPrefix == null) {
       return;
     }
-    String name = files.getFirst().name();
+    TableSchema schema = state.getTable(recovery.tableId()).schema();
     for (LoadRecord load : state.getLoads(recovery.tableId()).values()) {
-      if (load.loadId().startsWith(idPrefix)
-          && FileMatcher.listSummedFileNames(load).contains(name)) {
-        throw SqlException.of(
-            SqlState.UNIQUE_VIOLATION,
-            "%s has the name of a file of load \"%s\", which has no digest per file to compare; omit the file, or use --allow-identical-files if its rows are new",
-            name,
-            load.loadId());
+      if (load.loadId().startsWith(idPrefix) && !replacedLoadIds.contains(load.loadId())) {
+        PossibleDuplicates.checkFiles(files, policy.isPerFile(), load, schema);
       }
     }
   }

@@ -134,12 +134,14 @@ final class FileMatcher {
   /** Returns the names of the files of {@code load} if it has one digest for several, or none. */
   static List<String> listSummedFileNames(LoadRecord load) {
     LoadOrigin origin = load.origin();
-    LoadedFiles loadedFiles = load.files();
-    return origin != null
-            && origin.fileCount() > 1
-            && (loadedFiles == null || loadedFiles.entries().isEmpty())
+    return origin != null && origin.fileCount() > 1 && lacksEntries(load)
         ? origin.listFileNames()
         : List.of();
+  }
+
+  static boolean lacksEntries(LoadRecord load) {
+    LoadedFiles loadedFiles = load.files();
+    return loadedFiles == null || loadedFiles.entries().isEmpty();
   }
 
   private static String sumDigests(List<FileDigest> files) {

@@ -27,6 +27,7 @@ final class LoadInputs {
   private final List<PendingInput> pendingInputs = new ArrayList<>();
 
   private boolean hasPartitionValues;
+  private boolean hasContent;
 
   /**
    * Reads the rest of {@code content}, whose splits may still be decoding.
@@ -60,7 +61,8 @@ final class LoadInputs {
             !isUnique,
             result.interpreted().variants().getFirst(),
             content.computeEntry(partition),
-            columnIdsByEarlierKey);
+            columnIdsByEarlierKey,
+            null);
     pendingInputs.add(new PendingInput(report, isUnique || isRecorded ? file : null));
   }
 
@@ -76,8 +78,9 @@ final class LoadInputs {
   void finishReports(QueryContext context) {
     for (PendingInput input : pendingInputs) {
       input.report.finishReport().forEach(context::addNotice);
+      hasContent |= input.report.hasContent();
       if (input.file != null && input.report.hasRows()) {
-        files.add(input.file);
+        files.add(input.file.withExtent(input.report.getExtent()));
       }
     }
     pendingInputs.clear();
@@ -85,6 +88,11 @@ final class LoadInputs {
 
   boolean hasPartitionValues() {
     return hasPartitionValues;
+  }
+
+  /** Returns whether a finished input has a row with a field that is not blank. */
+  boolean hasContent() {
+    return hasContent;
   }
 
   List<ContentDigest> getDigests() {

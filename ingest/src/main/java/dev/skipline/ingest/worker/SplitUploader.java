@@ -152,7 +152,7 @@ public final class SplitUploader implements AutoCloseable {
               SortResult result = sortSplit(split, first.node, failure);
               shuffle.addSortResult(result);
               report.addFindings(result.findings());
-              report.addRowCount(result.rowCount());
+              report.addRows(result.computeExtent());
             },
             context);
         totalBytes += splitBytes;

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  * Finds the days of a new load whose rows are too few and too far from its other rows to get parts
  * of their own; see journal/compaction.md.
  */
-final class StrayDays {
+public final class StrayDays {
   /** A day with this share of the load's rows, or with this many rows, is one of its usual days. */
   private static final double MIN_USUAL_SHARE = 0.02;
 
@@ -32,11 +32,16 @@ final class StrayDays {
 
   private StrayDays() {}
 
+  /** Returns whether a day has so many rows of a load that it is never stray. */
+  public static boolean isUsualDay(long dayRowCount, long loadRowCount) {
+    return dayRowCount >= Math.min(MIN_USUAL_ROWS, MIN_USUAL_SHARE * loadRowCount);
+  }
+
   static Set<Integer> selectDays(Collection<DayRange> days) {
     long rowCount = sumRows(days);
     NavigableSet<Integer> usualDays =
         days.stream()
-            .filter(day -> day.rowCount() >= Math.min(MIN_USUAL_ROWS, MIN_USUAL_SHARE * rowCount))
+            .filter(day -> isUsualDay(day.rowCount(), rowCount))
             .map(DayRange::day)
             .collect(Collectors.toCollection(TreeSet::new));
     List<DayRange> strays =

@@ -6,15 +6,18 @@ import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Authorization;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.formats.DecodeFindings;
 import dev.skipline.formats.InputSplit;
+import dev.skipline.formats.RowExtent;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.rpc.RelayRouter;
 import dev.skipline.rpc.RpcClient;
 import dev.skipline.rpc.RpcMethod;
+import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.segment.SegmentSummary;
 import java.nio.ByteBuffer;
@@ -158,7 +161,18 @@ public final class WriteProtocol {
       RowSource source) {}
 
   /** The runs made of {@code rowCount} source rows. */
-  public record SortResult(long rowCount, List<RunSummary> runs, DecodeFindings findings) {}
+  public record SortResult(long rowCount, List<RunSummary> runs, DecodeFindings findings) {
+    RowExtent computeExtent() {
+      return runs.stream()
+          .filter(run -> run.projectionId() == Projection.BASE_ID)
+          .flatMap(run -> run.days().stream())
+          .map(day ->
+              day.day() == Part.NO_DAY
+                  ? new RowExtent(0, Long.MAX_VALUE, Long.MIN_VALUE, day.day(), day.rowCount())
+                  : new RowExtent(0, day.minTime(), day.maxTime(), day.day(), day.rowCount()))
+          .reduce(RowExtent.ofRowCount(rowCount), RowExtent::merge);
+    }
+  }
 
   /** Names a run. Within a write, {@code index} follows the order of the input. */
   public record RunId(long writeId, long index) implements Comparable<RunId> {
@@ -200,6 +214,7 @@ public final class WriteProtocol {
    * @param files the inputs that have rows, and a name or the option UNIQUE_FILE
    * @param brokersByWriteId the brokers that keep the input of the runs
    * @param needsConfirmation whether its client has yet to send COMMIT
+   * @param isBlank whether it has no row with content; a broker of protocol version 4 sends false
    */
   public record SortedInput(
       long writeId,
@@ -211,7 +226,8 @@ public final class WriteProtocol {
       Map<Long, NodeAddress> brokersByWriteId,
       List<String> fileNames,
       List<Authorization> authorizations,
-      boolean needsConfirmation) {
+      boolean needsConfirmation,
+      @Tag(Tag.FIRST_HINT) boolean isBlank) {
     public SortedInput withoutRuns() {
       return new SortedInput(
           writeId,
@@ -223,7 +239,8 @@ public final class WriteProtocol {
           Map.of(),
           List.of(),
           List.of(),
-          needsConfirmation);
+          needsConfirmation,
+          isBlank);
     }
   }
 
@@ -243,6 +260,7 @@ public final class WriteProtocol {
    * @param entry its entry in {@link LoadedFiles}; null likewise
    * @param columnIdsByEarlierKey for each column that its path fills, the key that it would have
    *     had before the table gained that column
+   * @param extent null until its rows are decoded, or if a node of an earlier release sent it
    */
   public record FileDigest(
       String name,
@@ -250,9 +268,15 @@ public final class WriteProtocol {
       boolean isRepeatable,
       @Tag(Tag.FIRST_HINT) @Nullable String interpretedDigest,
       @Nullable String entry,
-      Map<String, Integer> columnIdsByEarlierKey) {
+      Map<String, Integer> columnIdsByEarlierKey,
+      @Nullable RowExtent extent) {
     public FileDigest {
       columnIdsByEarlierKey = Objects.requireNonNullElse(columnIdsByEarlierKey, Map.of());
+    }
+
+    public FileDigest withExtent(RowExtent newExtent) {
+      return new FileDigest(
+          name, digest, isRepeatable, interpretedDigest, entry, columnIdsByEarlierKey, newExtent);
     }
 
     /** Returns the keys of its bytes as they were sent and, if that differs, decompressed. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.integration.CommandResult;
-import dev.skipline.integration.ExpectedFailure;
 import dev.skipline.integration.TestCluster;
 import java.io.IOException;
 import java.io.StringReader;
@@ -217,29 +216,62 @@ class LoadRerunTest {
       assertThatThrownBy(() -> copyText(connection, "rerun_empty", "FORMAT csv, HEADER", "id,x\n"))
           .hasMessageContaining("DROP LOAD");
     }
-    replaceWithShards(header, blank).forEach(result -> assertRefused(result, "DROP LOAD"));
+    replaceWithShards("rerun_empty", header, blank)
+        .forEach(result -> assertRefused(result, "DROP LOAD"));
     assertThat(listIds("rerun_empty")).containsExactly("1");
 
-    replaceWithShards(header, writeIds("2.csv", 2)).forEach(CommandResult::assertSuccess);
+    replaceWithShards("rerun_empty", header, writeIds("2.csv", 2))
+        .forEach(CommandResult::assertSuccess);
     assertThat(listIds("rerun_empty")).containsExactly("2");
   }
 
   @Test
-  @ExpectedFailure("N280")
   void replacementOfBlankLinesInOneColumnIsRefused() throws Exception {
     cluster.executeSql("CREATE TABLE rerun_blank (id int)");
     Path rows = Files.writeString(directory.resolve("rows.csv"), "id\n1\n");
     Path blank = Files.writeString(directory.resolve("blank.csv"), "id\n\n");
     runLoad("rerun_blank", "--load-id=a", rows).assertSuccess();
     assertRefused(runLoad("rerun_blank", "--replace=a", blank), "DROP LOAD");
+    try (Connection connection = cluster.connect()) {
+      TestCluster.executeSql(connection, "SET skipline.replace_load_id = 'a'");
+      assertThatThrownBy(() -> copyText(connection, "rerun_blank", "FORMAT csv", "\n\n"))
+          .hasMessageContaining("DROP LOAD");
+    }
+    assertThat(listIds("rerun_blank")).containsExactly("1");
+
+    // Blank rows still load, alone or in a replacement that has a value.
+    runLoad("rerun_blank", blank).assertSuccess();
+    Path mixed = Files.writeString(directory.resolve("mixed.csv"), "id\n\n2\n");
+    runLoad("rerun_blank", "--replace=a", mixed).assertSuccess();
+    assertThat(listIds("rerun_blank")).containsExactly("2", "null", "null");
   }
 
-  private static List<CommandResult> replaceWithShards(Path... files) throws InterruptedException {
+  @Test
+  void replacementOfSeparatorRowsIsRefused() throws Exception {
+    String table = "rerun_separators";
+    cluster.executeSql("CREATE TABLE rerun_separators (id text, note text)");
+    runLoad(table, "--load-id=a", writeIds("1.csv", 1)).assertSuccess();
+    Path first = Files.writeString(directory.resolve("first.csv"), "id,note\n,\n");
+    Path second = Files.writeString(directory.resolve("second.csv"), "id,note\n\"\", \n");
+    assertRefused(runLoad(table, "--null=NA", "--replace=a", first, second), "DROP LOAD");
+    try (Connection connection = cluster.connect()) {
+      TestCluster.executeSql(connection, "SET skipline.replace_load_id = 'a'");
+      assertThatThrownBy(() -> copyText(connection, table, "FORMAT text", "\t\n"))
+          .hasMessageContaining("DROP LOAD");
+    }
+    replaceWithShards(table, first, second).forEach(result -> assertRefused(result, "DROP LOAD"));
+    assertThat(listIds(table)).containsExactly("1");
+
+    replaceWithShards(table, second, writeIds("2.csv", 2)).forEach(CommandResult::assertSuccess);
+    assertThat(listIds(table)).containsExactly("", "2");
+  }
+
+  private static List<CommandResult> replaceWithShards(String table, Path... files)
+      throws InterruptedException {
     List<Callable<CommandResult>> shards = new ArrayList<>();
     for (Path file : files) {
       String shard = "--shard=" + shards.size();
-      shards.add(
-          () -> runLoad("rerun_empty", "--load-id=b", "--replace=a", "--shards=2", shard, file));
+      shards.add(() -> runLoad(table, "--load-id=b", "--replace=a", "--shards=2", shard, file));
     }
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       return threads.invokeAll(shards).stream().map(Future::resultNow).toList();

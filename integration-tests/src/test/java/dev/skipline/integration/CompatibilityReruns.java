@@ -1,0 +1,94 @@
+package dev.skipline.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+
+/** Reruns of loads that were committed below feature level 5, which have no digest per file. */
+final class CompatibilityReruns {
+  private CompatibilityReruns() {}
+
+  /** Finalizes the upgrade of {@code cluster}, which must be at feature level 4. */
+  static void assertPartialRerunsAreRefused(TestCluster cluster) throws Exception {
+    cluster.executeSql("CREATE TABLE timed (id int, at timestamp) WITH (time_column = 'at')");
+    cluster.executeSql("CREATE TABLE untimed (id int, at timestamp)");
+    Path directory = Files.createTempDirectory(cluster.getLocalCluster().getDirectory(), "input-");
+    Path first = writeRow(directory, "first.csv", 1);
+    Path second = writeRow(directory, "second.csv", 3);
+    Path renamed = writeRow(directory, "renamed.csv", 3);
+    Path between = writeRow(directory, "between.csv", 2);
+    Path single = writeRow(directory, "single.csv", 4);
+    Path later = writeRow(directory, "later.csv", 5);
+    runLoad(cluster, "timed", first, second).assertSuccess();
+    runLoad(cluster, "timed", single).assertSuccess();
+    runLoad(cluster, "untimed", first, second).assertSuccess();
+    assertRefused(runLoad(cluster, "timed", first));
+    assertStrayRowsRefuseOnlyFewRows(cluster, directory);
+
+    String dataDirectory = cluster.getLocalCluster().getDirectory().toString();
+    StorageFaults.waitUntil(
+        "the upgrade is final",
+        () ->
+            CommandResult.runSkipline(
+                        "admin", "finalize-upgrade", "--data-directory", dataDirectory)
+                    .exitStatus()
+                == 0);
+    assertRefused(runLoad(cluster, "timed", renamed, later));
+    assertRefused(runLoad(cluster, "timed", "--per-file", renamed));
+    assertRefused(runLoad(cluster, "untimed", renamed));
+    Path compressed = Path.of(single + ".gz");
+    try (var output = new GZIPOutputStream(Files.newOutputStream(compressed))) {
+      Files.copy(single, output);
+    }
+    assertRefused(runLoad(cluster, "timed", compressed));
+
+    assertThat(runLoad(cluster, "timed", first, renamed).assertSuccess())
+        .contains("already loaded");
+    runLoad(cluster, "timed", later).assertSuccess();
+    runLoad(cluster, "timed", "--allow-identical-files", between).assertSuccess();
+    assertThat(runLoad(cluster, "timed", between).assertSuccess()).contains("already loaded");
+    assertThat(cluster.queryRows("SELECT id FROM timed ORDER BY id"))
+        .containsExactly("1", "2", "3", "4", "5");
+    assertThat(cluster.queryRows("SELECT id FROM untimed ORDER BY id")).containsExactly("1", "3");
+  }
+
+  private static void assertStrayRowsRefuseOnlyFewRows(TestCluster cluster, Path directory)
+      throws Exception {
+    cluster.executeSql("CREATE TABLE strays (day date) WITH (time_column = 'day')");
+    Path usual = writeDays(directory, "2027-01-08", 200);
+    Path stray = writeDays(directory, "2099-01-01", 1);
+    runLoad(cluster, "strays", usual, stray).assertSuccess();
+    assertRefused(runLoad(cluster, "strays", usual));
+    assertRefused(runLoad(cluster, "strays", stray));
+    runLoad(cluster, "strays", writeDays(directory, "2027-02-01", 100)).assertSuccess();
+    assertThat(cluster.queryRows("SELECT count(*) FROM strays")).containsExactly("301");
+  }
+
+  private static Path writeDays(Path directory, String day, int rowCount) throws IOException {
+    return Files.writeString(
+        directory.resolve(day + ".csv"), "day\n" + (day + "\n").repeat(rowCount));
+  }
+
+  private static Path writeRow(Path directory, String name, int id) throws IOException {
+    return Files.writeString(
+        directory.resolve(name), "id,at\n%d,2027-01-08 0%d:00:00\n".formatted(id, id));
+  }
+
+  private static void assertRefused(CommandResult result) {
+    assertThat(result.exitStatus()).as("%s", result).isEqualTo(1);
+    assertThat(result.errors()).contains("finalize-upgrade", "--allow-identical-files", "23505");
+  }
+
+  private static CommandResult runLoad(TestCluster cluster, String table, Object... arguments)
+      throws Exception {
+    return CommandResult.runSkipline(
+        Stream.concat(
+                Stream.of("load", "--url=" + cluster.getUrl(), "--table=" + table),
+                Stream.of(arguments).map(Object::toString))
+            .toArray(String[]::new));
+  }
+}
