@@ -33,9 +33,23 @@ with the keys `x` and `CASE WHEN true THEN x END`, `x + 1` is NULL in a set that
 equal value and origin, then one that is equal after folding, and, only for an expression that would read an ungrouped
 column, one of equal value. With one set there are no markers. `GroupKeyTags` and two checks that refused similar keys are gone.
 
+## Spellings
+
+PostgreSQL's parser and planner rewrite an expression before step 2 ([N281](bugs/N281-key-spellings-and-quoted-keywords.md)).
+
+| Option | Verdict |
+|---|---|
+| Rewrite in the parser | Only for `IS DISTINCT FROM NULL`. It changes the plan of every query, and `round` needs types. |
+| Rewrite while binding | Rejected. With only the key `x = 1`, `NOT x = 1` is valid, but `x <> 1` reads an ungrouped column. |
+| Rewrite the marked expression, and use the written form if the result reads an ungrouped column | Chosen: `SpellingRewriter`. |
+
+Comparisons, `IN` and `NOT` no longer add to an origin's retained part. What only the planner rewrites is in the folded part, so
+`NOT x = 1` and `x <> 1` can be two keys, while `x IN (1)` and `x = 1` are one.
+
 ## Differences from PostgreSQL 15 that remain
 
 - Of two keys that fold alike, an expression reads the one that it is written like. So it does for `t::varchar` beside `t`.
+- `COLLATE` is dropped by the parser, so it does not distinguish two expressions.
 - A subquery key inside a larger expression is NULL in subtotals, as before.
 - PostgreSQL assumes that keys of one value sort alike. `ORDER BY` two of them, `DISTINCT`, and a window over one can then see
   unsorted rows: `count(*) OVER (PARTITION BY v::text)` gave 1 for a partition of 6 rows. `GroupKeyDifferentialTest` avoids these forms.

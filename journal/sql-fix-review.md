@@ -30,9 +30,9 @@ No query failed with XX000. A reading of `ChunkAggregator` and `TableReader` bes
 
 ## Not fixed
 
-40 of the pairs still differ. PostgreSQL rewrites some expressions into others before it matches keys, and Skipline follows
-the written form, as docs/sql.md says: `x IN (1)` and `x = 1`, `IN` and `= ANY`, `NOT x = 1` and `x <> 1`, `round(x)` and
+40 of the pairs still differed, until [N281](bugs/N281-key-spellings-and-quoted-keywords.md). PostgreSQL rewrites some expressions into
+others before it matches keys, and Skipline followed the written form: `x IN (1)` and `x = 1`, `IN` and `= ANY`, `NOT x = 1` and `x <> 1`, `round(x)` and
 `round(x, 0)`, `IS DISTINCT FROM NULL` and `IS NOT NULL`, and `date_part` of a date and its cast to `timestamp`.
 
-`quote_ident` omits the quotes around a keyword that can name a column, such as `integer`. `has_table_privilege` of an OID that
+Until N281, `quote_ident` omitted the quotes around a keyword that can name a column, such as `integer`. `has_table_privilege` of an OID that
 is no table is true, not NULL. A `USING` column of a `regclass` and an `oid` is a number. An array of names cannot be cast to `regclass[]`.

@@ -35,21 +35,6 @@ class KnownIssueTest {
     assertThat(listProjections("SELECT sum(gain) FROM gains")).isEqualTo(countProjections);
   }
 
-  @Test
-  @ExpectedFailure("N281")
-  void equivalentSpellingOfAKeyIsNullInSubtotals() throws Exception {
-    assertThat(
-            cluster.queryRows(
-                "SELECT x IN (1) FROM (VALUES (1)) a(x) GROUP BY GROUPING SETS ((x = 1), (x)) HAVING grouping(x) = 0"))
-        .containsExactly("null");
-  }
-
-  @Test
-  @ExpectedFailure("N281")
-  void quoteIdentQuotesATypeKeyword() throws Exception {
-    assertThat(cluster.queryRows("SELECT quote_ident('integer')")).containsExactly("\"integer\"");
-  }
-
   private static String listProjections(String sql) throws Exception {
     String plan = String.join("\n", cluster.queryRows("EXPLAIN (ANALYZE, FORMAT JSON) " + sql));
     return JsonMapper.shared().readTree(plan).get("projections").toString();

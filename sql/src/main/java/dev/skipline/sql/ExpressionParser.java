@@ -221,7 +221,11 @@ final class ExpressionParser {
     }
     boolean negated = tokens.accept("not");
     if (tokens.accept("distinct", "from")) {
-      return negateIf(negated, createComparison("is_distinct", operand, parseAbove(IS)));
+      Node other = parseAbove(IS);
+      // As in PostgreSQL, a comparison with the literal NULL is a null test.
+      return other.equals(Node.NULL) || operand.equals(Node.NULL)
+          ? negateIf(!negated, ofOperation("is_null", other.equals(Node.NULL) ? operand : other))
+          : negateIf(negated, createComparison("is_distinct", operand, other));
     }
     if (operand instanceof Node.RowConstructor(List<Node> fields) && tokens.accept("null")) {
       // A row with some NULL fields is neither NULL nor NOT NULL.

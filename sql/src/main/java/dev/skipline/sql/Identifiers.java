@@ -27,15 +27,29 @@ public final class Identifiers {
           """
               .split("\\s+", 0));
 
+  /** The words of category C, which can name a column but not a function or type. */
+  private static final Set<String> COLUMN_NAME_KEYWORDS =
+      Set.of(
+          """
+          between bigint bit boolean char character coalesce dec decimal exists extract float
+          greatest grouping inout int integer interval least national nchar none normalize nullif
+          numeric out overlay position precision real row setof smallint substring time timestamp
+          treat trim values varchar xmlattributes xmlconcat xmlelement xmlexists xmlforest
+          xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable
+          """
+              .split("\\s+", 0));
+
   private Identifiers() {}
 
   static boolean isReserved(String word) {
     return RESERVED_WORDS.contains(word);
   }
 
-  /** Returns {@code name} as SQL text, in double quotes if it needs them. */
+  /** Returns {@code name} as SQL text, in double quotes if PostgreSQL would quote it. */
   public static String quoteIdentifier(String name) {
-    return PLAIN_NAME.matcher(name).matches() && !isReserved(name)
+    return PLAIN_NAME.matcher(name).matches()
+            && !isReserved(name)
+            && !COLUMN_NAME_KEYWORDS.contains(name)
         ? name
         : '"' + name.replace("\"", "\"\"") + '"';
   }

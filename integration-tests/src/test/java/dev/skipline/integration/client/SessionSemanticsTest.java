@@ -116,6 +116,20 @@ class SessionSemanticsTest {
   }
 
   @Test
+  void laterUseOfAParameterHasTheTypeOfTheFirstIfInferenceFails() throws Exception {
+    try (WireClient client = WireClient.logIn(cluster)) {
+      sendStatement(
+          client,
+          "SELECT x / 2.0 = $1 OR x = $1 FROM (VALUES (3, now())) v(x, t)"
+              + " GROUP BY x, date_trunc($2, t) ORDER BY date_trunc($3, t)",
+          "1.5",
+          "hour",
+          "hour");
+      assertThat(client.synchronize()).isEqualTo("1 2 D:t C:SELECT 1 Z:I");
+    }
+  }
+
+  @Test
   void implicitRepeatableReadKeepsItsSnapshotUntilItsOwnChange() throws Exception {
     cluster.executeSql("CREATE TABLE events (n int)");
     try (WireClient client = WireClient.logIn(cluster)) {

@@ -90,6 +90,29 @@ class GroupKeyDifferentialTest extends DifferentialTestBase {
     }
   }
 
+  /** Each line of the resource lists expressions that PostgreSQL equates, or nearly does. */
+  @Test
+  void spellingsReadTheSameKeys() throws Exception {
+    try (DifferentialSession session = openSession()) {
+      session.createTable("spellings", "i int, w int, n numeric(6, 2), t text, d date", "");
+      session.loadCsv("spellings", "1,1,10.00,a,2020-01-05\n2,3,100.00,b,2021-02-05\n3,,,,\n");
+      for (String line : ExpressionGenerator.readResourceLines("key-spellings.sql", "--")) {
+        List<String> spellings = List.of(line.split("; "));
+        for (String key : spellings) {
+          // concat keeps an output from being the key itself.
+          String outputs =
+              spellings.stream()
+                  .map(spelling -> "%s, concat(%s)".formatted(spelling, spelling))
+                  .collect(Collectors.joining(", "));
+          String sql =
+              "SELECT %s FROM spellings GROUP BY i, w, n, t, d, ROLLUP ((%s))"
+                  .formatted(outputs, key);
+          session.compareRows(sql);
+        }
+      }
+    }
+  }
+
   /** Generates one query over one family. */
   private static final class GroupQueryGenerator {
     private final RandomSource random;

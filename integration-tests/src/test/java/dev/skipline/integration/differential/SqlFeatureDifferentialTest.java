@@ -69,6 +69,19 @@ class SqlFeatureDifferentialTest extends DifferentialTestBase {
   }
 
   @Test
+  void keywordsAreQuotedAlike() throws Exception {
+    try (DifferentialSession session = openSession()) {
+      session.createTable("keyword_list", "word text", "");
+      session.loadQueryResult("keyword_list", "SELECT word FROM pg_get_keywords()");
+      assertThat(
+              session
+                  .compareRows("SELECT quote_ident(word), format('%I', word) FROM keyword_list")
+                  .rows())
+          .hasSizeGreaterThan(400);
+    }
+  }
+
+  @Test
   void loadedCharValuesDropTrailingSpaces() throws Exception {
     try (DifferentialSession session = openSession()) {
       session.createTable("codes", "code char(6)", "");

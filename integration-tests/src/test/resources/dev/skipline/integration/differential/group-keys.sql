@@ -37,3 +37,11 @@ SELECT NOT starts_with(t, 'a'), t IS NOT DISTINCT FROM 'a' FROM key_left GROUP B
 SELECT i IS NOT NULL, i NOT BETWEEN 1 AND 2 FROM key_left GROUP BY i, ROLLUP (1, 2)
 SELECT CASE i WHEN 1 THEN 5 END, grouping(i) FROM key_left GROUP BY CUBE (i, i = 1, CASE WHEN i = 1 THEN 5 END)
 SELECT CASE i WHEN 1 THEN 5 END + 1, CASE WHEN i = 1 THEN 5 END FROM key_left GROUP BY CUBE (i, CASE i WHEN 1 THEN 5 END)
+-- Spellings that PostgreSQL's parser equates are one key, and those that only its planner equates are two.
+SELECT i IN (1) FROM key_left GROUP BY GROUPING SETS ((i = 1), (i)) HAVING grouping(i) = 0
+SELECT i IN (1), i = 1, grouping(i IN (1), i = 1) FROM key_left GROUP BY GROUPING SETS ((i = 1, i), (i IN (1), w))
+SELECT i NOT IN (1), i <> 1, grouping(i NOT IN (1), i <> 1) FROM key_left GROUP BY GROUPING SETS ((i <> 1, i), (i NOT IN (1), w))
+SELECT NOT i = 1, i <> 1, grouping(NOT i = 1, i <> 1) FROM key_left GROUP BY GROUPING SETS ((i <> 1, i), (NOT i = 1, w))
+SELECT (SELECT i IN (1)), (SELECT i BETWEEN 1 AND 2) FROM key_left GROUP BY i, CUBE ((SELECT i = 1), (SELECT i >= 1 AND i <= 2))
+-- Only the written form of these outputs contains the key.
+SELECT NOT i = 1, t = 'a' AND (i = 1 AND w = 1) FROM key_left GROUP BY i = 1, i = 1 AND w = 1, ROLLUP (t)

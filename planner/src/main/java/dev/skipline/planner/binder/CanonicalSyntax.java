@@ -83,7 +83,10 @@ final class CanonicalSyntax {
     return id;
   }
 
-  /** Returns the typed constant of a literal, the operand of an ignored cast, or null. */
+  /**
+   * Returns the typed constant of a literal, the operand of an ignored cast, the form to which
+   * PostgreSQL's parser expands {@code syntax}, or null.
+   */
   private @Nullable Object findSimplerForm(Object syntax) {
     return switch (syntax) {
       case Node.Literal(Constant value) ->
@@ -99,6 +102,17 @@ final class CanonicalSyntax {
               && StringType.of(target.type()) == StringType.NONE
               && target.fractionDigits() == TypeName.ALL_FRACTION_DIGITS ->
           literal;
+      case Node.Shorthand(_, Node.Operation expansion) when !expansion.name().equals("case") ->
+          expansion;
+      case Node.Operation(String name, List<Node> operands)
+          when name.equals("in") && operands.size() == 2 ->
+          new Node.Operation("=", operands);
+      case Node.Operation(String name, List<Node> operands)
+          when name.equals("not")
+              && operands.getFirst() instanceof Node.Shorthand(_, Node.Operation test)
+              && test.name().equals("in")
+              && test.operands().size() == 2 ->
+          new Node.Operation("<>", test.operands());
       default -> null;
     };
   }

@@ -145,7 +145,8 @@ final class ExpressionBinder {
                   : bindOperation(name, bindArguments(name, operands));
           case Node.FunctionCall call -> bindFunction(call);
           case Node.Cast cast -> bindCast(bindCastOperand(cast), cast.target());
-          case Node.Placeholder(int number) -> context.parameters.bindParameter(number);
+          case Node.Placeholder(int number) ->
+              context.parameters.bindParameter(number, context.factory);
           case Node.Shorthand shorthand -> bindShorthand(shorthand);
           case Node.Quantified(
                   String operator,

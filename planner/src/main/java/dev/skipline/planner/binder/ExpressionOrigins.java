@@ -1,5 +1,6 @@
 package dev.skipline.planner.binder;
 
+import static dev.skipline.planner.binder.SpellingRewriter.mapArguments;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
@@ -33,24 +34,18 @@ final class ExpressionOrigins {
   /** Binding replaces these by an operand if the other operands are constant. */
   private static final Set<String> CONDITIONALS = Set.of("case", "coalesce", "and", "or");
 
-  /** In PostgreSQL, the negation of one of these is another operator, such as IS NOT NULL. */
-  private static final Set<String> NEGATABLE_FUNCTIONS =
-      Set.of(
-          "=",
-          "<>",
-          "<",
-          "<=",
-          ">",
-          ">=",
-          "like",
-          "ilike",
-          "~",
-          "~*",
-          "in",
-          "any",
-          "is_null",
-          "is_true",
-          "is_false");
+  /** PostgreSQL has a form of these with one more argument, to which it expands the shorter one. */
+  private static final Set<String> EXPANDED_FUNCTIONS =
+      Set.of("round", "trunc", "log", "log10", "lpad", "rpad", "like", "ilike");
+
+  /** Distinguishes {@code x > ANY (ARRAY[1, 2])} from {@code x > 1 OR x > 2}. */
+  private static final String QUANTIFIER = "quantifier";
+
+  /** Distinguishes {@code (x, y) < (1, 2)} from the comparisons of its fields. */
+  static final String ROW_COMPARISON = "row comparison";
+
+  /** Distinguishes {@code IS UNKNOWN} from {@code IS NULL}. */
+  private static final String UNKNOWN_TEST = "unknown test";
 
   /** Distinguishes {@code CASE x WHEN 1} from {@code CASE WHEN x = 1}. */
   private static final String SIMPLE_CASE = "simple case";
@@ -60,7 +55,8 @@ final class ExpressionOrigins {
    *
    * @param retained what PostgreSQL still distinguishes after it has folded constants: function
    *     names, conversions between string types, and the syntax IDs of subqueries and outer columns
-   * @param folded the rest: conditionals, constant expressions, parameters and USING columns
+   * @param folded the rest: conditionals, constant expressions, parameters, USING columns and the
+   *     spellings that its planner rewrites
    */
   record Origin(Set<Object> retained, Set<Object> folded) {
     static final Origin NONE = new Origin(Set.of(), Set.of());
@@ -128,28 +124,41 @@ final class ExpressionOrigins {
         }
       }
       case Node.Cast _ -> origin.folded.add(syntax.getId(node));
-      case Node.Operation operation -> addCall(node, operation.name(), readsColumn, origin);
-      case Node.FunctionCall call -> addCall(node, call.name(), readsColumn, origin);
+      case Node.Operation operation when readsColumn -> addOperation(operation, value, origin);
+      // PostgreSQL's parser builds this array for an IN list too.
+      case Node.Operation(String name, _) when name.equals("array") -> {}
+      case Node.FunctionCall call when readsColumn -> addCall(node, call.name(), value, origin);
+      case Node.Operation _, Node.FunctionCall _ -> origin.folded.add(syntax.getId(node));
+      case Node.Quantified(String operator, boolean all, _, _)
+          when !operator.equals(all ? "<>" : "=") ->
+          origin.retained.add(QUANTIFIER);
       default -> {}
     }
     if (!readsColumn) {
       unmarkedOrigins.put(node, origin);
     }
-    Expression body = readsColumn ? unmarkImpliedTests(node, value, origin) : value;
+    Expression body = readsColumn ? adjustImpliedTests(node, value, origin) : value;
     return !readsColumn || origin.equals(findOrigin(body)) ? body : createMarker(body, origin);
   }
 
   /**
-   * Removes the markers of the tests in {@code value} that are no subexpressions of {@code node} in
-   * PostgreSQL, and so must not read a key: {@code x IS NULL} in {@code x IS NOT NULL}, and {@code
-   * x = 1} in {@code CASE x WHEN 1}.
+   * Leaves a marker on exactly those tests in {@code value} that are subexpressions of {@code node}
+   * in PostgreSQL, and so may read a key: {@code x = y} in {@code x IN (y, z)}, but neither {@code
+   * x = 1} in {@code CASE x WHEN 1} nor {@code x < 1} in {@code (x, y) < (1, 2)}.
    */
-  private static Expression unmarkImpliedTests(Node node, Expression value, Origin origin) {
+  private Expression adjustImpliedTests(Node node, Expression value, Origin origin) {
     if (!(unwrapMarkers(value) instanceof Call call)) {
       return value;
     }
-    if (node instanceof Node.Operation(String name, _) && name.equals("not")) {
-      return call.function().equals("not") ? unmarkNegatedOperands(call) : value;
+    if (node instanceof Node.Operation(String name, _) && name.equals("in")) {
+      return markAlternatives(value);
+    }
+    if (node instanceof Node.Shorthand(_, Node.Operation(String name, List<Node> operands))
+        && name.equals("or")
+        && operands.getFirst() instanceof Node.Operation(String operator, _)
+        && (operator.equals("<") || operator.equals(">"))) {
+      origin.retained.add(ROW_COMPARISON);
+      return unmarkTests(call);
     }
     if (node instanceof Node.Shorthand(_, Node.Operation(String name, _))
         && name.equals("case")
@@ -164,19 +173,26 @@ final class ExpressionOrigins {
     return value;
   }
 
-  private static Call unmarkNegatedOperands(Call connective) {
-    List<Expression> operands = new ArrayList<>(connective.arguments());
-    operands.replaceAll(operand ->
-        switch (unwrapMarkers(operand)) {
-          case Call call when call.function().equals("and") || call.function().equals("or") ->
-              unmarkNegatedOperands(call);
-          case Call call when NEGATABLE_FUNCTIONS.contains(call.function()) -> call;
-          default -> operand;
-        });
-    return new Call(connective.function(), operands, connective.type());
+  /** A constant alternative is a NULL item, which PostgreSQL keeps in the list. */
+  private Expression markAlternatives(Expression test) {
+    Expression body =
+        test instanceof Call call
+                && call.function().equals("or")
+                && call.arguments().stream().noneMatch(Constant.class::isInstance)
+            ? mapArguments(call, this::markAlternatives)
+            : test;
+    Origin origin = new Origin(new HashSet<>(), new HashSet<>());
+    return collectOrigins(body, origin) ? createMarker(body, origin) : body;
   }
 
-  private static Expression unwrapMarkers(Expression value) {
+  private static Expression unmarkTests(Expression test) {
+    Expression body = unwrapMarkers(test);
+    return body instanceof Call call && SpellingRewriter.isConnective(call.function())
+        ? mapArguments(call, ExpressionOrigins::unmarkTests)
+        : body;
+  }
+
+  static Expression unwrapMarkers(Expression value) {
     return value instanceof Call call && call.function().equals(MARKER)
         ? unwrapMarkers(call.arguments().getFirst())
         : value;
@@ -188,12 +204,42 @@ final class ExpressionOrigins {
         && arguments.getFirst().type().precision() > 0;
   }
 
-  private void addCall(Node node, String name, boolean readsColumn, Origin origin) {
-    if (!readsColumn || CONDITIONALS.contains(name)) {
+  /** Comparisons and NOT retain nothing, because {@link SpellingRewriter} converts between them. */
+  private void addOperation(Node.Operation operation, Expression value, Origin origin) {
+    String name = operation.name();
+    Node first = operation.operands().getFirst();
+    if (name.equals("not")) {
+      if (first instanceof Node.Operation(String operator, _)
+          && (SpellingRewriter.isComparison(operator)
+              || SpellingRewriter.isConnective(operator)
+              || operator.equals("not"))) {
+        origin.folded.add(syntax.getId(operation));
+      }
+    } else if (name.equals("in") || SpellingRewriter.isComparison(name)) {
+      if (operation.operands().stream()
+          .anyMatch(operand -> operand instanceof Node.Literal(Constant(Long _, _)))) {
+        origin.folded.add(syntax.getId(operation));
+      }
+    } else if (name.equals("is_null")
+        && first instanceof Node.Operation(String operator, List<Node> operands)
+        && operator.equals("and")
+        && operands.size() == 1) {
+      origin.retained.add(UNKNOWN_TEST);
+    } else {
+      addCall(operation, name, value, origin);
+    }
+  }
+
+  private void addCall(Node node, String name, Expression value, Origin origin) {
+    List<Object> signature = List.of(name, listOperands(node).size());
+    if (CONDITIONALS.contains(name)) {
       origin.folded.add(syntax.getId(node));
+    } else if (EXPANDED_FUNCTIONS.contains(name) && !value.type().kind().isFloatingPoint()) {
+      origin.retained.add(name.equals("log10") ? "log" : name);
+      origin.folded.add(signature);
     } else if (!name.equals("date")) {
       // The function date is the implementation of the cast.
-      origin.retained.add(List.of(name.equals("!=") ? "<>" : name, listOperands(node).size()));
+      origin.retained.add(signature);
     }
   }
 
@@ -229,7 +275,7 @@ final class ExpressionOrigins {
     };
   }
 
-  private Expression createMarker(Expression value, Origin origin) {
+  Expression createMarker(Expression value, Origin origin) {
     long index =
         indexesByOrigin.computeIfAbsent(
             origin,

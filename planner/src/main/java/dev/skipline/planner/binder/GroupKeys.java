@@ -45,6 +45,7 @@ final class GroupKeys {
       int index, int targetIndex, Expression value, Origin origin, ColumnReference column) {}
 
   private final BindContext context;
+  private final SpellingRewriter spellings;
   private final boolean hasSeveralSets;
   private final Predicate<ColumnReference> isInputColumn;
   private final Map<Integer, Key> keysByTarget = new LinkedHashMap<>();
@@ -54,6 +55,7 @@ final class GroupKeys {
 
   GroupKeys(BindContext context, boolean hasSeveralSets, Predicate<ColumnReference> isInputColumn) {
     this.context = context;
+    spellings = new SpellingRewriter(context);
     this.hasSeveralSets = hasSeveralSets;
     this.isInputColumn = isInputColumn;
   }
@@ -126,7 +128,16 @@ final class GroupKeys {
 
   /** Returns {@code expression} without markers, and with the columns of the keys in it. */
   Expression replaceKeys(Expression expression) {
-    if (!hasSeveralSets || Expressions.collectColumns(expression).isEmpty()) {
+    if (!hasSeveralSets) {
+      return replaceByValue(expression);
+    }
+    // Rewriting can remove the only key: NOT x = 1 contains x = 1, but x <> 1 does not.
+    Expression replaced = replaceByOrigin(spellings.rewriteExpression(expression));
+    return findUngroupedColumn(replaced) == null ? replaced : replaceByOrigin(expression);
+  }
+
+  private Expression replaceByOrigin(Expression expression) {
+    if (Expressions.collectColumns(expression).isEmpty()) {
       return replaceByValue(expression);
     }
     Expression body = ExpressionOrigins.unwrapMarker(expression);
@@ -137,7 +148,7 @@ final class GroupKeys {
       return replaced;
     }
     if (context.origins.findOrigin(body) != null) {
-      replaced = replaceKeys(body);
+      replaced = replaceByOrigin(body);
     } else if (body instanceof Call call) {
       replaced =
           new Call(
@@ -187,7 +198,7 @@ final class GroupKeys {
         origin == null || type == null
             ? null
             : readKey(context.createCast(operand, type), origin, argument.type());
-    return key != null ? key : replaceKeys(argument);
+    return key != null ? key : replaceByOrigin(argument);
   }
 
   /**
@@ -196,7 +207,9 @@ final class GroupKeys {
    */
   private static @Nullable DataType findImplicitCast(DataType source, DataType target, Call call) {
     boolean isOperator = Expressions.isOperator(call.function());
-    if (NON_COERCING_FUNCTIONS.contains(call.function())
+    // Only date_part converts a date for extract, and PostgreSQL expands it to that cast.
+    boolean isDatePart = call.function().equals("extract") && source.kind() == TypeKind.DATE;
+    if ((NON_COERCING_FUNCTIONS.contains(call.function()) && !isDatePart)
         || (isOperator && source.kind().isDateTime() && target.kind().isDateTime())) {
       return null;
     }
@@ -234,20 +247,22 @@ final class GroupKeys {
     return context.plans.findEquivalent(normalizeValue(expression), keysByValue.keySet());
   }
 
-  /** Removes the markers, and the casts from other string types to TEXT, which origins describe. */
   private Expression normalizeValue(Expression expression) {
-    return !hasSeveralSets
-        ? expression
-        : Expressions.rewrite(
-            expression,
-            node ->
-                node instanceof Call(String name, List<Expression> arguments, DataType type)
-                        && (context.origins.findOrigin(node) != null
-                            || (name.equals("cast")
-                                && type.equals(DataType.TEXT)
-                                && arguments.getFirst().type().kind() == TypeKind.TEXT))
-                    ? normalizeValue(arguments.getFirst())
-                    : null);
+    return hasSeveralSets ? removeOrigins(spellings.rewriteExpression(expression)) : expression;
+  }
+
+  /** Removes the markers, and the casts from other string types to TEXT, which origins describe. */
+  private Expression removeOrigins(Expression expression) {
+    return Expressions.rewrite(
+        expression,
+        node ->
+            node instanceof Call(String name, List<Expression> arguments, DataType type)
+                    && (context.origins.findOrigin(node) != null
+                        || (name.equals("cast")
+                            && type.equals(DataType.TEXT)
+                            && arguments.getFirst().type().kind() == TypeKind.TEXT))
+                ? removeOrigins(arguments.getFirst())
+                : null);
   }
 
   private Origin getOrigin(Expression expression) {

@@ -80,16 +80,18 @@ public final class Parameters {
   public List<Constant> convertLiterals(ExpressionFactory factory) {
     List<Constant> converted = new ArrayList<>();
     for (Constant value : requireNonNull(values)) {
-      DataType type = types.get(converted.size());
-      converted.add(
-          type.equals(value.type())
-              ? value
-              : new Constant(
-                  ExpressionEvaluator.evaluateConstant(
-                      factory.createCast(value, StringType.TEXT.applyTo(type))),
-                  type));
+      converted.add(convertLiteral(value, types.get(converted.size()), factory));
     }
     return converted;
+  }
+
+  private static Constant convertLiteral(Constant value, DataType type, ExpressionFactory factory) {
+    return type.equals(value.type())
+        ? value
+        : new Constant(
+            ExpressionEvaluator.evaluateConstant(
+                factory.createCast(value, StringType.TEXT.applyTo(type))),
+            type);
   }
 
   public boolean hasUnknownTypes() {
@@ -107,7 +109,7 @@ public final class Parameters {
     return values != null && numbersByLiteral.isEmpty();
   }
 
-  Expression bindParameter(int number) {
+  Expression bindParameter(int number, ExpressionFactory factory) {
     if (number > (values == null ? types : values).size()) {
       throw SqlException.of(SqlState.UNDEFINED_PARAMETER, "there is no parameter $%d", number);
     }
@@ -116,6 +118,10 @@ public final class Parameters {
       return new Parameter(number, type);
     }
     Constant value = values.get(number - 1);
+    if (!hasValues() && StringType.of(types.get(number - 1)) == StringType.NONE) {
+      // A later use has the type that the first one decided.
+      return Expressions.chargeReference(convertLiteral(value, types.get(number - 1), factory));
+    }
     return Expressions.chargeReference(
         type.equals(value.type()) ? value : new Constant(value.value(), type));
   }

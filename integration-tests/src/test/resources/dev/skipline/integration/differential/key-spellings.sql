@@ -1,0 +1,20 @@
+-- Each expression of a line is a key in turn, and all of them are the outputs.
+i = 1; i IN (1); spellings.i IN ('1'); 1 = i; i = ANY (ARRAY[1]); i = ALL (ARRAY[1]); NOT i <> 1; NOT NOT i = 1; i::int = 1; i OPERATOR(pg_catalog.=) 1
+i <> 1; i != 1; i NOT IN (1); NOT i = 1; NOT i IN (1); i = 1; i <> ALL (ARRAY[1]); (i = 1) = false; true <> (i = 1); (i = 1) = true
+t = 'a'; t IN ('a'); t NOT IN ('a'); t <> 'a'; t IN ('a', 'b'); t = ANY (ARRAY['a', 'b']); t IN ('a', upper(t)); t = upper(t)
+i IN (1, 2); i = ANY (ARRAY[1, 2]); i = ANY ('{1,2}'); i IN (2, 1); i = 1 OR i = 2; i NOT IN (1, 2); i <> ALL (ARRAY[1, 2]); i IN (1, 2, NULL); i IN (1, 2, w)
+i IN (1, w); i = 1 OR i = w; i = w; i = 1; i = ANY (ARRAY[1, w]); i NOT IN (1, w); i <> 1 AND i <> w; i <> w
+i BETWEEN 1 AND 2; i >= 1 AND i <= 2; i >= 1; i NOT BETWEEN 1 AND 2; i < 1 OR i > 2; i > 2; NOT i <= 2; i BETWEEN SYMMETRIC 1 AND 2; i BETWEEN 1 AND 2 AND w = 1
+i > ANY (ARRAY[1, 2]); i > 1 OR i > 2; i > 1; NOT i <= ALL (ARRAY[1, 2]); i > ANY (ARRAY[1, 2]) OR w = 1; i > ALL (ARRAY[1])
+i = 1 AND w = 1; (i, w) = (1, 1); (i, w) IN ((1, 1)); NOT (i <> 1 OR w <> 1); (i, w) <> (1, 1); (i = 1 AND w = 1) AND n > 1; i = 1 AND (w = 1 AND n > 1); (i, w, n) = (1, 1, 10)
+(i, w) < (2, 2); i < 2 OR (i = 2 AND w < 2); i < 2; NOT (i, w) < (2, 2); (i, w) >= (2, 2)
+w IS NULL; w ISNULL; w IS NOT DISTINCT FROM NULL; NULL IS NOT DISTINCT FROM w; w IS NOT NULL; w NOTNULL; w IS DISTINCT FROM NULL; w IS DISTINCT FROM NULL::int; NOT w IS NOT NULL
+(w = 1) IS NULL; (w = 1) IS UNKNOWN; (w IN (1)) IS UNKNOWN; (w = 1) IS NOT UNKNOWN; (w = 1) IS TRUE; NOT (w = 1) IS NOT TRUE
+starts_with(t, 'a'); NOT starts_with(t, 'a'); starts_with(t, 'a') = false; starts_with(t, 'a') = true; NOT (starts_with(t, 'a') OR i = 1)
+t LIKE 'a%'; t ~~ 'a%'; t LIKE 'a%' ESCAPE '!'; t ~ '^a'; t NOT LIKE 'a%'; t !~~ 'a%'; NOT t NOT LIKE 'a%'; t ILIKE 'a%'; t ~~* 'a%'
+t SIMILAR TO 'a'; t ~ '^(?:a)$'; t NOT SIMILAR TO 'a'; t !~ '^(?:a)$'
+round(n); round(n, 0); pg_catalog.round(n); trunc(n); trunc(n, 0); round(n / 3); round(n / 3, 0); round(n::float8)
+log(n); log10(n); log(10, n); log(n::float8); log10(n::float8)
+lpad(t, 3); lpad(t, 3, ' '); rpad(t, 3); rpad(t, 3, ' '); trim(t); btrim(t); btrim(t, ' '); trim(LEADING FROM t); ltrim(t)
+d::timestamp; date_part('year', d); date_part('year', d::timestamp); date_part('epoch', d); extract(year FROM d); d + 1; 1 + d; date(d + interval '1 day'); (interval '1 day' + d)::date
+i::text; CAST(i AS text); t || i; t || i::text
