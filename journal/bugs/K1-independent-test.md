@@ -34,5 +34,5 @@ The fix of N23 was only read.
 
 ## Remaining
 
-A second move to `raft-superseded` replaces the first. Removed members with old disks beside one current member's old disk can elect a leader
+A second move to `raft-superseded` replaced the first, which is [fixed](K1-growth-from-one-member.md). Removed members with old disks beside one current member's old disk can elect a leader
 that the markers refuse, which presumably needs an operator to stop them and empty that member. That was reasoned, not run.

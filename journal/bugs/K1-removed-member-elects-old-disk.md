@@ -50,4 +50,4 @@ the model allows only for one of two members or a disk of another cluster. The f
 
 **Cost.** A single member whose option lists a stopped member waits. So does a restart with a holder down while a storage node's option is outdated. A removed member that missed its removal must be emptied before it is added again.
 
-**Remaining.** If no option anywhere was updated, an old single member with two old storage disks and the third holder down looks like an ordinary restart. See the limits in docs/catalog-protocol.md.
+**Later.** If no option anywhere was updated, an old single member with two old storage disks and the third holder down looked like an ordinary restart. [That state is now refused](K1-growth-from-one-member.md).

@@ -128,15 +128,16 @@ public final class InProcessCluster implements AutoCloseable {
   }
 
   public CompletableFuture<Void> launchNodes(String... names) {
+    List<NodeAddress> configuredMembers = List.copyOf(members);
     return CompletableFuture.allOf(
         Stream.of(names)
             .map(name ->
                 CompletableFuture.runAsync(
-                    () -> runNode(name), Thread.ofPlatform().daemon()::start))
+                    () -> runNode(name, configuredMembers), Thread.ofPlatform().daemon()::start))
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private void runNode(String name) {
+  private void runNode(String name, List<NodeAddress> configuredMembers) {
     int number = Integer.parseInt(name.substring(name.indexOf('-') + 1));
     NodeAddress address = getAddress(name);
     NodeConfig config =
@@ -145,7 +146,7 @@ public final class InProcessCluster implements AutoCloseable {
             address.host(),
             address.port(),
             address,
-            List.copyOf(members),
+            configuredMembers,
             "zone-" + number % 3,
             SECRET);
     try {

@@ -42,7 +42,10 @@ class MemberChangeTest {
   @Test
   void storageNodeLearnsMembersWithoutAFailover() throws Exception {
     try (InProcessCluster cluster = new InProcessCluster(directory, 1, 1)) {
-      addMembers(cluster, "catalog-2", "catalog-3");
+      startMembers(cluster, "catalog-2", "catalog-3");
+      cluster.stopNodes("catalog-1");
+      cluster.startNodes("catalog-1");
+      setMembers(cluster, cluster.getMembers());
       // The second heartbeat shows that the node has processed the response to the first.
       waitForHeartbeat(cluster);
       waitForHeartbeat(cluster);
@@ -61,7 +64,8 @@ class MemberChangeTest {
         }
       }
       String leader = cluster.findLeaderName();
-      addMembers(cluster, "catalog-4", "catalog-5");
+      startMembers(cluster, "catalog-4", "catalog-5");
+      setMembers(cluster, cluster.getMembers());
       cluster.stopNodes(leader, leader.equals("catalog-1") ? "catalog-2" : "catalog-1");
 
       cluster.createConnection().submitCommand(COMMAND, TIMEOUT);
@@ -107,10 +111,9 @@ class MemberChangeTest {
                 .anyMatch(metrics -> metrics != null && metrics.clockNanos() - startNanos > 0));
   }
 
-  private static void addMembers(InProcessCluster cluster, String... names) throws Exception {
+  private static void startMembers(InProcessCluster cluster, String... names) throws Exception {
     Stream.of(names).map(cluster::getAddress).forEach(cluster.getMembers()::add);
     cluster.startNodes(names);
-    setMembers(cluster, cluster.getMembers());
   }
 
   private static void setMembers(InProcessCluster cluster, List<NodeAddress> members) {

@@ -61,29 +61,51 @@ class RemovedMemberTest {
     cluster.startNodes(SINGLE);
     setOption(SINGLE, ADDED);
     CompletableFuture<Void> started = cluster.launchNodes(OLD_NODES);
+    waitUntilLogMayBeOutdated();
+    assertRecovers();
+    started.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  @Test
+  void oldDiskWaitsAlthoughNoStorageNodeListsTheAddedMember() throws Exception {
+    cluster = new InProcessCluster(directory, 1, 3);
+    assertThatThrownBy(() -> setMembers(SINGLE, ADDED))
+        .hasMessageContaining(
+            "restart %1$s with --catalog %1$s,%2$s",
+            cluster.getAddress(SINGLE), cluster.getAddress(ADDED));
+    addMemberAndRollBack();
+
+    // The member keeps the option that the change required.
+    CompletableFuture<Void> memberStarted = cluster.launchNodes(SINGLE);
+    setOption(SINGLE);
+    CompletableFuture<Void> nodesStarted = cluster.launchNodes(OLD_NODES);
+    assertThatThrownBy(() -> readTableNames(REFUSAL_TIMEOUT)).isInstanceOf(SqlException.class);
+
+    // An emptied member answers, but does not know of the change.
+    cluster.copyDisk(ADDED, ADDED + "-copy");
+    cluster.wipeDisk(ADDED);
+    setOption(SINGLE, ADDED);
+    cluster.startNodes(ADDED);
+    waitUntilLogMayBeOutdated();
+    cluster.stopNodes(ADDED);
+    cluster.copyDisk(ADDED + "-copy", ADDED);
+
+    assertRecovers();
+    CompletableFuture.allOf(memberStarted, nodesStarted).get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+
+    cluster.stopNodes(ADDED);
+    setOption(ADDED);
+    assertThatThrownBy(() -> cluster.startNodes(ADDED))
+        .hasMessageContaining("--catalog lists only this member");
+  }
+
+  private void waitUntilLogMayBeOutdated() throws Exception {
     waitUntil(
         "the member refuses to serve",
         () -> {
           Throwable refusal = catchThrowable(() -> readTableNames(REFUSAL_TIMEOUT));
           return assertThat(refusal).isNotNull().actual().getMessage().contains("may be outdated");
         });
-    assertRecovers();
-    started.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-  }
-
-  /** An expected failure: the README lists this remainder of K1. */
-  @Test
-  void oldDiskServesIfNoRunningNodeListsTheAddedMember() throws Exception {
-    cluster = new InProcessCluster(directory, 1, 3);
-    addMemberAndRollBack();
-
-    setOption(SINGLE);
-    cluster.startNodes(SINGLE, "storage-1", "storage-2");
-    Set<String> tableNames = readTableNames(TIMEOUT);
-    assertThatThrownBy(
-            () -> assertThat(tableNames).contains("acknowledged"),
-            "K1 no longer fails: remove its known issue in README.md")
-        .isInstanceOf(AssertionError.class);
   }
 
   /** Leaves all nodes stopped. Only the added member and storage-3 then have the table. */
@@ -97,6 +119,8 @@ class RemovedMemberTest {
     cluster.startNodes(rolledBack.toArray(String[]::new));
     setOption(SINGLE, ADDED);
     cluster.startNodes(ADDED);
+    cluster.stopNodes(SINGLE);
+    cluster.startNodes(SINGLE);
     setMembers(SINGLE, ADDED);
     cluster.createClient().changeSchema(TestCatalog.createTable("acknowledged"));
     cluster.stopNodes(SINGLE, ADDED, "storage-1", "storage-2", "storage-3");

@@ -85,13 +85,16 @@ public final class CatalogLeader implements AutoCloseable {
       Announcements announcements,
       NodeContacts contacts,
       DowntimeTracker downtimes,
-      CatalogCommand.Initialize initialization) {
+      CatalogCommand.Initialize initialization,
+      List<NodeAddress> configuredMembers) {
     this.term = term;
     this.rpc = rpc;
     detector = new FailureDetector(downtimes);
 
     markerWriter = new MarkerWriter(term, rpc::call, markerExecutor);
-    history = new HistoryVerifier(term, rpc::call, markerWriter, announcements, initialization);
+    history =
+        new HistoryVerifier(
+            term, rpc::call, markerWriter, announcements, initialization, configuredMembers);
     replicas = new ReplicaMaintainer(term, rpc, detector);
     connectivity = new ConnectivityMonitor(rpc, contacts);
 
@@ -292,7 +295,7 @@ public final class CatalogLeader implements AutoCloseable {
 
   /** Adds several members one at a time, because Ratis refuses to add a majority at once. */
   public synchronized void setMembers(List<NodeAddress> members) throws InterruptedException {
-    history.checkVerified();
+    history.checkMemberChange(members);
     Set<NodeAddress> liveMembers = term.checkMembersAreLive(members);
     members.stream()
         .filter(member -> !term.listVoters().contains(member))

@@ -1,5 +1,7 @@
 package dev.skipline.catalog.marker;
 
+import com.google.common.base.Joiner;
+import com.google.common.collect.Iterables;
 import dev.skipline.catalog.CatalogProtocol.RestoreRequest;
 import dev.skipline.catalog.marker.MarkerProtocol.Announcement;
 import dev.skipline.catalog.marker.MarkerProtocol.Transport;
@@ -15,6 +17,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.NodeAddress;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,6 +42,9 @@ public final class HistoryVerifier {
   private final Announcements announcements;
   private final CatalogCommand.Initialize initialization;
 
+  /** The leader's {@code --catalog} option, which a rollback of its disk does not change. */
+  private final List<NodeAddress> configuredMembers;
+
   /** Why the last verification failed. */
   private volatile String problem = CHECKING;
 
@@ -47,7 +53,9 @@ public final class HistoryVerifier {
       Transport transport,
       MarkerWriter writer,
       Announcements announcements,
-      CatalogCommand.Initialize initialization) {
+      CatalogCommand.Initialize initialization,
+      List<NodeAddress> configuredMembers) {
+    this.configuredMembers = configuredMembers;
     this.log = log;
     this.writer = writer;
     this.announcements = announcements;
@@ -72,6 +80,24 @@ public final class HistoryVerifier {
     String refusal = findRefusal();
     if (refusal != null) {
       throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, refusal);
+    }
+  }
+
+  /**
+   * Throws unless the members may change to {@code members}. A single member's disk from before the
+   * change would be a quorum, so its option must already show that the disk may be outdated.
+   */
+  public void checkMemberChange(List<NodeAddress> members) {
+    checkVerified();
+    List<NodeAddress> voters = log.getVoterSets().getFirst();
+    List<NodeAddress> added = members.stream().filter(member -> !voters.contains(member)).toList();
+    if (voters.size() == 1 && !added.isEmpty() && Collections.disjoint(added, configuredMembers)) {
+      throw SqlException.of(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the --catalog option of the only member lists none of %s, so an old copy of its disk could serve without them; start them, restart %s with --catalog %s, and repeat the command",
+          added,
+          voters.getFirst(),
+          Joiner.on(',').join(Iterables.concat(voters, added)));
     }
   }
 
@@ -204,9 +230,10 @@ public final class HistoryVerifier {
   }
 
   /**
-   * Describes absent holders if a storage node knows members that this log lacks, or returns null.
-   * The log's voters may all be removed members and an old disk, and after two storage disks were
-   * rolled back, any one holder may have the only marker of the change.
+   * Describes absent holders if a storage node, or a single member's option, lists members that
+   * this log lacks, or returns null. The log's voters may all be removed members and an old disk,
+   * and after two storage disks were rolled back, any one holder may have the only marker of the
+   * change.
    */
   private @Nullable String findHiddenMemberChange(
       CatalogState state, ReadQuorum quorum, List<Reply> replies) {
@@ -214,17 +241,18 @@ public final class HistoryVerifier {
     if (absentIds.isEmpty()) {
       return null;
     }
-    List<NodeAddress> nonVoters =
-        log.listNonVoters(
-            replies.stream()
-                .map(reply -> reply.coverage().catalogMembers())
-                .filter(Objects::nonNull)
-                .flatMap(List::stream)
-                .distinct()
-                .toList());
+    Set<NodeAddress> listedMembers = new LinkedHashSet<>();
+    replies.stream()
+        .map(reply -> reply.coverage().catalogMembers())
+        .filter(Objects::nonNull)
+        .forEach(listedMembers::addAll);
+    if (log.getVoterSets().getFirst().size() == 1) {
+      listedMembers.addAll(configuredMembers);
+    }
+    List<NodeAddress> nonVoters = log.listNonVoters(List.copyOf(listedMembers));
     return nonVoters.isEmpty()
         ? null
-        : "storage nodes list the catalog members %s, but this member's log names %s and may be outdated; start the storage nodes %s, or restart the others with the current members as --catalog"
+        : "running nodes list the catalog members %s, but this member's log names %s and may be outdated; start the storage nodes %s, or restart the running nodes with the current members as --catalog"
             .formatted(
                 nonVoters, log.getVoterSets(), CatalogRestore.describeNodes(state, absentIds));
   }

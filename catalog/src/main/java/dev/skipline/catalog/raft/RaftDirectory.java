@@ -11,6 +11,7 @@ import dev.skipline.storage.io.DurableFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -79,11 +80,11 @@ record RaftDirectory(Path path) {
     DurableFiles.syncPath(path);
   }
 
-  /** Moves the content to the sibling directory {@code name}, which it replaces. */
+  /** Moves the content to the sibling {@code name}, or to {@code name-2} and so on if it exists. */
   Path moveAside(String name) throws IOException {
     Path target = path.resolveSibling(name);
-    if (Files.exists(target)) {
-      MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
+    for (int suffix = 2; Files.exists(target, LinkOption.NOFOLLOW_LINKS); suffix++) {
+      target = path.resolveSibling(name + "-" + suffix);
     }
     Files.move(path, target);
     DurableFiles.createDirectories(path);

@@ -53,6 +53,7 @@ public final class RaftSupervisor implements AutoCloseable {
     directory = new RaftDirectory(config.dataDirectory().resolve("raft"));
     recovery = new MemberRecovery(config, rpc, this);
     member = openMember();
+    checkConfiguredMembers();
     server.registerBlocking(
         RaftTransport.REQUEST_VOTE, request -> member.getTransport().handleRequestVote(request));
     server.registerBlocking(
@@ -64,6 +65,20 @@ public final class RaftSupervisor implements AutoCloseable {
     server.registerBlocking(MemberStatus.GET, request -> member.handleStatusRequest(request));
     server.registerBlocking(MemberStatus.FOUND_LOG, this::foundLog);
     thread.start();
+  }
+
+  /** With an option that lists only this member, a disk from before the growth would serve. */
+  private void checkConfiguredMembers() throws IOException {
+    MemberStatus status = member.getStatus();
+    if (config.catalogMembers().size() == 1
+        && status.hasStoredVoter(config.address())
+        && status.listVoters().size() > 1) {
+      member.close();
+      throw SqlException.of(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "--catalog lists only this member, but its log has the members %s; start it with all of them as --catalog",
+          status.listVoters());
+    }
   }
 
   public RaftMember getMember() {

@@ -4,9 +4,12 @@ import static dev.skipline.catalog.marker.CatalogSimulation.ignoreRefusal;
 
 import dev.skipline.catalog.marker.SimulatedGroup.Disk;
 import dev.skipline.catalog.marker.SimulatedGroup.Member;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.NodeAddress;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -35,6 +38,9 @@ final class MemberChangeSimulation {
   private final Random random;
   private final SimulatedGroup catalog;
   private final List<DiskCopies> copies = new ArrayList<>();
+
+  /** Removed members that have lost their directories. */
+  private final Set<NodeAddress> emptiedMembers = new HashSet<>();
 
   /** Null once the cluster has healed. */
   private @Nullable Member rolledBackMember;
@@ -85,6 +91,7 @@ final class MemberChangeSimulation {
       if (changed.contains(member.address) && !previous.contains(member.address)) {
         member.stop();
         member.disk = catalog.createEmptyDisk();
+        emptiedMembers.remove(member.address);
         member.configuredMembers =
             Stream.concat(previous.stream(), Stream.of(member.address)).toList();
         member.start();
@@ -116,12 +123,24 @@ final class MemberChangeSimulation {
       }
       SimulatedLeader leader = findServingLeader();
       if (leader != null && step % 20 == 0) {
-        ignoreRefusal(() -> leader.setMembers(members, () -> {}));
+        ignoreRefusal(() -> requestMembers(leader, members));
       }
       simulation.runStep();
     }
     simulation.members = members;
     simulation.nodes.forEach(node -> node.catalogMembers = members);
+  }
+
+  /** The operator updates a single member's option only if the refusal of the change says so. */
+  private void requestMembers(SimulatedLeader leader, List<NodeAddress> members) {
+    try {
+      leader.setMembers(members, () -> {});
+    } catch (SqlException refusal) {
+      if (refusal.getState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+        throw refusal;
+      }
+      restartWithOption(catalog.getMember(simulation.members.getFirst()), members);
+    }
   }
 
   private void restartCluster(boolean rollsBackDisks) {
@@ -130,6 +149,7 @@ final class MemberChangeSimulation {
     for (Member member : catalog.members) {
       if (!simulation.members.contains(member.address) && random.nextInt(4) == 0) {
         simulation.trace.add("removed member " + member.address.port() + " is emptied");
+        emptiedMembers.add(member.address);
         member.disk = catalog.createEmptyDisk();
       }
     }
@@ -190,6 +210,12 @@ final class MemberChangeSimulation {
       simulation.trace.add("node " + node.disk.nodeId + " has disk copy " + copyIndex);
       node.replaceDisk(old.nodeDisks().get(simulation.nodes.indexOf(node)).copy());
     }
+    // An old disk of several members, beside an emptied one of them, is a second catalog disk
+    // fault.
+    if (old.members().size() == 1 || Collections.disjoint(old.members(), emptiedMembers)) {
+      simulation.trace.add("no storage node has an updated option");
+      simulation.nodes.forEach(node -> node.catalogMembers = old.members());
+    }
   }
 
   /** Starts the current members, the storage nodes and possibly all removed members. */
@@ -237,8 +263,12 @@ final class MemberChangeSimulation {
   }
 
   private void correctOption(Member member) {
+    restartWithOption(member, simulation.members);
+  }
+
+  private static void restartWithOption(Member member, List<NodeAddress> configuredMembers) {
     member.stop();
-    member.configuredMembers = simulation.members;
+    member.configuredMembers = configuredMembers;
     member.start();
   }
 

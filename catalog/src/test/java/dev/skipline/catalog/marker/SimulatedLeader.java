@@ -46,7 +46,8 @@ final class SimulatedLeader implements LeaderLog {
             writer,
             member.announcements,
             new CatalogCommand.Initialize(
-                "cluster-" + simulation.createId(), TestCatalog.ADMINISTRATOR, 3));
+                "cluster-" + simulation.createId(), TestCatalog.ADMINISTRATOR, 3),
+            member.configuredMembers);
   }
 
   /** Commits {@code command}, and passes its value on once it is marked, unless it was rejected. */
@@ -71,7 +72,7 @@ final class SimulatedLeader implements LeaderLog {
 
   /** Follows {@code CatalogLeader.setMembers}; the change may stop at the joint configuration. */
   void setMembers(List<NodeAddress> members, Runnable onCompletion) {
-    history.checkVerified();
+    history.checkMemberChange(members);
     waiters.add(
         new Waiter(
             writer.announceMembers(members),

@@ -237,7 +237,13 @@ public final class CatalogNode implements AutoCloseable {
           term == null
               ? null
               : new CatalogLeader(
-                  term, rpc, announcements, contacts, downtimes, createInitialization());
+                  term,
+                  rpc,
+                  announcements,
+                  contacts,
+                  downtimes,
+                  createInitialization(),
+                  catalogMembers);
       leader = current;
       if (rewrites != null) {
         rewrites.close();
