@@ -60,7 +60,7 @@ final class MemberChangeSimulation {
     copyDisks();
     for (int round = 0; round < ROUND_COUNT; round++) {
       for (int count = 1 + random.nextInt(3); count > 0; count--) {
-        changeMembers();
+        changeMembers(1, 4);
         healCluster();
         if (random.nextInt(3) == 0) {
           restartCluster(false);
@@ -71,6 +71,37 @@ final class MemberChangeSimulation {
     }
   }
 
+  /**
+   * Grows a single member, and then starts only it, removed members and two storage nodes. The
+   * member and those nodes have disks from before the growth, and no node has an updated option
+   * unless a change required it.
+   */
+  void runRollbackAcrossGrowth() {
+    simulation.operator.healCluster();
+    catalog.isCalledByClients = member -> !hasOtherCluster(member);
+    changeMembers(1, 1);
+    healCluster();
+    Member single = catalog.getMember(simulation.members.getFirst());
+    correctOption(single);
+    healCluster();
+    copyDisks();
+    DiskCopies old = copies.getFirst();
+    for (int count = 1 + random.nextInt(2); count > 0; count--) {
+      changeMembers(2, 4);
+      healCluster();
+    }
+    stopCluster();
+    rolledBackMember = single;
+    single.disk = old.memberDisks().get(catalog.members.indexOf(single));
+    single.start();
+    catalog.members.stream()
+        .filter(member -> !simulation.members.contains(member.address))
+        .forEach(Member::start);
+    rollBackTwoNodes(old).forEach(SimulatedStorageNode::start);
+    simulation.runSteps(SHORT_HEALING_STEPS);
+    healCluster();
+  }
+
   private void copyDisks() {
     copies.add(
         new DiskCopies(
@@ -79,11 +110,11 @@ final class MemberChangeSimulation {
             simulation.nodes.stream().map(node -> node.disk.copy()).toList()));
   }
 
-  private void changeMembers() {
+  private void changeMembers(int minMemberCount, int maxMemberCount) {
     List<NodeAddress> previous = simulation.members;
     List<NodeAddress> changed =
         shuffle(catalog.members).stream()
-            .limit(1 + random.nextInt(4))
+            .limit(minMemberCount + random.nextInt(maxMemberCount - minMemberCount + 1))
             .map(member -> member.address)
             .toList();
     simulation.trace.add("members " + listPorts(previous) + " -> " + listPorts(changed));
@@ -143,7 +174,7 @@ final class MemberChangeSimulation {
     }
   }
 
-  private void restartCluster(boolean rollsBackDisks) {
+  private void stopCluster() {
     catalog.members.forEach(Member::stop);
     simulation.nodes.forEach(SimulatedStorageNode::stop);
     for (Member member : catalog.members) {
@@ -153,6 +184,10 @@ final class MemberChangeSimulation {
         member.disk = catalog.createEmptyDisk();
       }
     }
+  }
+
+  private void restartCluster(boolean rollsBackDisks) {
+    stopCluster();
     if (rollsBackRemovedMembers) {
       rollBackRemovedMembers();
     } else if (rollsBackDisks) {
@@ -206,8 +241,13 @@ final class MemberChangeSimulation {
       simulation.nodes.forEach(node -> node.catalogMembers = old.members());
       return;
     }
-    for (SimulatedStorageNode node : shuffle(simulation.nodes).subList(0, 2)) {
-      simulation.trace.add("node " + node.disk.nodeId + " has disk copy " + copyIndex);
+    rollBackTwoNodes(old);
+  }
+
+  private List<SimulatedStorageNode> rollBackTwoNodes(DiskCopies old) {
+    List<SimulatedStorageNode> nodes = shuffle(simulation.nodes).subList(0, 2);
+    for (SimulatedStorageNode node : nodes) {
+      simulation.trace.add("node " + node.disk.nodeId + " has an old disk");
       node.replaceDisk(old.nodeDisks().get(simulation.nodes.indexOf(node)).copy());
     }
     // An old disk of several members, beside an emptied one of them, is a second catalog disk
@@ -216,6 +256,7 @@ final class MemberChangeSimulation {
       simulation.trace.add("no storage node has an updated option");
       simulation.nodes.forEach(node -> node.catalogMembers = old.members());
     }
+    return nodes;
   }
 
   /** Starts the current members, the storage nodes and possibly all removed members. */

@@ -20,6 +20,22 @@ class MemberChangeSimulationTest {
     assertPasses(new MemberChangeSimulation(seed, true));
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeedsWithThreeNodes")
+  void keepsLoadsAndHealsAfterARollbackAcrossGrowth(long seed) {
+    MemberChangeSimulation run = new MemberChangeSimulation(seed, false);
+    assertThatNoException()
+        .as(() -> run.simulation.trace.toString())
+        .isThrownBy(run::runRollbackAcrossGrowth);
+  }
+
+  /** Two old storage disks are a read quorum only among three. */
+  static LongStream listSeedsWithThreeNodes() {
+    return LongStream.iterate(0, seed -> seed + 1)
+        .filter(seed -> new MemberChangeSimulation(seed, false).simulation.nodes.size() == 3)
+        .limit(CatalogSimulationTest.SEED_COUNT);
+  }
+
   private static void assertPasses(MemberChangeSimulation run) {
     assertThatNoException().as(() -> run.simulation.trace.toString()).isThrownBy(run::run);
   }

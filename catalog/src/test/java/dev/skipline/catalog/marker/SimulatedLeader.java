@@ -2,6 +2,7 @@ package dev.skipline.catalog.marker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ForwardingList;
 import com.google.common.collect.Maps;
 import dev.skipline.catalog.TestCatalog;
 import dev.skipline.catalog.marker.SimulatedGroup.Member;
@@ -47,7 +48,13 @@ final class SimulatedLeader implements LeaderLog {
             member.announcements,
             new CatalogCommand.Initialize(
                 "cluster-" + simulation.createId(), TestCatalog.ADMINISTRATOR, 3),
-            member.configuredMembers);
+            // The operator may change an option without a restart.
+            new ForwardingList<>() {
+              @Override
+              protected List<NodeAddress> delegate() {
+                return member.configuredMembers;
+              }
+            });
   }
 
   /** Commits {@code command}, and passes its value on once it is marked, unless it was rejected. */

@@ -63,6 +63,9 @@ final class SimulatedOperator {
           catalog.recoverMember(member);
         }
       }
+      if (simulation.members.size() == 1) {
+        catalog.getMember(simulation.members.getFirst()).configuredMembers = changed;
+      }
       leader.history.verifyHistory();
       leader.setMembers(
           changed,
