@@ -1,6 +1,6 @@
 package dev.skipline.broker;
 
-import dev.skipline.broker.cache.JoinInputCache;
+import dev.skipline.broker.cache.PlanCosts;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.RemotePartStorage;
@@ -47,7 +47,7 @@ public final class Broker implements Database, AutoCloseable {
   private final RemotePartStorage storage;
   private final ResultCache resultCache;
   private final TopGroupsHistory topGroupsHistory = new TopGroupsHistory();
-  private final JoinInputCache joinInputs;
+  private final PlanCosts planCosts = new PlanCosts();
 
   private Broker(NodeConfig config, SpillSpace spillSpace) throws IOException {
     long heapBytes = Runtime.getRuntime().maxMemory();
@@ -62,8 +62,7 @@ public final class Broker implements Database, AutoCloseable {
     catalog.addStateListener(router::updateState);
     // Statements may take half of the heap, and the garbage collector needs room beyond the caches.
     storage = new RemotePartStorage(router, new GroupExchange(router), heapBytes / 6);
-    resultCache = new ResultCache(heapBytes / 8);
-    joinInputs = new JoinInputCache(heapBytes / 16);
+    resultCache = new ResultCache(heapBytes * 3 / 16);
     loads =
         new LoadCoordinator(
             catalog, client, server, config.address(), config.dataDirectory().resolve("temporary"));
@@ -106,7 +105,7 @@ public final class Broker implements Database, AutoCloseable {
   @Override
   public Snapshot openSnapshot(QueryContext context) {
     CatalogLease lease = Cancellation.awaitBlockingRead(catalog::readState, CatalogLease::close);
-    return new BrokerSnapshot(lease, storage, resultCache, joinInputs, topGroupsHistory);
+    return new BrokerSnapshot(lease, storage, resultCache, planCosts, topGroupsHistory);
   }
 
   @Override

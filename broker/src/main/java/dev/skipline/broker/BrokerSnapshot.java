@@ -1,6 +1,7 @@
 package dev.skipline.broker;
 
-import dev.skipline.broker.cache.JoinInputCache;
+import dev.skipline.broker.cache.JoinInputs;
+import dev.skipline.broker.cache.PlanCosts;
 import dev.skipline.broker.cache.PlanResults;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.scan.RemotePartStorage;
@@ -31,7 +32,7 @@ record BrokerSnapshot(
     CatalogLease lease,
     RemotePartStorage storage,
     ResultCache cache,
-    JoinInputCache joinInputs,
+    PlanCosts planCosts,
     TopGroupsHistory history)
     implements Snapshot {
   @Override
@@ -74,16 +75,17 @@ record BrokerSnapshot(
   @Override
   public @Nullable Batch readJoinInput(
       TableQuery query, QueryContext context, Supplier<@Nullable Batch> reader) {
-    return joinInputs.readThrough(query, context, reader);
+    return new JoinInputs(cache).readThrough(query, context, reader);
   }
 
   @Override
   public BatchCursor readPlanResult(
       Plan plan,
+      boolean usesExchange,
       Function<String, Table> tables,
       QueryContext context,
       Supplier<BatchCursor> source) {
-    return new PlanResults(tables, storage, cache, context).readThrough(plan, source);
+    return new PlanResults(tables, storage, cache, planCosts, context).readThrough(plan, usesExchange, source);
   }
 
   @Override
@@ -93,7 +95,7 @@ record BrokerSnapshot(
 
   @Override
   public TableStatistics getStatistics(QueryContext context) {
-    return new SynopsisStatistics(storage, joinInputs, context);
+    return new SynopsisStatistics(storage, new JoinInputs(cache), context);
   }
 
   @Override

@@ -86,7 +86,7 @@ final class CachedPartials {
         fillEntries(builders, uncached, output);
       }
     } finally {
-      entries.forEach(ResultCache.Entry::abandon);
+      entries.forEach(entry -> entry.abandon(context));
     }
     for (int i = 0; i < units.size() && !receiver.hasStopped(); i++) {
       List<Batch> partials =

@@ -1,5 +1,9 @@
 package dev.skipline.broker.cache;
 
+import com.google.common.primitives.Ints;
+import com.google.common.hash.Hasher;
+import java.util.Base64;
+import java.util.function.Consumer;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -28,7 +32,7 @@ import dev.skipline.storage.part.Table;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -74,9 +78,25 @@ public final class ResultCache {
     }
   }
 
-  public record Key(Plan plan, List<FileId> partIds) {}
+  public record Key(Plan plan, List<FileId> partIds) {
+    /** Returns its key in the shared cache. */
+    String computeDigest() {
+      Hasher hasher = Hashing.sha256().newHasher().putBytes(plan.digest().asBytes());
+      partIds.forEach(id -> hasher.putLong(id.writeId()).putInt(id.index()));
+      return Base64.getEncoder().encodeToString(hasher.hash().asBytes());
+    }
+  }
 
-  private final AsyncCache<Key, Optional<List<Batch>>> entries;
+  /**
+   * How an entry's owner ended.
+   *
+   * @param batches null if it has no result
+   * @param byteCount the memory that the entry keeps alive
+   */
+  private record Outcome(@Nullable List<Batch> batches, long byteCount, boolean isOwnerCanceled) {}
+
+  private final AsyncCache<Key, Outcome> entries;
+  private final long capacityBytes;
   private final long maxEntryBytes;
 
   private final Cache<Grouping, Long> largestPartialBytes =
@@ -90,7 +110,8 @@ public final class ResultCache {
           .build();
 
   public ResultCache(long capacityBytes) {
-    maxEntryBytes = Math.min(capacityBytes / 32, 16 << 20);
+    this.capacityBytes = capacityBytes;
+    maxEntryBytes = Math.min(capacityBytes / 48, 16 << 20);
     entries =
         Caffeine.newBuilder()
             .maximumWeight(capacityBytes)
@@ -99,12 +120,12 @@ public final class ResultCache {
             .buildAsync();
   }
 
-  private static int weighEntry(Key key, Optional<List<Batch>> result) {
-    long byteCount = ENTRY_OVERHEAD_BYTES + 8L * key.partIds.size();
-    for (Batch batch : result.orElse(List.of())) {
-      byteCount += batch.estimateBytes();
-    }
-    return Math.clamp(byteCount, 0, Integer.MAX_VALUE);
+  private static int weighEntry(Key key, Outcome outcome) {
+    return Ints.saturatedCast(ENTRY_OVERHEAD_BYTES + 8L * key.partIds.size() + outcome.byteCount);
+  }
+
+  long getCapacityBytes() {
+    return capacityBytes;
   }
 
   PartialSize getPartialSize(Grouping grouping, long segmentCount) {
@@ -145,6 +166,12 @@ public final class ResultCache {
     return digestPlan(filter, query.output(), false, query.groupSelection());
   }
 
+  /** Returns a plan that differs from that of the scan, which runs while this entry is owned. */
+  static Plan createJoinInputPlan(TableQuery query) {
+    Plan scan = createFinalPlan(new Filter.Residual(query.predicate()), query);
+    return new Plan(Hashing.sha256().hashBytes(scan.digest().asBytes()));
+  }
+
   private static Plan digestPlan(
       Filter filter, ScanOutput output, boolean isPartial, GroupSelection selection) {
     SharedArrays arrays = SharedArrays.createNamer();
@@ -162,18 +189,31 @@ public final class ResultCache {
 
   /** Returns the entry of {@code key}. The caller becomes its owner if there was none. */
   Entry acquireEntry(Key key) {
-    CompletableFuture<Optional<List<Batch>>> created = new CompletableFuture<>();
-    CompletableFuture<Optional<List<Batch>>> existing = entries.asMap().putIfAbsent(key, created);
+    CompletableFuture<Outcome> created = new CompletableFuture<>();
+    CompletableFuture<Outcome> existing = entries.asMap().putIfAbsent(key, created);
     return new Entry(key, existing == null ? created : existing, existing == null);
+  }
+
+  /**
+   * Like {@link #acquireEntry}, but waits for another owner. If that one is canceled, as by its
+   * timeout, one of its waiters succeeds it.
+   */
+  Entry awaitEntry(Key key, QueryContext context) {
+    while (true) {
+      Entry entry = acquireEntry(key);
+      if (entry.owned || !context.awaitResult(entry.result).isOwnerCanceled) {
+        return entry;
+      }
+    }
   }
 
   /** An owner must publish or abandon all of its entries before it waits for another's. */
   final class Entry {
     private final Key key;
-    private final CompletableFuture<Optional<List<Batch>>> result;
+    private final CompletableFuture<Outcome> result;
     private final boolean owned;
 
-    private Entry(Key key, CompletableFuture<Optional<List<Batch>>> result, boolean owned) {
+    private Entry(Key key, CompletableFuture<Outcome> result, boolean owned) {
       this.key = key;
       this.result = result;
       this.owned = owned;
@@ -185,7 +225,7 @@ public final class ResultCache {
 
     /** Waits for the owner. Returns null if it failed, was cancelled or had too large a result. */
     @Nullable List<Batch> awaitResult(QueryContext context) {
-      List<Batch> batches = context.awaitResult(result).orElse(null);
+      List<Batch> batches = context.awaitResult(result).batches;
       if (batches != null) {
         context.getStatistics().addCount(QueryStatistics.Counter.CACHE_HITS, 1);
       }
@@ -193,14 +233,18 @@ public final class ResultCache {
     }
 
     void publishResult(List<Batch> batches) {
-      result.complete(Optional.of(batches));
+      publishResult(batches, Batch.sumBytes(batches));
+    }
+
+    void publishResult(List<Batch> batches, long byteCount) {
+      result.complete(new Outcome(batches, byteCount, false));
     }
 
     /** Removes the entry, unless another caller owns it or it has been published. */
-    void abandon() {
+    void abandon(QueryContext context) {
       if (owned && !result.isDone()) {
         entries.asMap().remove(key, result);
-        result.complete(Optional.empty());
+        result.complete(new Outcome(null, 0, context.getCancellation().isCanceled()));
       }
     }
   }
@@ -209,20 +253,26 @@ public final class ResultCache {
    * Returns the cached result of {@code key}, or that of {@code source}, caching it if it is small.
    */
   public BatchCursor readThrough(Key key, Supplier<BatchCursor> source, QueryContext context) {
-    Entry entry = acquireEntry(key);
+    return readThrough(key, source, _ -> {}, context);
+  }
+
+  /** Also passes a result that it adds to the cache to {@code listener}. */
+  BatchCursor readThrough(
+      Key key, Supplier<BatchCursor> source, Consumer<List<Batch>> listener, QueryContext context) {
+    Entry entry = awaitEntry(key, context);
     if (!entry.isOwned()) {
       List<Batch> batches = entry.awaitResult(context);
       return batches == null ? source.get() : new ChargedCursor(batches, context.getMemory());
     }
     try {
       BatchCursor cursor = source.get();
-      return cursor instanceof RemotePartials ? cursor : bufferResult(cursor, entry, context);
+      return cursor instanceof RemotePartials ? cursor : bufferResult(cursor, entry, listener, context);
     } finally {
-      entry.abandon();
+      entry.abandon(context);
     }
   }
 
-  private BatchCursor bufferResult(BatchCursor cursor, Entry entry, QueryContext context) {
+  private BatchCursor bufferResult(BatchCursor cursor, Entry entry, Consumer<List<Batch>> listener, QueryContext context) {
     Deque<Batch> buffered = new ArrayDeque<>();
     MemoryReservation memory = new MemoryReservation(context.getMemory());
     try {
@@ -234,6 +284,7 @@ public final class ResultCache {
           cursor.close();
           List<Batch> batches = List.copyOf(buffered);
           entry.publishResult(batches);
+          listener.accept(batches);
           return new ChargedCursor(batches, context.getMemory());
         }
         buffered.add(batch);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedPartials {
   /** Fewer rows cost little more to scan than to look up. */
-  private static final long MIN_ROWS = 1 << 20;
+  static final long MIN_ROWS = 1 << 20;
 
   /** A result is stored if computing it cost this many times as much as sending it. */
   private static final int MIN_COST_RATIO = 4;
@@ -51,7 +51,7 @@ final class SharedPartials {
     this.cache = cache;
     this.context = context;
     this.partition = partition;
-    units.forEach(unit -> digests.put(unit.key(), computeDigest(unit.key())));
+    units.forEach(unit -> digests.put(unit.key(), unit.key().computeDigest()));
     // A miss costs a scan, so the wait grows by a nanosecond per row.
     fetchedValues =
         cache.fetchValues(
@@ -74,20 +74,22 @@ final class SharedPartials {
         : new SharedPartials(cache, partition, units, rowCount, context);
   }
 
-  private static String computeDigest(ResultCache.Key key) {
-    Hasher hasher = Hashing.sha256().newHasher().putBytes(key.plan().digest().asBytes());
-    key.partIds().forEach(id -> hasher.putLong(id.writeId()).putInt(id.index()));
-    return Base64.getEncoder().encodeToString(hasher.hash().asBytes());
+  static byte[] encodeValue(List<Batch> batches) {
+    ByteBuffer encoded = RecordCodec.encode(Value.class, new Value(batches));
+    byte[] value = new byte[encoded.remaining()];
+    encoded.get(value);
+    return value;
+  }
+
+  static List<Batch> decodeValue(byte[] value, QueryContext context) {
+    context.getStatistics().addCount(QueryStatistics.Counter.SHARED_CACHE_HITS, 1);
+    return RecordCodec.decode(Value.class, ByteBuffer.wrap(value)).partials();
   }
 
   @Nullable List<Batch> findPartials(CacheUnit unit) {
     String digest = digests.get(unit.key());
     byte[] value = digest == null ? null : fetchedValues.get(digest);
-    if (value == null) {
-      return null;
-    }
-    context.getStatistics().addCount(QueryStatistics.Counter.SHARED_CACHE_HITS, 1);
-    return RecordCodec.decode(Value.class, ByteBuffer.wrap(value)).partials();
+    return value == null ? null : decodeValue(value, context);
   }
 
   /** Offers the complete result of {@code unit}, which was merged from {@code receivedBytes}. */
@@ -96,10 +98,7 @@ final class SharedPartials {
     if (digest != null
         && PartRead.sumRows(unit.reads()) / ScanTask.ROWS_PER_PARTIAL_BYTE + receivedBytes
             >= MIN_COST_RATIO * Batch.sumBytes(partials)) {
-      ByteBuffer encoded = RecordCodec.encode(Value.class, new Value(partials));
-      byte[] value = new byte[encoded.remaining()];
-      encoded.get(value);
-      computedValues.put(digest, value);
+      computedValues.put(digest, encodeValue(partials));
     }
   }
 

@@ -57,6 +57,16 @@ public final class Dispatcher<T> implements AutoCloseable {
 
     long getRowCount(T task);
 
+    /** Returns the CPU time that a row of {@link #getRowCount} is expected to take; 0 if unknown. */
+    default double getNanosPerRow() {
+      return 0;
+    }
+
+    /** Makes later requests for {@code tasks} carry the arrays that a node lacks. */
+    default void addMissingArrays(List<T> tasks, List<String> digests) {
+      throw new IllegalStateException("the request names no arrays, but a node lacks " + digests);
+    }
+
     /** Whether to accept the reference to a held result instead of fetching the result. */
     default boolean acceptsReference(List<T> tasks, ReadProtocol.RetainedResult held) {
       return false;
@@ -98,7 +108,7 @@ public final class Dispatcher<T> implements AutoCloseable {
     this.protocol = protocol;
     this.maxRequestCount = maxRequestCount;
     this.context = context;
-    hedger = new Hedger<>(router);
+    hedger = new Hedger<>(router, protocol.getNanosPerRow());
     client = new StageClient(router.getClient(), context);
   }
 
@@ -157,6 +167,7 @@ public final class Dispatcher<T> implements AutoCloseable {
   /** Groups tasks by chosen replica. Throws if a task has neither a replica nor a request left. */
   private List<Attempt<T>> assignTasks(List<DispatchedTask<T>> tasks) {
     ReplicaChooser chooser = new ReplicaChooser(router, avoidedNodeIds);
+    chooser.planCover(tasks, task -> task.file, task -> protocol.getRowCount(task.value));
     List<Attempt<T>> attempts = new ArrayList<>();
     Map<RoutedNode, Attempt<T>> latestAttempts = new HashMap<>();
     for (DispatchedTask<T> task : tasks) {
@@ -227,6 +238,7 @@ public final class Dispatcher<T> implements AutoCloseable {
     RoutedNode node = attempt.node;
     long startNanos = System.nanoTime();
     attempt.startNanos = startNanos;
+    
     TaskRequest<Reply> request = protocol.createRequest(attempt.getValues());
     if (request.ownBytes() >= MIN_CHARGED_REQUEST_BYTES) {
       context.getMemory().reserveBytes(request.ownBytes());
@@ -244,6 +256,7 @@ public final class Dispatcher<T> implements AutoCloseable {
           node.endRequest();
           if (result != null) {
             node.recordLoad(result.load());
+            router.getHedgeBudget().recordReply(result.usage().cpuNanos());
             // Another replica would wait for its disk as well, and then cache a second copy.
             router.recordLatency(
                 node,
@@ -323,6 +336,10 @@ public final class Dispatcher<T> implements AutoCloseable {
         attempt.held = held;
         unfetched.add(attempt);
       }
+      case ReadProtocol.MissingArrays missing -> {
+        protocol.addMissingArrays(attempt.getValues(), missing.digests());
+        repeatAttempt(attempt);
+      }
       case ReadProtocol.Expired _ -> requeueAttempt(attempt);
       case ReadProtocol.Unreadable unreadable ->
           retryAttempt(
@@ -361,6 +378,19 @@ public final class Dispatcher<T> implements AutoCloseable {
     }
   }
 
+  /** Sends the tasks of an attempt to its node again. Their other requests keep running. */
+  private void repeatAttempt(Attempt<T> attempt) {
+    endAttempt(attempt);
+    Attempt<T> repeated = new Attempt<>(attempt.node);
+    repeated.tasks.addAll(attempt.tasks);
+    repeated.rowCount = attempt.rowCount;
+    repeated.isHedge = attempt.isHedge;
+    repeated.isHedged = attempt.isHedged;
+    repeated.hedgeNanos = attempt.hedgeNanos;
+    repeated.tasks.forEach(task -> task.activeNodeIds.add(attempt.node.getId()));
+    sendAttempt(repeated);
+  }
+
   /** Ends an attempt without a result, and resends its tasks that have no other request. */
   private void retryAttempt(
       Attempt<T> attempt, Predicate<FileId> failedFiles, @Nullable SqlException failure) {
@@ -390,11 +420,15 @@ public final class Dispatcher<T> implements AutoCloseable {
         assignTasks(attempt.tasks.stream().filter(DispatchedTask::needsRequest).toList()));
   }
 
-  private void resendTasks(List<DispatchedTask<T>> tasks, Counter counter) {
-    for (Attempt<T> attempt : assignTasks(tasks)) {
+  /** Returns the number of requests sent. */
+  private int resendTasks(List<DispatchedTask<T>> tasks, Counter counter) {
+    List<Attempt<T>> attempts = assignTasks(tasks);
+    for (Attempt<T> attempt : attempts) {
       context.getStatistics().addCount(counter, 1);
+      attempt.isHedge = counter == Counter.HEDGES;
       sendAttempt(attempt);
     }
+    return attempts.size();
   }
 
   /** Ends an attempt whose reads count through its accepted result or through another attempt. */

@@ -7,27 +7,36 @@ import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.routing.RoutingPolicy;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /** Decides which of one query's running requests are repeated on other replicas. */
 final class Hedger<T> {
   private final Router router;
+  private final double nanosPerRow;
+  private int acceptedCount;
   private long slowestAcceptedNanos;
   private long largestAcceptedRows;
   private long checkNanos = System.nanoTime();
 
-  Hedger(Router router) {
+  /** {@code nanosPerRow} is the expected CPU time of a row, or 0. */
+  Hedger(Router router, double nanosPerRow) {
     this.router = router;
+    this.nanosPerRow = nanosPerRow;
   }
 
   /** Takes an answered request as the measure of its peers. */
   void recordAcceptance(Attempt<T> attempt) {
+    acceptedCount++;
     slowestAcceptedNanos = Math.max(slowestAcceptedNanos, System.nanoTime() - attempt.startNanos);
     largestAcceptedRows = Math.max(largestAcceptedRows, attempt.rowCount);
   }
 
-  /** Passes the tasks of each slow request to {@code sender}, which may change {@code running}. */
-  void hedgeAttempts(Collection<Attempt<T>> running, Consumer<List<DispatchedTask<T>>> sender) {
+  /**
+   * Passes the tasks of each slow request to {@code sender}, which adds requests to {@code running}
+   * and returns their number.
+   */
+  void hedgeAttempts(
+      Collection<Attempt<T>> running, ToIntFunction<List<DispatchedTask<T>>> sender) {
     long nowNanos = System.nanoTime();
     if (nowNanos - checkNanos < RoutingPolicy.HEDGE_CHECK_NANOS) {
       return;
@@ -37,6 +46,9 @@ final class Hedger<T> {
         Math.max(
             RoutingPolicy.MIN_HEDGE_DELAY_NANOS,
             Math.max(2 * slowestAcceptedNanos, 10 * router.getTypicalLatencyNanos()));
+    // While most requests run, the query is slow and no node is known to be.
+    boolean hasFewRunning =
+        running.stream().filter(attempt -> !attempt.isHedge).count() <= acceptedCount + 1;
     for (Attempt<T> attempt : List.copyOf(running)) {
       if (requireNonNull(attempt.reply).isDone()) {
         continue;
@@ -47,9 +59,8 @@ final class Hedger<T> {
       }
       if (mayBeHung(attempt, nowNanos) && attempt.node.tryAcquireStallHedge(nowNanos)) {
         attempt.tasks.forEach(this::forgetRefusals);
-        attempt.hedgeNanos = nowNanos;
-        attempt.isHedged = true;
-        sender.accept(attempt.tasks);
+        markHedged(attempt, nowNanos);
+        sender.applyAsInt(attempt.tasks);
       } else if (attempt.isHedged) {
         if (attempt.node.isUnresponsive()
             && nowNanos - attempt.hedgeNanos > RoutingPolicy.REHEDGE_INTERVAL_NANOS) {
@@ -57,15 +68,30 @@ final class Hedger<T> {
           List<DispatchedTask<T>> stalled = attempt.tasks.stream().filter(this::isStalled).toList();
           stalled.forEach(this::forgetRefusals);
           attempt.hedgeNanos = nowNanos;
-          sender.accept(stalled);
+          sender.applyAsInt(stalled);
         }
-      } else if (attempt.node.isUnresponsive()
-          || (isSlow(attempt, nowNanos - delayNanos) && router.tryAcquireHedge())) {
-        attempt.hedgeNanos = nowNanos;
-        attempt.isHedged = true;
-        sender.accept(attempt.tasks);
+      } else if (attempt.node.isUnresponsive()) {
+        markHedged(attempt, nowNanos);
+        sender.applyAsInt(attempt.tasks);
+      } else if (isSlow(attempt, nowNanos - delayNanos, hasFewRunning)
+          && router.getHedgeBudget().allowsHedge(estimateCpuNanos(attempt))) {
+        markHedged(attempt, nowNanos);
+        router
+            .getHedgeBudget()
+            .chargeHedge(sender.applyAsInt(attempt.tasks), estimateCpuNanos(attempt));
       }
     }
+  }
+
+  private void markHedged(Attempt<T> attempt, long nowNanos) {
+    attempt.hedgeNanos = nowNanos;
+    attempt.isHedged = true;
+  }
+
+  /** Returns the least CPU time that a repetition of {@code attempt} takes. */
+  private long estimateCpuNanos(Attempt<T> attempt) {
+    return Math.max(
+        requireNonNull(attempt.meter).getCpuNanos(), (long) (nanosPerRow * attempt.rowCount));
   }
 
   /**
@@ -80,14 +106,14 @@ final class Hedger<T> {
 
   /** A node whose read does not return still answers pings, and reports a busy disk. */
   private boolean mayBeHung(Attempt<T> attempt, long nowNanos) {
-    return nowNanos - (attempt.isHedged ? attempt.hedgeNanos : attempt.startNanos)
-        > RoutingPolicy.MIN_STALL_NANOS
-            + 2 * slowestAcceptedNanos
-            + RoutingPolicy.STALL_NANOS_PER_ROW * attempt.rowCount;
+    return requireNonNull(attempt.meter).isStalled(nowNanos) && nowNanos - (attempt.isHedged ? attempt.hedgeNanos : attempt.startNanos)
+            > RoutingPolicy.MIN_STALL_NANOS
+                + 2 * slowestAcceptedNanos
+                + RoutingPolicy.STALL_NANOS_PER_ROW * attempt.rowCount;
   }
 
   /** Returns whether a request should have ended by {@code dueNanos}, given its extra rows. */
-  private boolean isSlow(Attempt<T> attempt, long dueNanos) {
+  private boolean isSlow(Attempt<T> attempt, long dueNanos, boolean hasFewRunning) {
     RoutedNode node = attempt.node;
     long overdueNanos = dueNanos - attempt.startNanos;
     if (attempt.fetchBytes > 0 || overdueNanos <= 0) {
@@ -95,9 +121,10 @@ final class Hedger<T> {
     }
     // A node that does not answer pings, as in a long garbage collection, is not scanning either.
     long extraRowCount = Math.max(0, attempt.rowCount - largestAcceptedRows);
+    double allowedNanosPerRow = Math.max(RoutingPolicy.EXPECTED_NANOS_PER_ROW, 2 * nanosPerRow);
     return node.isSilent()
-        || (overdueNanos
-                > RoutingPolicy.EXPECTED_NANOS_PER_ROW * extraRowCount / node.getCoreCount()
+        || (hasFewRunning
+            && overdueNanos > allowedNanosPerRow * extraRowCount / node.getCoreCount()
             && node.getLoad().diskUtilization() <= RoutingPolicy.MAX_HEDGED_DISK_UTILIZATION);
   }
 

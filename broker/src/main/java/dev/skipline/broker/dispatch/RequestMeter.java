@@ -1,5 +1,6 @@
 package dev.skipline.broker.dispatch;
 
+import dev.skipline.broker.routing.RoutingPolicy;
 import dev.skipline.core.task.TaskUsage;
 import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.QueryStatistics.Counter;
@@ -15,6 +16,8 @@ final class RequestMeter {
 
   // Guarded by this.
   private long cpuNanos;
+  private long progressCpuNanos;
+  private long progressNanos = System.nanoTime();
   private TaskUsage countedReads = TaskUsage.NONE;
   private boolean areReadsWithdrawn;
 
@@ -37,6 +40,19 @@ final class RequestMeter {
       stage.addCpuNanos(totalNanos - cpuNanos);
       cpuNanos = totalNanos;
     }
+    if (cpuNanos - progressCpuNanos >= RoutingPolicy.PROGRESS_CPU_NANOS) {
+      progressCpuNanos = cpuNanos;
+      progressNanos = System.nanoTime();
+    }
+  }
+
+  /** Returns whether the request has long used hardly any CPU time. */
+  synchronized boolean isStalled(long nowNanos) {
+    return nowNanos - progressNanos > RoutingPolicy.MIN_STALL_NANOS;
+  }
+
+  synchronized long getCpuNanos() {
+    return cpuNanos;
   }
 
   /** Call it when the statistics of a result, or a repeated request, take over these reads. */

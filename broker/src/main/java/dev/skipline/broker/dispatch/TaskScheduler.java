@@ -87,6 +87,7 @@ public final class TaskScheduler implements AutoCloseable {
       Task task,
       RoutedNode node,
       CompletableFuture<ReadProtocol.Reply> reply,
+      RequestMeter meter,
       long requestBytes,
       long startNanos) {}
 
@@ -182,6 +183,7 @@ public final class TaskScheduler implements AutoCloseable {
     long nowNanos = System.nanoTime();
     return attempt.task.failedNodeIds.isEmpty()
         && nowNanos - attempt.startNanos > RoutingPolicy.MIN_STALL_NANOS + 2 * slowestAcceptedNanos
+        && attempt.meter.isStalled(nowNanos)
         && attempt.node.tryAcquireStallHedge(nowNanos);
   }
 
@@ -273,7 +275,7 @@ public final class TaskScheduler implements AutoCloseable {
     TaskRequest<ReadProtocol.Reply> request = work.createRequest(task.index);
     context.getMemory().reserveBytes(request.ownBytes());
     StageClient.Call call = client.sendRequest(node, request);
-    Attempt attempt = new Attempt(task, node, call.reply(), request.ownBytes(), System.nanoTime());
+    Attempt attempt = new Attempt(task, node, call.reply(), call.meter(), request.ownBytes(), System.nanoTime());
     running.add(attempt);
     runningByNodeId.add(node.getId());
     startedByNodeId.add(node.getId());

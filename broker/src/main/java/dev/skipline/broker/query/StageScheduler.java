@@ -247,9 +247,8 @@ final class StageScheduler {
             new FragmentedExecutor(
                     fragmented, plan.context, snapshot, query, exchangePolicy, operators)
                 .openCursor();
-    return fragmented.gathers().isEmpty()
-        ? source.get()
-        : snapshot.readPlanResult(plan.plan, plan.context::getTable, query, source);
+    return snapshot.readPlanResult(
+ plan.plan, !fragmented.gathers().isEmpty(), plan.context::getTable, query, source);
   }
 
   FragmentedPlan fragmentPlan(Plan plan, PlanContext context) {

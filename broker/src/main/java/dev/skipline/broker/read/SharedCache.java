@@ -1,5 +1,6 @@
 package dev.skipline.broker.read;
 
+import org.jspecify.annotations.Nullable;
 import dev.skipline.planner.database.QueryContext;
 import java.time.Duration;
 import java.util.List;
@@ -19,4 +20,18 @@ public interface SharedCache {
 
   /** Starts to store {@code values}, without waiting. */
   void storeValues(int partition, Map<String, byte[]> values);
+
+  /** A value, or else the task of computing it, for which other brokers wait until it is closed. */
+  interface Claim extends AutoCloseable {
+    byte @Nullable [] findValue();
+
+    /** Starts to store the value, without waiting. */
+    void storeValue(byte[] value);
+
+    @Override
+    void close();
+  }
+
+  /** Looks up {@code key}. It waits while another broker that is alive computes the value. */
+  Claim claimValue(String key, QueryContext context);
 }

@@ -1,5 +1,9 @@
 package dev.skipline.broker.routing;
 
+import java.util.function.ToLongFunction;
+import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.common.collect.Multiset;
 import dev.skipline.storage.part.StoredFile;
 import java.util.HashMap;
@@ -42,10 +46,27 @@ public final class ReplicaChooser {
     final double diskUtilization;
     long assignedRows;
 
+    /** Whether the query is expected to use the node, even if it has no task yet. */
+    boolean isPlanned;
+
+    /** The small tasks that it holds, and their weight without those of planned nodes. */
+    final List<SmallTask> smallTasks = new ArrayList<>(0);
+
+    double uncoveredWeight;
+
     Candidate(RoutedNode node, double cost, double diskUtilization) {
       this.diskUtilization = diskUtilization;
       this.node = node;
       this.cost = cost;
+    }
+  }
+
+  private static final class SmallTask {
+    final StoredFile file;
+    boolean isCovered;
+
+    SmallTask(StoredFile file) {
+      this.file = file;
     }
   }
 
@@ -63,6 +84,71 @@ public final class ReplicaChooser {
   }
 
   /**
+   * Plans a small set of nodes that holds the files of all small {@code tasks}, by greedy weighted
+   * set cover. {@link #chooseReplica} then prefers them as it does nodes that already have a task.
+   */
+  public <T> void planCover(
+      List<T> tasks, Function<T, StoredFile> getFile, ToLongFunction<T> getRowCount) {
+    if (tasks.size() < 2) {
+      return;
+    }
+    List<Candidate> largeTaskHomes = new ArrayList<>();
+    for (T task : tasks) {
+      StoredFile file = getFile.apply(task);
+      if (getRowCount.applyAsLong(task) < LARGE_TASK_ROWS) {
+        addWeight(new SmallTask(file), 1);
+      } else if (!file.replicas().isEmpty()
+          && findCandidate(file.replicas().get(file.getHomeIndex())) instanceof Candidate home
+          && home.node.isReachable()) {
+        largeTaskHomes.add(home);
+      }
+    }
+    largeTaskHomes.forEach(this::addToCover);
+    for (Candidate best = findBestCover(); best != null; best = findBestCover()) {
+      addToCover(best);
+    }
+  }
+
+  /** Adds a task to its replicas' weights if {@code sign} is 1, and removes it if it is -1. */
+  private void addWeight(SmallTask task, int sign) {
+    List<Integer> replicas = task.file.replicas();
+    int homeIndex = task.file.getHomeIndex();
+    for (int i = 0; i < replicas.size(); i++) {
+      if (findCandidate(replicas.get(i)) instanceof Candidate candidate) {
+        candidate.uncoveredWeight += sign * (i == homeIndex ? 1 : 1 / AWAY_FROM_HOME_FACTOR);
+        if (sign > 0) {
+          candidate.smallTasks.add(task);
+        }
+      }
+    }
+  }
+
+  private void addToCover(Candidate candidate) {
+    candidate.isPlanned = true;
+    for (SmallTask task : candidate.smallTasks) {
+      if (!task.isCovered) {
+        task.isCovered = true;
+        addWeight(task, -1);
+      }
+    }
+    candidate.smallTasks.clear();
+  }
+
+  /** Returns the node with the least cost per uncovered task, or null if all are covered. */
+  private @Nullable Candidate findBestCover() {
+    Candidate best = null;
+    for (Candidate candidate : candidates.values()) {
+      // The weight of a node without tasks is a rounding error.
+      if (candidate.uncoveredWeight > 0.5
+          && (best == null
+              || candidate.cost * best.uncoveredWeight < best.cost * candidate.uncoveredWeight)) {
+        best = candidate;
+      }
+    }
+    return best;
+  }
+
+  /**
    * Returns the node that should read {@code rowCount} rows of {@code file}, or null if none is
    * left.
    */
@@ -77,7 +163,7 @@ public final class ReplicaChooser {
     for (int i = 0; i < file.replicas().size(); i++) {
       Integer nodeId = file.replicas().get(i);
       Candidate candidate =
-          excluded.test(nodeId) ? null : candidates.computeIfAbsent(nodeId, this::createCandidate);
+          excluded.test(nodeId) ? null : findCandidate(nodeId);
       // Asking a lost node would only delay the error. The cost may predate the node's last probe.
       if (candidate == null || candidate.node.isLost()) {
         continue;
@@ -85,7 +171,7 @@ public final class ReplicaChooser {
       double cost =
           candidate.cost
               * (i == homeIndex ? 1 : awayFactor)
-              * (candidate.assignedRows == 0
+              * (candidate.assignedRows == 0 && !(candidate.isPlanned && size < 1)
                   ? newNodeFactor
                   : 1 + candidate.assignedRows / DOUBLING_ROWS / candidate.node.getCoreCount());
 
@@ -104,10 +190,14 @@ public final class ReplicaChooser {
   private double computeColdFactor(StoredFile file) {
     double utilization = 0;
     for (Integer nodeId : file.replicas()) {
-      Candidate candidate = candidates.computeIfAbsent(nodeId, this::createCandidate);
+      Candidate candidate = findCandidate(nodeId);
       utilization = Math.max(utilization, candidate == null ? 0 : candidate.diskUtilization);
     }
     return 1 + (COLD_AWAY_FROM_HOME_FACTOR - 1) * Math.min(1, utilization / COLD_DISK_UTILIZATION);
+  }
+
+  private @Nullable Candidate findCandidate(Integer nodeId) {
+    return candidates.computeIfAbsent(nodeId, this::createCandidate);
   }
 
   private @Nullable Candidate createCandidate(int nodeId) {

@@ -53,7 +53,7 @@ public final class Router {
   private final LoadMonitor loadMonitor = new LoadMonitor(() -> nodes.values());
   private final Admission admission = new Admission(loadMonitor, CpuScheduler.getShared());
   private double logTypicalLatencyNanos = Math.log(1e6);
-  private double hedgeTokens;
+  private final HedgeBudget hedgeBudget = new HedgeBudget();
   private long balanceNanos = System.nanoTime();
 
   public Router(RpcClient client) {
@@ -182,8 +182,7 @@ public final class Router {
     synchronized (this) {
       logRatio -= logTypicalLatencyNanos;
       logTypicalLatencyNanos += RoutingPolicy.CLUSTER_LATENCY_SMOOTHING * logRatio;
-      hedgeTokens =
-          Math.min(RoutingPolicy.MAX_HEDGE_BURST, hedgeTokens + RoutingPolicy.HEDGE_RATIO);
+      
     }
     node.recordSlowdown(logRatio, nowNanos);
     updateExcessPenalties(nowNanos);
@@ -209,11 +208,7 @@ public final class Router {
     }
   }
 
-  public synchronized boolean tryAcquireHedge() {
-    if (hedgeTokens < 1) {
-      return false;
-    }
-    hedgeTokens--;
-    return true;
+  public HedgeBudget getHedgeBudget() {
+    return hedgeBudget;
   }
 }

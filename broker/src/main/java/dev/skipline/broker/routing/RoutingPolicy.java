@@ -31,10 +31,17 @@ public final class RoutingPolicy {
 
   public static final long STALL_NANOS_PER_ROW = 300;
 
-  /** Hedges allowed per request sent, and in one burst. */
+  /** A request is not hung within {@link #MIN_STALL_NANOS} of using this much more CPU time. */
+  public static final long PROGRESS_CPU_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** The share of requests, and of their CPU time, that hedges may add; and one burst of each. */
   static final double HEDGE_RATIO = 0.03;
 
   static final double MAX_HEDGE_BURST = 100;
+  static final double MAX_HEDGE_BURST_CPU_NANOS = 10e9;
+
+  /** Hedges of up to this CPU time are limited only by their number. */
+  static final long MAX_SHORT_HEDGE_CPU_NANOS = MILLISECONDS.toNanos(10);
 
   /** A request that waits for a busy disk is not hedged, which would fill a second cache. */
   public static final double MAX_HEDGED_DISK_UTILIZATION = 0.5;

@@ -232,8 +232,22 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
 
   @Override
   public long getRowCount(ScanTask task) {
-    long readRows = (long) (task.rowCount() * estimate.readFraction());
+    return scaleRowCount(task.rowCount());
+  }
+
+  private long scaleRowCount(long plannedRows) {
+    long readRows = (long) (plannedRows * estimate.readFraction());
     return fragment == null ? readRows : FRAGMENT_COST_FACTOR * readRows;
+  }
+
+  @Override
+  public double getNanosPerRow() {
+    return (double) estimate.cpuNanos() / Math.max(1, scaleRowCount(rowCount));
+  }
+
+  @Override
+  public void addMissingArrays(List<ScanTask> tasks, List<String> digests) {
+    arrays.addMissingArrays(tasks, digests);
   }
 
   @Override
@@ -318,10 +332,7 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
         checkCoverage();
         return null;
       }
-      if (accepted.body() instanceof ReadProtocol.MissingArrays missing) {
-        arrays.addMissingArrays(accepted.tasks(), missing.digests());
-        dispatcher.addTasks(accepted.tasks());
-      } else if (accepted.body() instanceof ReadProtocol.RetainedResult held) {
+      if (accepted.body() instanceof ReadProtocol.RetainedResult held) {
         addStatistics(held.statistics());
         resultBytes += held.sumBytes();
         RemoteResult result = new RemoteResult(accepted.node(), held, accepted.tasks());

@@ -7,23 +7,51 @@ import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskContext;
 import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.rpc.RpcMethod;
 import dev.skipline.rpc.TaskRequest;
 import dev.skipline.worker.read.ReadProtocol;
+import dev.skipline.worker.read.ReadProtocol.CacheKeys;
+import dev.skipline.worker.read.ReadProtocol.CachedValues;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps each partition of the shared cache in the memory of one storage node. */
-record RemoteSharedCache(Router router) implements SharedCache {
+/**
+ * Keeps each partition of the shared cache in the memory of one storage node.
+ *
+ * @param claimTimeout after which a node that has not answered a claim counts as a miss
+ */
+record RemoteSharedCache(Router router, Duration claimTimeout) implements SharedCache {
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The owner of a claim may be alive and yet hung, as on its spill disk. */
+  private static final Duration MAX_CLAIM_WAIT = Duration.ofSeconds(20);
+
+  private static final Executor RENEWAL_TIMER =
+      CompletableFuture.delayedExecutor(
+          ReadProtocol.CLAIM_DURATION.toNanos() / 4, TimeUnit.NANOSECONDS, Runnable::run);
+
+  RemoteSharedCache(Router router) {
+    this(router, ReadProtocol.CLAIM_WAIT.plusMillis(200));
+  }
 
   @Override
   public Map<String, byte[]> fetchValues(
       int partition, List<String> keys, Duration timeout, QueryContext context) {
+    return sendLookup(partition, new CacheKeys(keys), timeout, context).values();
+  }
+
+  private CachedValues sendLookup(
+      int partition, CacheKeys keys, Duration timeout, QueryContext context) {
+    CachedValues miss = new CachedValues(Map.of());
     RoutedNode node = router.findCacheNode(partition);
     if (node == null) {
-      return Map.of();
+      return miss;
     }
     context.getStatistics().addContactedNode(node.getId());
     return context.awaitResult(
@@ -31,14 +59,18 @@ record RemoteSharedCache(Router router) implements SharedCache {
             .getClient()
             .callTask(
                 node.getAddress(),
-                TaskRequest.encode(ReadProtocol.FETCH_CACHED, new ReadProtocol.CacheKeys(keys)),
+                TaskRequest.encode(ReadProtocol.FETCH_CACHED, keys),
                 context.createTaskContext(),
                 timeout)
-            .handle((reply, _) -> reply == null ? Map.<String, byte[]>of() : reply.values()));
+            .exceptionally(_ -> miss));
   }
 
   @Override
   public void storeValues(int partition, Map<String, byte[]> values) {
+    sendUnawaited(partition, ReadProtocol.STORE_CACHED, new CachedValues(values));
+  }
+
+  private <Q> void sendUnawaited(int partition, RpcMethod<Q, ?> method, Q request) {
     RoutedNode node = router.findCacheNode(partition);
     if (node != null) {
       var _ =
@@ -46,14 +78,83 @@ record RemoteSharedCache(Router router) implements SharedCache {
               .getClient()
               .callTask(
                   node.getAddress(),
-                  TaskRequest.encode(
-                      ReadProtocol.STORE_CACHED, new ReadProtocol.CachedValues(values)),
+                  TaskRequest.encode(method, request),
                   new TaskContext(
                       ThreadLocalRandom.current().nextLong(),
                       WorkloadGroup.DEFAULT,
                       STORE_TIMEOUT.toMillis(),
                       SemanticsVersion.CURRENT),
                   STORE_TIMEOUT);
+    }
+  }
+
+  @Override
+  public Claim claimValue(String key, QueryContext context) {
+    CacheKeys request =
+        new CacheKeys(List.of(key), ThreadLocalRandom.current().nextLong() | 1, false);
+    long endNanos = System.nanoTime() + MAX_CLAIM_WAIT.toNanos();
+    CachedValues reply;
+    do {
+      reply = sendLookup(key.hashCode(), request, claimTimeout, context);
+    } while (reply.isClaimed() && reply.values().isEmpty() && System.nanoTime() - endNanos < 0);
+    RemoteClaim claim = new RemoteClaim(request, reply.values().get(key));
+    claim.scheduleRenewal();
+    return claim;
+  }
+
+  private final class RemoteClaim implements Claim {
+    private final CacheKeys request;
+    private final String key;
+    private final byte @Nullable [] value;
+    private volatile boolean hasEnded;
+
+    RemoteClaim(CacheKeys request, byte @Nullable [] value) {
+      this.request = request;
+      this.value = value;
+      key = request.keys().getFirst();
+      hasEnded = value != null;
+    }
+
+    void scheduleRenewal() {
+      if (!hasEnded) {
+        RENEWAL_TIMER.execute(this::renewClaim);
+      }
+    }
+
+    /** The monitor keeps a renewal from following the end of the claim. */
+    private synchronized void renewClaim() {
+      if (!hasEnded) {
+        sendUnawaited(key.hashCode(), ReadProtocol.FETCH_CACHED, request);
+        scheduleRenewal();
+      }
+    }
+
+    @Override
+    public byte @Nullable [] findValue() {
+      return value;
+    }
+
+    @Override
+    public void storeValue(byte[] computed) {
+      if (endClaim()) {
+        storeValues(key.hashCode(), Map.of(key, computed));
+      }
+    }
+
+    @Override
+    public void close() {
+      if (endClaim()) {
+        sendUnawaited(
+            key.hashCode(),
+            ReadProtocol.FETCH_CACHED,
+            new CacheKeys(request.keys(), request.claimId(), true));
+      }
+    }
+
+    private synchronized boolean endClaim() {
+      boolean wasOpen = !hasEnded;
+      hasEnded = true;
+      return wasOpen;
     }
   }
 }

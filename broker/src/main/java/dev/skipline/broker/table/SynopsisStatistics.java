@@ -1,6 +1,6 @@
 package dev.skipline.broker.table;
 
-import dev.skipline.broker.cache.JoinInputCache;
+import dev.skipline.broker.cache.JoinInputs;
 import dev.skipline.broker.read.PartStorage;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.Projection;
@@ -23,7 +23,7 @@ import java.util.Set;
 
 /** Derives the optimizer's statistics from the synopses of a sample of a table's parts. */
 public record SynopsisStatistics(
-    PartStorage storage, JoinInputCache joinInputs, QueryContext context)
+    PartStorage storage, JoinInputs joinInputs, QueryContext context)
     implements TableStatistics {
   private static final int SAMPLE_DAYS = 5;
 

@@ -1,5 +1,6 @@
 package dev.skipline.broker.dispatch;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -97,6 +98,22 @@ class DispatcherUsageTest {
   }
 
   @Test
+  void hedgeThatLacksArraysDoesNotEndTheFirstRequest() {
+    for (int reply = 0; reply < 100; reply++) {
+      router.getHedgeBudget().recordReply(0);
+    }
+    laterReply =
+        CompletableFuture.completedFuture(
+            new Reply(
+                ReadProtocol.NodeLoad.UNKNOWN,
+                ReadProtocol.Usage.NONE,
+                new ReadProtocol.MissingArrays(List.of("digest"))));
+    assertThat(dispatchTask()).isInstanceOf(ReadProtocol.Manifests.class);
+    assertThat(firstReply).isCompleted();
+    assertThat(getCount(Counter.HEDGES)).isOne();
+  }
+
+  @Test
   void failedStatementKeepsTheUsageOfItsRequest() {
     firstReply.completeExceptionally(new SqlException(SqlState.DIVISION_BY_ZERO, "by zero"));
     laterReply = firstReply;
@@ -126,7 +143,7 @@ class DispatcherUsageTest {
     return accounts.size() == 1 ? firstReply : laterReply;
   }
 
-  private void dispatchTask() {
+  private ReadProtocol.Body dispatchTask() {
     var protocol =
         new Dispatcher.Protocol<StoredFile>() {
           @Override
@@ -140,13 +157,23 @@ class DispatcherUsageTest {
           }
 
           @Override
+          public void addMissingArrays(List<StoredFile> tasks, List<String> digests) {
+            laterReply = new CompletableFuture<>();
+            firstReply.complete(
+                new Reply(
+                    ReadProtocol.NodeLoad.UNKNOWN,
+                    ReadProtocol.Usage.NONE,
+                    new ReadProtocol.Manifests(List.of())));
+          }
+
+          @Override
           public TaskRequest<Reply> createRequest(List<StoredFile> tasks) {
             return TaskRequest.encode(TASK, Empty.INSTANCE);
           }
         };
     try (var dispatcher = new Dispatcher<>(router, protocol, 1, context)) {
       dispatcher.addTasks(List.of(FILE));
-      assertThat(dispatcher.awaitReply()).isNotNull();
+      return requireNonNull(dispatcher.awaitReply()).body();
     }
   }
 

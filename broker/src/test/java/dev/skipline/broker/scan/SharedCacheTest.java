@@ -1,5 +1,28 @@
 package dev.skipline.broker.scan;
 
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.engine.plan.GroupSelection;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.function.LongPredicate;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import dev.skipline.rpc.TaskRequest;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.engine.plan.Plan;
+import dev.skipline.engine.vector.Vectors;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.broker.cache.PlanResults;
+import dev.skipline.broker.cache.PlanCosts;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +97,12 @@ class SharedCacheTest {
           fetchValues(partition, keys, TIMEOUT, ReadCluster.createContext()).size() == keys.size());
     }
 
+    @Override
+    public Claim claimValue(String key, QueryContext context) {
+      waitUntil(() -> cluster.router.findCacheNode(key.hashCode()) != null);
+      return new RemoteSharedCache(cluster.router, TIMEOUT).claimValue(key, context);
+    }
+
     private static void waitUntil(BooleanSupplier condition) {
       for (long startNanos = System.nanoTime(); !condition.getAsBoolean(); ) {
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TIMEOUT);
@@ -100,6 +129,102 @@ class SharedCacheTest {
         }
       }
       assertThat(rescannedRows).isPositive();
+    }
+  }
+
+  /** Returns the rows of a plan over all parts, as a broker with empty caches reads them. */
+  private static List<Object> readPlan(
+      ReadCluster cluster, QueryContext context, ResultCache cache, Supplier<BatchCursor> source) {
+    Plan plan =
+        new Plan.RemoteScan(
+            "numbers", Expression.TRUE, ReadCluster.countByValue(), GroupSelection.ALL, List.of());
+    var results =
+        new PlanResults(
+            _ -> cluster.getTable(),
+            new SynchronousCacheStorage(cluster),
+            cache,
+            new PlanCosts(),
+            context);
+    try (BatchCursor cursor = results.readThrough(plan, false, source)) {
+      return Vectors.boxValues(requireNonNull(cursor.readBatch()).getColumn(0));
+    }
+  }
+
+  private static BatchCursor createResult(long value) {
+    return BatchCursor.of(List.of(new Batch(1, List.of(LongVector.of(new long[] {value})))));
+  }
+
+  @Test
+  void identicalPlansOfAllBrokersRunOnceEvenIfTheirOwnerIsCanceled() throws Exception {
+    try (ReadCluster cluster =
+            new ReadCluster(directory, 4, 1, 300_000, 100, ReadProtocol.HELD_RESULT_TIMEOUT);
+        ExecutorService threads = Executors.newCachedThreadPool()) {
+      List<ResultCache> caches = Stream.generate(() -> new ResultCache(1 << 24)).limit(3).toList();
+      QueryContext owner = ReadCluster.createContext();
+      CompletableFuture<Boolean> ownerStart = new CompletableFuture<>();
+      Future<?> canceled =
+          threads.submit(
+              () ->
+                  readPlan(
+                      cluster,
+                      owner,
+                      caches.getFirst(),
+                      () -> {
+                        ownerStart.complete(true);
+                        return owner.awaitResult(new CompletableFuture<>());
+                      }));
+      ownerStart.join();
+      AtomicInteger runCount = new AtomicInteger();
+      List<Future<List<Object>>> results = new ArrayList<>();
+      for (int query = 0; query < 9; query++) {
+        ResultCache cache = caches.get(query % caches.size());
+        results.add(
+            threads.submit(
+                () ->
+                    readPlan(
+                        cluster,
+                        ReadCluster.createContext(),
+                        cache,
+                        () -> createResult(runCount.incrementAndGet()))));
+      }
+      Thread.sleep(ReadProtocol.CLAIM_WAIT.multipliedBy(3));
+      owner.cancel(new SqlException(SqlState.QUERY_CANCELED, "canceled"));
+
+      assertThatThrownBy(canceled::get).hasMessageContaining("canceled");
+      for (Future<List<Object>> result : results) {
+        assertThat(result.get()).containsExactly(1L);
+      }
+      assertThat(runCount).hasValue(1);
+
+      cluster.parts.removeLast();
+      cluster.parts.add(cluster.parts.getFirst());
+      assertThat(
+              readPlan(cluster, ReadCluster.createContext(), caches.getLast(), () -> createResult(2)))
+          .containsExactly(2L);
+    }
+  }
+
+  @Test
+  void claimOfDeadBrokerExpires() throws Exception {
+    try (ReadCluster cluster =
+        new ReadCluster(directory, 1, 10, ReadProtocol.HELD_RESULT_TIMEOUT)) {
+      SynchronousCacheStorage.waitUntil(() -> cluster.router.findCacheNode(0) != null);
+      NodeAddress address = requireNonNull(cluster.router.findCacheNode(0)).getAddress();
+      LongPredicate isClaimed =
+          claimId ->
+              cluster
+                  .client
+                  .callTask(
+                      address,
+                      TaskRequest.encode(
+                          ReadProtocol.FETCH_CACHED,
+                          new ReadProtocol.CacheKeys(List.of("key"), claimId, false)),
+                      ReadCluster.createContext().createTaskContext(),
+                      SynchronousCacheStorage.TIMEOUT)
+                  .join()
+                  .isClaimed();
+      SynchronousCacheStorage.waitUntil(() -> !isClaimed.test(1) && isClaimed.test(2));
+      SynchronousCacheStorage.waitUntil(() -> !isClaimed.test(2));
     }
   }
 

@@ -38,6 +38,7 @@ public interface Snapshot extends AutoCloseable {
    */
   default BatchCursor readPlanResult(
       Plan plan,
+      boolean usesExchange,
       Function<String, Table> tables,
       QueryContext context,
       Supplier<BatchCursor> source) {

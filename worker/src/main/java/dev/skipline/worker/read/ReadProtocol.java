@@ -41,6 +41,9 @@ public final class ReadProtocol {
   public static final RpcMethod<CachedValues, Empty> STORE_CACHED =
       new RpcMethod<>("cache.store", CachedValues.class, Empty.class).asBulk();
 
+  public static final Duration CLAIM_DURATION = Duration.ofSeconds(1);
+  public static final Duration CLAIM_WAIT = Duration.ofMillis(100);
+
   /** The time after which a node drops a held result that was neither fetched nor renewed. */
   public static final Duration HELD_RESULT_TIMEOUT = Duration.ofSeconds(30);
 
@@ -117,9 +120,27 @@ public final class ReadProtocol {
 
   public record Renewal(boolean isRetained) {}
 
-  public record CacheKeys(List<String> keys) {}
+  /**
+   * A lookup in the shared cache.
+   *
+   * @param claimId if not 0, there is one key. The caller claims a missing value for {@link
+   *     #CLAIM_DURATION}, or renews its claim. If another ID has the claim, the reply waits for it
+   *     to end, for at most {@link #CLAIM_WAIT}.
+   * @param releasesClaim whether the caller ends its claim without a value
+   */
+  public record CacheKeys(
+      List<String> keys, @Tag(Tag.FIRST_HINT) long claimId, boolean releasesClaim) {
+    public CacheKeys(List<String> keys) {
+      this(keys, 0, false);
+    }
+  }
 
-  public record CachedValues(Map<String, byte[]> values) {}
+  /** {@code isClaimed} tells a claiming caller that another one had the claim. */
+  public record CachedValues(Map<String, byte[]> values, @Tag(Tag.FIRST_HINT) boolean isClaimed) {
+    public CachedValues(Map<String, byte[]> values) {
+      this(values, false);
+    }
+  }
 
   /**
    * How busy a node is, as every reply reports it.

@@ -1,5 +1,7 @@
 package dev.skipline.worker.read;
 
+import dev.skipline.worker.read.ReadProtocol.CachedValues;
+import java.util.concurrent.TimeUnit;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.rpc.Empty;
@@ -9,35 +11,90 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** A storage node's share of the brokers' shared cache. The values are opaque to it. */
+/**
+ * A storage node's share of the brokers' shared cache. The values are opaque to it. A broker claims
+ * a value while it computes it, so that the others wait. Thread-safe.
+ */
 final class SharedCacheService {
   private static final int ENTRY_OVERHEAD_BYTES = 200;
 
   /** Values past this size of a reply count as misses. */
   private static final long MAX_REPLY_BYTES = 64 << 20;
 
-  private SharedCacheService() {}
+  private record Claim(long id, CompletableFuture<Empty> end) {}
 
-  static void registerHandlers(RpcServer server, long capacityBytes) {
-    Cache<String, byte[]> cache =
+  private final Cache<String, byte[]> cache;
+  private final Cache<String, Claim> claims =
+      Caffeine.newBuilder()
+          .expireAfterWrite(ReadProtocol.CLAIM_DURATION)
+          .executor(Runnable::run)
+          .build();
+
+  private SharedCacheService(long capacityBytes) {
+    cache =
         Caffeine.newBuilder()
             .maximumWeight(capacityBytes)
             .executor(Runnable::run)
             .<String, byte[]>weigher((_, value) -> ENTRY_OVERHEAD_BYTES + value.length)
             .build();
+  }
+
+  static void registerHandlers(RpcServer server, long capacityBytes) {
+    SharedCacheService service = new SharedCacheService(capacityBytes);
     server.registerTask(
         ReadProtocol.FETCH_CACHED,
-        (request, _) -> CompletableFuture.completedFuture(findValues(cache, request.keys())));
+        (request, _) ->
+            request.claimId() == 0
+                ? CompletableFuture.completedFuture(
+                    new CachedValues(service.findValues(request.keys())))
+                : service.claimValue(request));
     server.registerTask(
         ReadProtocol.STORE_CACHED,
         (request, _) -> {
-          cache.putAll(request.values());
+          service.storeValues(request.values());
           return CompletableFuture.completedFuture(Empty.INSTANCE);
         });
   }
 
-  private static ReadProtocol.CachedValues findValues(
-      Cache<String, byte[]> cache, List<String> keys) {
+  private synchronized void storeValues(Map<String, byte[]> values) {
+    cache.putAll(values);
+    values.keySet().forEach(this::endClaim);
+  }
+
+  private void endClaim(String key) {
+    Claim claim = claims.asMap().remove(key);
+    if (claim != null) {
+      claim.end.complete(Empty.INSTANCE);
+    }
+  }
+
+  private synchronized CompletableFuture<CachedValues> claimValue(ReadProtocol.CacheKeys request) {
+    String key = request.keys().getFirst();
+    Claim claim = claims.getIfPresent(key);
+    boolean isOwner = claim != null && claim.id == request.claimId();
+    if (request.releasesClaim()) {
+      if (isOwner) {
+        endClaim(key);
+      }
+      return CompletableFuture.completedFuture(new CachedValues(Map.of()));
+    }
+    Map<String, byte[]> values = findValues(request.keys());
+    if (claim != null && !isOwner && values.isEmpty()) {
+      return claim
+          .end
+          .copy()
+          .completeOnTimeout(
+              Empty.INSTANCE, ReadProtocol.CLAIM_WAIT.toNanos(), TimeUnit.NANOSECONDS)
+          .thenApply(_ -> new CachedValues(findValues(request.keys()), true));
+    }
+    if (values.isEmpty()) {
+      claims.put(
+          key, claim != null ? claim : new Claim(request.claimId(), new CompletableFuture<>()));
+    }
+    return CompletableFuture.completedFuture(new CachedValues(values));
+  }
+
+  private Map<String, byte[]> findValues(List<String> keys) {
     Map<String, byte[]> values = new HashMap<>();
     long byteCount = 0;
     for (String key : keys) {
@@ -47,6 +104,6 @@ final class SharedCacheService {
         byteCount += value.length;
       }
     }
-    return new ReadProtocol.CachedValues(values);
+    return values;
   }
 }

@@ -1,5 +1,6 @@
 package dev.skipline.broker.cache;
 
+import java.util.List;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Ints;
@@ -21,10 +22,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that joins read from small tables, by query and immutable parts. A hit returns the same
- * vectors, with which the optimizer finds their sorted keys, dictionaries and digests. Thread-safe.
+ * Keeps the rows that joins read from small tables in the result cache, as one batch. A hit returns
+ * the same vectors, with which the optimizer finds their sorted keys, dictionaries and digests.
  */
-public final class JoinInputCache {
+public record JoinInputs(ResultCache cache) {
   /** An entry also keeps those prepared forms alive. */
   private static final int BYTES_PER_VECTOR_BYTE = 3;
 
@@ -35,39 +36,21 @@ public final class JoinInputCache {
   private static final double LARGE_BYTES_PER_VECTOR_BYTE = 1.25;
 
   /** One input may take this fraction of the cache. */
-  private static final int MAX_SHARE_DIVISOR = 2;
+  private static final int MAX_SHARE_DIVISOR = 6;
 
-  private final long capacityBytes;
-
-  private final Cache<ResultCache.Key, Batch> entries;
-
-  /** The reads in progress, for which other queries wait. */
-  private final Map<ResultCache.Key, CompletableFuture<Boolean>> reads = new ConcurrentHashMap<>();
-
-  public JoinInputCache(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
-    entries =
-        Caffeine.newBuilder()
-            .maximumWeight(capacityBytes)
-            .executor(Runnable::run)
-            .weigher(JoinInputCache::weighEntry)
-            .build();
-  }
-
-  private static int weighEntry(ResultCache.Key key, Batch rows) {
-    double byteCount =
-        rows.estimateBytes()
+  private static long estimateRetainedBytes(Batch rows) {
+    return (long)
+        (rows.estimateBytes()
             * (rows.rowCount() > JoinPolicy.MAX_TABLE_ROWS
                 ? LARGE_BYTES_PER_VECTOR_BYTE
-                : BYTES_PER_VECTOR_BYTE);
-    return Ints.saturatedCast((long) byteCount + 8L * key.partIds().size());
+                : BYTES_PER_VECTOR_BYTE));
   }
 
   /** Returns the size up to which an input from {@code table} is worth reading for the cache. */
   public long getMaxInputBytes(Table table, QueryContext context) {
     return context.isCacheEnabled()
             && table.getParts(Projection.BASE_ID).getChunkCount() <= MAX_TABLE_CHUNKS
-        ? Math.min(capacityBytes / MAX_SHARE_DIVISOR, SpillPolicy.MAX_OPERATOR_BYTES)
+        ? Math.min(cache.getCapacityBytes() / MAX_SHARE_DIVISOR, SpillPolicy.MAX_OPERATOR_BYTES)
         : 0;
   }
 
@@ -82,30 +65,23 @@ public final class JoinInputCache {
     }
     var key =
         new ResultCache.Key(
-            ResultCache.createFinalPlan(new Filter.Residual(query.predicate()), query),
+            ResultCache.createJoinInputPlan(query),
             query.table().getParts(Projection.BASE_ID).streamParts().map(Part::getId).toList());
-    CompletableFuture<Boolean> ownRead = new CompletableFuture<>();
+    ResultCache.Entry entry = cache.awaitEntry(key, context);
     try {
-      Batch rows = entries.getIfPresent(key);
-      CompletableFuture<Boolean> otherRead = rows == null ? reads.putIfAbsent(key, ownRead) : null;
-      if (otherRead != null) {
-        context.awaitResult(otherRead);
-        rows = entries.getIfPresent(key);
-      }
-      if (rows != null) {
-        context.getStatistics().addCount(QueryStatistics.Counter.CACHE_HITS, 1);
+      List<Batch> cached = entry.isOwned() ? null : entry.awaitResult(context);
+      if (cached != null) {
         AccessPlanner.recordTableSize(query.table(), context);
-        return rows;
+        return cached.getFirst();
       }
-      rows = reader.get();
-      // The result cache serves a smaller input as quickly.
-      if (rows != null && rows.rowCount() > JoinPolicy.MAX_LISTED_KEYS) {
-        entries.put(key, rows);
+      Batch rows = reader.get();
+      // The entry of its scan serves a smaller input as quickly.
+      if (rows != null && entry.isOwned() && rows.rowCount() > JoinPolicy.MAX_LISTED_KEYS) {
+        entry.publishResult(List.of(rows), estimateRetainedBytes(rows));
       }
       return rows;
     } finally {
-      reads.remove(key, ownRead);
-      ownRead.complete(true);
+      entry.abandon(context);
     }
   }
 }

@@ -1,0 +1,107 @@
+package dev.skipline.broker.routing;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.skipline.catalog.state.NodeHealth;
+import dev.skipline.catalog.state.StorageNodeInfo;
+import dev.skipline.rpc.ClusterSecret;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcServer;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.worker.read.ReadProtocol;
+import dev.skipline.worker.read.ReadProtocol.NodeLoad;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Routes queries of small tasks on 30 nodes, whose reported load follows their requests. */
+class ReplicaChooserTest {
+  private static final int NODE_COUNT = 30;
+  private static final int[] STRIDES = {1, 4, 7, 11};
+
+  private record Result(double nodesPerQuery, double busiestOverMean) {}
+
+  private Router router;
+
+  @BeforeEach
+  void createRouter() {
+    ClusterSecret secret = new ClusterSecret("0123456789abcdef0123456789abcdef");
+    // Both are closed at once, so that no reply to a probe overwrites the simulated loads.
+    try (RpcServer server = new RpcServer(secret);
+        RpcClient client = new RpcClient(secret)) {
+      server.registerBlocking(ReadProtocol.GET_LOAD, _ -> NodeLoad.UNKNOWN);
+      NodeAddress address = new NodeAddress("127.0.0.1", server.listen("127.0.0.1", 0));
+      router = new Router(client);
+      router.updateNodes(
+          IntStream.range(0, NODE_COUNT)
+              .mapToObj(id -> new StorageNodeInfo(id, address, "zone", NodeHealth.UP, false))
+              .toList());
+      IntStream.range(0, NODE_COUNT).forEach(id -> getNode(id).startProbe().join());
+    }
+  }
+
+  private RoutedNode getNode(int id) {
+    return requireNonNull(router.findNode(id));
+  }
+
+  /** Each query reads {@code taskCount} consecutive files of {@code fileCount}. */
+  private Result routeQueries(int fileCount, int taskCount, boolean plansCover) {
+    Random random = new Random(7);
+    List<StoredFile> files = new ArrayList<>();
+    for (int index = 0; index < fileCount; index++) {
+      int first = random.nextInt(NODE_COUNT);
+      int stride = STRIDES[random.nextInt(STRIDES.length)];
+      List<Integer> replicas =
+          List.of(first, (first + stride) % NODE_COUNT, (first + 2 * stride) % NODE_COUNT);
+      files.add(new StoredFile(new FileId(index, 1), 1, 0, replicas));
+    }
+    double[] utilizations = new double[NODE_COUNT];
+    List<Double> work = new ArrayList<>(Collections.nCopies(NODE_COUNT, 0.0));
+    int queryCount = 4000;
+    int requestCount = 0;
+    for (int query = 0; query < queryCount; query++) {
+      for (int id = 0; id < NODE_COUNT; id++) {
+        utilizations[id] *= 0.99;
+        getNode(id).recordLoad(new NodeLoad(utilizations[id], 4, 1 << 30, 0, 0, 0, 1));
+        getNode(id).recordSlowdown(0, System.nanoTime());
+      }
+      int start = random.nextInt(fileCount - taskCount + 1);
+      List<StoredFile> tasks = files.subList(start, start + taskCount);
+      ReplicaChooser chooser = new ReplicaChooser(router, HashMultiset.create());
+      if (plansCover) {
+        chooser.planCover(tasks, file -> file, _ -> 1000);
+      }
+      Multiset<Integer> nodeIds = HashMultiset.create();
+      tasks.forEach(
+          file -> nodeIds.add(requireNonNull(chooser.chooseReplica(file, 1000, _ -> false)).getId()));
+      requestCount += nodeIds.elementSet().size();
+      for (int id : nodeIds.elementSet()) {
+        // A request costs as much as three tasks.
+        double cost = 3.0 + nodeIds.count(id);
+        utilizations[id] += cost / 500;
+        work.set(id, work.get(id) + cost);
+      }
+    }
+    double meanWork = work.stream().mapToDouble(value -> value).average().orElseThrow();
+    return new Result((double) requestCount / queryCount, Collections.max(work) / meanWork);
+  }
+
+  @Test
+  void coverSavesRequestsWithoutHotSpot() {
+    for (int[] counts : new int[][] {{300, 8}, {300, 25}, {300, 100}, {25, 25}}) {
+      Result greedy = routeQueries(counts[0], counts[1], false);
+      Result covered = routeQueries(counts[0], counts[1], true);
+      System.out.println("SIM " + counts[0] + " " + counts[1] + " " + greedy + " " + covered);
+      assertThat(covered.nodesPerQuery).isLessThan(0.9 * greedy.nodesPerQuery);
+    }
+  }
+}
