@@ -85,7 +85,8 @@ record BrokerSnapshot(
       Function<String, Table> tables,
       QueryContext context,
       Supplier<BatchCursor> source) {
-    return new PlanResults(tables, storage, cache, planCosts, context).readThrough(plan, usesExchange, source);
+    return new PlanResults(tables, storage, cache, planCosts, context)
+        .readThrough(plan, usesExchange, source);
   }
 
   @Override

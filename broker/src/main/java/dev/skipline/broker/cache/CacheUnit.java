@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Parts whose merged partial aggregate is one cache entry. A single part is reusable by every
@@ -38,14 +39,15 @@ record CacheUnit(ResultCache.Key key, List<PartRead> reads) {
 
   /**
    * Divides {@code allReads}. Those of parts that are not stray are of one projection and in
-   * ascending order of day.
+   * ascending order of day. Where there is a choice, it takes the units that {@code isCached}.
    */
   static List<CacheUnit> divideReads(
       ResultCache cache,
       Table table,
       List<PartRead> allReads,
       ScanOutput output,
-      ResultCache.PartialSize size) {
+      ResultCache.PartialSize size,
+      Predicate<ResultCache.Key> isCached) {
     List<CacheUnit> units = new ArrayList<>();
     Map<Filter, ResultCache.Plan> plans = new HashMap<>();
     Function<List<PartRead>, CacheUnit> createUnit =
@@ -75,8 +77,11 @@ record CacheUnit(ResultCache.Key key, List<PartRead> reads) {
       for (List<PartRead> block : collectBlocks(table, reads, singleReads)) {
         CacheUnit unit = createUnit.apply(block);
         boolean isSmall = size == ResultCache.PartialSize.SMALL;
-        int length = unit.findCachedPrefix(cache, isSmall ? Integer.MAX_VALUE : MAX_APPENDED_DAYS);
-        length = length == 0 && !isSmall ? block.size() : length;
+        int length =
+            unit.findCachedPrefix(isCached, isSmall ? Integer.MAX_VALUE : MAX_APPENDED_DAYS);
+        if (length == 0 && !isSmall && !unit.hasMostlyCachedParts(isCached)) {
+          length = block.size();
+        }
         if (length > 0) {
           units.add(createUnit.apply(block.subList(0, length)));
         }
@@ -89,11 +94,21 @@ record CacheUnit(ResultCache.Key key, List<PartRead> reads) {
     return units;
   }
 
+  private boolean hasMostlyCachedParts(Predicate<ResultCache.Key> isCached) {
+    long cachedRowCount = 0;
+    for (PartRead read : reads) {
+      if (isCached.test(new ResultCache.Key(key.plan(), List.of(read.part().getId())))) {
+        cachedRowCount += read.part().rowCount();
+      }
+    }
+    return 2 * cachedRowCount > PartRead.sumRows(reads);
+  }
+
   /** Returns the most leading reads that are cached as one unit and omit only whole days, or 0. */
-  private int findCachedPrefix(ResultCache cache, int maxOmittedDays) {
+  private int findCachedPrefix(Predicate<ResultCache.Key> isCached, int maxOmittedDays) {
     int length = reads.size();
     for (int omittedDays = 0; length > 0 && omittedDays <= maxOmittedDays; omittedDays++) {
-      if (cache.hasEntry(new ResultCache.Key(key.plan(), key.partIds().subList(0, length)))) {
+      if (isCached.test(new ResultCache.Key(key.plan(), key.partIds().subList(0, length)))) {
         return length;
       }
       int day = reads.get(length - 1).part().day();

@@ -11,9 +11,12 @@ import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.database.QueryContext;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,15 +67,39 @@ final class CachedPartials {
         cache.getPartialSize(
             ResultCache.Grouping.of(scanner.table(), groups, output),
             reads.stream().mapToLong(read -> read.part().segments().size()).sum());
+    List<PartRead> reusable =
+        size == ResultCache.PartialSize.LARGE
+            ? reads
+            : EdgeSplitter.splitReads(scanner.table(), reads, uncached);
+    Set<ResultCache.Key> missingKeys = new LinkedHashSet<>();
+    Predicate<ResultCache.Key> isLocal =
+        key -> {
+          boolean isCached = cache.hasEntry(key);
+          if (!isCached) {
+            missingKeys.add(key);
+          }
+          return isCached;
+        };
     List<CacheUnit> units =
-        CacheUnit.divideReads(
-            cache,
-            scanner.table(),
-            size == ResultCache.PartialSize.LARGE
-                ? reads
-                : EdgeSplitter.splitReads(scanner.table(), reads, uncached),
-            output,
-            size);
+        CacheUnit.divideReads(cache, scanner.table(), reusable, output, size, isLocal);
+    List<CacheUnit> missingUnits =
+        units.stream().filter(unit -> !isLocal.test(unit.key())).toList();
+    // Another broker may have divided the same parts otherwise, so all candidates are looked up.
+    SharedPartials shared =
+        SharedPartials.isWorthSharing(missingUnits)
+            ? SharedPartials.fetchKeys(
+                scanner, hashQueryShape(missingUnits.getFirst(), output), missingUnits, missingKeys)
+            : null;
+    if (shared != null && shared.hasAnyValue()) {
+      units =
+          CacheUnit.divideReads(
+              cache,
+              scanner.table(),
+              reusable,
+              output,
+              size,
+              key -> cache.hasEntry(key) || shared.hasValue(key));
+    }
     List<ResultCache.Entry> entries = new ArrayList<>(units.size());
     try {
       List<EntryBuilder> builders = new ArrayList<>();
@@ -83,7 +110,7 @@ final class CachedPartials {
         }
       }
       if (!builders.isEmpty()) {
-        fillEntries(builders, uncached, output);
+        fillEntries(builders, shared, uncached, output);
       }
     } finally {
       entries.forEach(entry -> entry.abandon(context));
@@ -105,13 +132,10 @@ final class CachedPartials {
    * takes a scan, it also scans and clears {@code partialHourReads}.
    */
   private void fillEntries(
-      List<EntryBuilder> builders, List<PartRead> partialHourReads, ScanOutput output) {
-    SharedPartials shared =
-        SharedPartials.fetchUnits(
-            scanner,
-            hashQueryShape(builders.getFirst().unit, output),
-            builders.stream().map(builder -> builder.unit).toList(),
-            context);
+      List<EntryBuilder> builders,
+      @Nullable SharedPartials shared,
+      List<PartRead> partialHourReads,
+      ScanOutput output) {
     List<EntryBuilder> missing = new ArrayList<>();
     for (EntryBuilder builder : builders) {
       List<Batch> partials = shared == null ? null : shared.findPartials(builder.unit);

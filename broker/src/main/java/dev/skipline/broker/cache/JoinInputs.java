@@ -1,23 +1,15 @@
 package dev.skipline.broker.cache;
 
-import java.util.List;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.primitives.Ints;
-import dev.skipline.core.filter.Filter;
 import dev.skipline.core.join.JoinPolicy;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.spill.SpillPolicy;
 import dev.skipline.planner.access.AccessPlanner;
 import dev.skipline.planner.database.QueryContext;
-import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.TableQuery;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

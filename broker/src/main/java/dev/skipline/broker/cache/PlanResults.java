@@ -1,23 +1,16 @@
 package dev.skipline.broker.cache;
 
-import dev.skipline.core.expression.Expressions;
-import dev.skipline.core.expression.Expression;
-import dev.skipline.core.join.SharedArrays;
-import dev.skipline.planner.database.QueryStatistics.Counter;
-import org.jspecify.annotations.Nullable;
-import dev.skipline.broker.read.SharedCache;
-import dev.skipline.core.vector.Batch;
-import dev.skipline.storage.part.Part;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.util.stream.Stream;
-import java.util.Objects;
-import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import dev.skipline.broker.read.PartStorage;
+import dev.skipline.broker.read.SharedCache;
 import dev.skipline.core.codec.RecordCodec;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.join.SharedArrays;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.task.SemanticsVersion;
 import dev.skipline.core.task.TaskMemory;
+import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.operator.LazyCursor;
 import dev.skipline.engine.plan.BrokerExpressions;
@@ -27,13 +20,18 @@ import dev.skipline.planner.access.AccessPlanner;
 import dev.skipline.planner.access.PartPruner;
 import dev.skipline.planner.access.WindowedPredicate;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics.Counter;
 import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Caches the results of whole plans: those that run through the exchange, whose scans have too many
@@ -67,15 +65,18 @@ public final class PlanResults {
   private int shape;
 
   private SharedCache.@Nullable Claim claim;
-  
+
   private boolean isComputed;
   private long startCpuNanos;
 
   /** Creates the reader of one plan. */
-  public PlanResults(Function<String, Table> tables,
+  public PlanResults(
+      Function<String, Table> tables,
       PartStorage storage,
-      ResultCache cache, PlanCosts costs, QueryContext context) {
- this.costs = costs;
+      ResultCache cache,
+      PlanCosts costs,
+      QueryContext context) {
+    this.costs = costs;
     this.tables = tables;
     this.storage = storage;
     this.cache = cache;
@@ -128,7 +129,8 @@ public final class PlanResults {
 
   private void shareResult(List<Batch> batches) {
     long maxBytes =
-        Math.clamp(getUsedCpuNanos() / MIN_CPU_NANOS_PER_BYTE, SMALL_RESULT_BYTES, MAX_SHARED_BYTES);
+        Math.clamp(
+            getUsedCpuNanos() / MIN_CPU_NANOS_PER_BYTE, SMALL_RESULT_BYTES, MAX_SHARED_BYTES);
     if (claim != null && claim.findValue() == null && Batch.sumBytes(batches) <= maxBytes) {
       claim.storeValue(TaskMemory.callScoped(() -> SharedPartials.encodeValue(batches)));
     }
@@ -161,7 +163,8 @@ public final class PlanResults {
 
   private static ResultCache.Plan digestPlan(Plan plan) {
     var definition =
-        new Definition(SemanticsVersion.CACHE_VERSION, nameArrays(plan, SharedArrays.createNamer()));
+        new Definition(
+            SemanticsVersion.CACHE_VERSION, nameArrays(plan, SharedArrays.createNamer()));
     return new ResultCache.Plan(
         TaskMemory.callScoped(
             () -> Hashing.sha256().hashBytes(RecordCodec.encode(Definition.class, definition))));

@@ -1,14 +1,12 @@
 package dev.skipline.broker.cache;
 
-import com.google.common.primitives.Ints;
-import com.google.common.hash.Hasher;
-import java.util.Base64;
-import java.util.function.Consumer;
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
 import dev.skipline.broker.read.GroupQuery;
 import dev.skipline.broker.read.RemotePartials;
 import dev.skipline.core.codec.RecordCodec;
@@ -30,11 +28,12 @@ import dev.skipline.planner.database.TableQuery;
 import dev.skipline.storage.part.FileId;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayDeque;
+import java.util.Base64;
 import java.util.Deque;
 import java.util.List;
-
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -266,13 +265,16 @@ public final class ResultCache {
     }
     try {
       BatchCursor cursor = source.get();
-      return cursor instanceof RemotePartials ? cursor : bufferResult(cursor, entry, listener, context);
+      return cursor instanceof RemotePartials
+          ? cursor
+          : bufferResult(cursor, entry, listener, context);
     } finally {
       entry.abandon(context);
     }
   }
 
-  private BatchCursor bufferResult(BatchCursor cursor, Entry entry, Consumer<List<Batch>> listener, QueryContext context) {
+  private BatchCursor bufferResult(
+      BatchCursor cursor, Entry entry, Consumer<List<Batch>> listener, QueryContext context) {
     Deque<Batch> buffered = new ArrayDeque<>();
     MemoryReservation memory = new MemoryReservation(context.getMemory());
     try {

@@ -1,7 +1,5 @@
 package dev.skipline.broker.cache;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import dev.skipline.broker.read.PartScanner;
 import dev.skipline.broker.read.SharedCache;
 import dev.skipline.core.codec.RecordCodec;
@@ -12,10 +10,10 @@ import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +35,7 @@ final class SharedPartials {
 
   private final SharedCache cache;
   private final int partition;
-  private final Map<ResultCache.Key, String> digests = new HashMap<>();
+
   private final Map<String, byte[]> fetchedValues;
   private final Map<String, byte[]> computedValues = new HashMap<>();
   private final QueryContext context;
@@ -45,33 +43,50 @@ final class SharedPartials {
   private SharedPartials(
       SharedCache cache,
       int partition,
-      List<CacheUnit> units,
+      Set<ResultCache.Key> keys,
       long rowCount,
       QueryContext context) {
     this.cache = cache;
     this.context = context;
     this.partition = partition;
-    units.forEach(unit -> digests.put(unit.key(), unit.key().computeDigest()));
+
     // A miss costs a scan, so the wait grows by a nanosecond per row.
     fetchedValues =
         cache.fetchValues(
             partition,
-            List.copyOf(digests.values()),
+            keys.stream().map(ResultCache.Key::computeDigest).toList(),
             MIN_TIMEOUT.plusNanos(Math.min(rowCount, MAX_EXTRA_TIMEOUT_NANOS)),
             context);
   }
 
-  /** Looks up {@code units}. Returns null if they are not worth sharing. */
-  static @Nullable SharedPartials fetchUnits(
-      PartScanner scanner, int partition, List<CacheUnit> units, QueryContext context) {
-    SharedCache cache = scanner.storage().getSharedCache();
-    long rowCount = units.stream().mapToLong(unit -> PartRead.sumRows(unit.reads())).sum();
+  static boolean isWorthSharing(List<CacheUnit> units) {
     // An index serves lookups, which read few of its rows.
-    boolean readsIndex =
-        units.stream().anyMatch(unit -> unit.reads().getFirst().part().buckets() != null);
-    return cache == null || rowCount < MIN_ROWS || readsIndex
+    return sumRows(units) >= MIN_ROWS
+        && units.stream().noneMatch(unit -> unit.reads().getFirst().part().buckets() != null);
+  }
+
+  private static long sumRows(List<CacheUnit> units) {
+    return units.stream().mapToLong(unit -> PartRead.sumRows(unit.reads())).sum();
+  }
+
+  /**
+   * Looks up {@code keys}, whose values would save the scan of {@code units}. Returns null if there
+   * is no shared cache.
+   */
+  static @Nullable SharedPartials fetchKeys(
+      PartScanner scanner, int partition, List<CacheUnit> units, Set<ResultCache.Key> keys) {
+    SharedCache cache = scanner.storage().getSharedCache();
+    return cache == null
         ? null
-        : new SharedPartials(cache, partition, units, rowCount, context);
+        : new SharedPartials(cache, partition, keys, sumRows(units), scanner.context());
+  }
+
+  boolean hasAnyValue() {
+    return !fetchedValues.isEmpty();
+  }
+
+  boolean hasValue(ResultCache.Key key) {
+    return fetchedValues.containsKey(key.computeDigest());
   }
 
   static byte[] encodeValue(List<Batch> batches) {
@@ -87,18 +102,15 @@ final class SharedPartials {
   }
 
   @Nullable List<Batch> findPartials(CacheUnit unit) {
-    String digest = digests.get(unit.key());
-    byte[] value = digest == null ? null : fetchedValues.get(digest);
+    byte[] value = hasAnyValue() ? fetchedValues.get(unit.key().computeDigest()) : null;
     return value == null ? null : decodeValue(value, context);
   }
 
   /** Offers the complete result of {@code unit}, which was merged from {@code receivedBytes}. */
   void offerPartials(CacheUnit unit, List<Batch> partials, long receivedBytes) {
-    String digest = digests.get(unit.key());
-    if (digest != null
-        && PartRead.sumRows(unit.reads()) / ScanTask.ROWS_PER_PARTIAL_BYTE + receivedBytes
-            >= MIN_COST_RATIO * Batch.sumBytes(partials)) {
-      computedValues.put(digest, encodeValue(partials));
+    if (PartRead.sumRows(unit.reads()) / ScanTask.ROWS_PER_PARTIAL_BYTE + receivedBytes
+        >= MIN_COST_RATIO * Batch.sumBytes(partials)) {
+      computedValues.put(unit.key().computeDigest(), encodeValue(partials));
     }
   }
 

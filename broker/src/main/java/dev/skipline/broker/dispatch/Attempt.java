@@ -19,13 +19,13 @@ final class Attempt<T> {
   long startNanos;
   long rowCount;
   long hedgeNanos;
+
   /** Whether another request has been sent for its tasks. */
   boolean isHedged;
 
   /** Whether it was sent for the tasks of a running request. */
   boolean isHedge;
 
-  
   boolean isAccepted;
 
   Attempt(RoutedNode node) {

@@ -57,7 +57,9 @@ public final class Dispatcher<T> implements AutoCloseable {
 
     long getRowCount(T task);
 
-    /** Returns the CPU time that a row of {@link #getRowCount} is expected to take; 0 if unknown. */
+    /**
+     * Returns the CPU time that a row of {@link #getRowCount} is expected to take; 0 if unknown.
+     */
     default double getNanosPerRow() {
       return 0;
     }
@@ -238,7 +240,7 @@ public final class Dispatcher<T> implements AutoCloseable {
     RoutedNode node = attempt.node;
     long startNanos = System.nanoTime();
     attempt.startNanos = startNanos;
-    
+
     TaskRequest<Reply> request = protocol.createRequest(attempt.getValues());
     if (request.ownBytes() >= MIN_CHARGED_REQUEST_BYTES) {
       context.getMemory().reserveBytes(request.ownBytes());

@@ -106,7 +106,8 @@ final class Hedger<T> {
 
   /** A node whose read does not return still answers pings, and reports a busy disk. */
   private boolean mayBeHung(Attempt<T> attempt, long nowNanos) {
-    return requireNonNull(attempt.meter).isStalled(nowNanos) && nowNanos - (attempt.isHedged ? attempt.hedgeNanos : attempt.startNanos)
+    return requireNonNull(attempt.meter).isStalled(nowNanos)
+        && nowNanos - (attempt.isHedged ? attempt.hedgeNanos : attempt.startNanos)
             > RoutingPolicy.MIN_STALL_NANOS
                 + 2 * slowestAcceptedNanos
                 + RoutingPolicy.STALL_NANOS_PER_ROW * attempt.rowCount;

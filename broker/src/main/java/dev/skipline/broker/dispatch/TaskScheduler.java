@@ -275,7 +275,8 @@ public final class TaskScheduler implements AutoCloseable {
     TaskRequest<ReadProtocol.Reply> request = work.createRequest(task.index);
     context.getMemory().reserveBytes(request.ownBytes());
     StageClient.Call call = client.sendRequest(node, request);
-    Attempt attempt = new Attempt(task, node, call.reply(), call.meter(), request.ownBytes(), System.nanoTime());
+    Attempt attempt =
+        new Attempt(task, node, call.reply(), call.meter(), request.ownBytes(), System.nanoTime());
     running.add(attempt);
     runningByNodeId.add(node.getId());
     startedByNodeId.add(node.getId());

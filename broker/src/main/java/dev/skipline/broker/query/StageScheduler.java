@@ -248,7 +248,7 @@ final class StageScheduler {
                     fragmented, plan.context, snapshot, query, exchangePolicy, operators)
                 .openCursor();
     return snapshot.readPlanResult(
- plan.plan, !fragmented.gathers().isEmpty(), plan.context::getTable, query, source);
+        plan.plan, !fragmented.gathers().isEmpty(), plan.context::getTable, query, source);
   }
 
   FragmentedPlan fragmentPlan(Plan plan, PlanContext context) {

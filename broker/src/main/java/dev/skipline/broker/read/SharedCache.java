@@ -1,10 +1,10 @@
 package dev.skipline.broker.read;
 
-import org.jspecify.annotations.Nullable;
 import dev.skipline.planner.database.QueryContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A byte cache that all brokers of a cluster share. It may lose entries, and its faults are misses.

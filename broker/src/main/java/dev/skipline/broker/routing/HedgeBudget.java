@@ -1,8 +1,8 @@
 package dev.skipline.broker.routing;
 
 /**
- * Limits one broker's hedges to a share of its requests, and to the same share of their CPU time.
- * A hedge may overdraw either balance, which then allows none until replies have repaid it.
+ * Limits one broker's hedges to a share of its requests, and to the same share of their CPU time. A
+ * hedge may overdraw either balance, which then allows none until replies have repaid it.
  * Thread-safe.
  */
 public final class HedgeBudget {

@@ -1,14 +1,14 @@
 package dev.skipline.broker.routing;
 
-import java.util.function.ToLongFunction;
-import java.util.function.Function;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.common.collect.Multiset;
 import dev.skipline.storage.part.StoredFile;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +58,11 @@ public final class ReplicaChooser {
       this.diskUtilization = diskUtilization;
       this.node = node;
       this.cost = cost;
+    }
+
+    /** With the first power of the cost, the nodes that hold most files would become hot spots. */
+    double computeCoverCost() {
+      return cost * cost * cost / uncoveredWeight;
     }
   }
 
@@ -140,8 +145,7 @@ public final class ReplicaChooser {
     for (Candidate candidate : candidates.values()) {
       // The weight of a node without tasks is a rounding error.
       if (candidate.uncoveredWeight > 0.5
-          && (best == null
-              || candidate.cost * best.uncoveredWeight < best.cost * candidate.uncoveredWeight)) {
+          && (best == null || candidate.computeCoverCost() < best.computeCoverCost())) {
         best = candidate;
       }
     }
@@ -162,8 +166,7 @@ public final class ReplicaChooser {
     int homeIndex = file.getHomeIndex();
     for (int i = 0; i < file.replicas().size(); i++) {
       Integer nodeId = file.replicas().get(i);
-      Candidate candidate =
-          excluded.test(nodeId) ? null : findCandidate(nodeId);
+      Candidate candidate = excluded.test(nodeId) ? null : findCandidate(nodeId);
       // Asking a lost node would only delay the error. The cost may predate the node's last probe.
       if (candidate == null || candidate.node.isLost()) {
         continue;

@@ -182,7 +182,6 @@ public final class Router {
     synchronized (this) {
       logRatio -= logTypicalLatencyNanos;
       logTypicalLatencyNanos += RoutingPolicy.CLUSTER_LATENCY_SMOOTHING * logRatio;
-      
     }
     node.recordSlowdown(logRatio, nowNanos);
     updateExcessPenalties(nowNanos);

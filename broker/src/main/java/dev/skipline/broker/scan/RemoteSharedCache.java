@@ -30,7 +30,7 @@ record RemoteSharedCache(Router router, Duration claimTimeout) implements Shared
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(10);
 
   /** The owner of a claim may be alive and yet hung, as on its spill disk. */
-  private static final Duration MAX_CLAIM_WAIT = Duration.ofSeconds(20);
+  private static final Duration MAX_CLAIM_WAIT = Duration.ofMinutes(1);
 
   private static final Executor RENEWAL_TIMER =
       CompletableFuture.delayedExecutor(

@@ -22,8 +22,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Derives the optimizer's statistics from the synopses of a sample of a table's parts. */
-public record SynopsisStatistics(
-    PartStorage storage, JoinInputs joinInputs, QueryContext context)
+public record SynopsisStatistics(PartStorage storage, JoinInputs joinInputs, QueryContext context)
     implements TableStatistics {
   private static final int SAMPLE_DAYS = 5;
 

@@ -71,6 +71,13 @@ class CacheUnitTest {
   }
 
   @Test
+  void keepsUsingCachedPartsWhateverTheirSize() {
+    List<ResultCache.Key> keys = listKeys(PARTS, ResultCache.PartialSize.SMALL);
+    keys.subList(2, keys.size()).forEach(key -> cache.acquireEntry(key).publishResult(List.of()));
+    assertThat(listKeys(PARTS, ResultCache.PartialSize.UNKNOWN)).isEqualTo(keys);
+  }
+
+  @Test
   void partialsOfManySegmentsCountAsLarge() {
     var grouping = new ResultCache.Grouping(1, 1, 0, false);
     assertThat(cache.getPartialSize(grouping, 9000)).isEqualTo(ResultCache.PartialSize.UNKNOWN);
@@ -83,7 +90,7 @@ class CacheUnitTest {
   private List<ResultCache.Key> listKeys(List<Part> parts, ResultCache.PartialSize size) {
     List<PartRead> reads = parts.stream().map(part -> new PartRead(part, Filter.ALL)).toList();
     return CacheUnit.divideReads(
-            cache, table, reads, new ScanOutput.Groups(List.of(), List.of()), size)
+            cache, table, reads, new ScanOutput.Groups(List.of(), List.of()), size, cache::hasEntry)
         .stream()
         .map(CacheUnit::key)
         .toList();

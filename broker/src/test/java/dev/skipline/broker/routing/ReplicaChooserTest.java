@@ -28,9 +28,12 @@ class ReplicaChooserTest {
   private static final int NODE_COUNT = 30;
   private static final int[] STRIDES = {1, 4, 7, 11};
 
+  private static final long QUERY_INTERVAL_NANOS = 20_000_000;
+
   private record Result(double nodesPerQuery, double busiestOverMean) {}
 
   private Router router;
+  private long simulatedNanos = System.nanoTime();
 
   @BeforeEach
   void createRouter() {
@@ -72,8 +75,12 @@ class ReplicaChooserTest {
       for (int id = 0; id < NODE_COUNT; id++) {
         utilizations[id] *= 0.99;
         getNode(id).recordLoad(new NodeLoad(utilizations[id], 4, 1 << 30, 0, 0, 0, 1));
-        getNode(id).recordSlowdown(0, System.nanoTime());
+        getNode(id).recordSlowdown(0, simulatedNanos);
       }
+      router.updateExcessPenalties(simulatedNanos);
+      simulatedNanos += QUERY_INTERVAL_NANOS;
+      IntStream.range(0, NODE_COUNT)
+          .forEach(id -> getNode(id).recordSlowdown(0, System.nanoTime()));
       int start = random.nextInt(fileCount - taskCount + 1);
       List<StoredFile> tasks = files.subList(start, start + taskCount);
       ReplicaChooser chooser = new ReplicaChooser(router, HashMultiset.create());
@@ -81,8 +88,8 @@ class ReplicaChooserTest {
         chooser.planCover(tasks, file -> file, _ -> 1000);
       }
       Multiset<Integer> nodeIds = HashMultiset.create();
-      tasks.forEach(
-          file -> nodeIds.add(requireNonNull(chooser.chooseReplica(file, 1000, _ -> false)).getId()));
+      tasks.forEach(file ->
+          nodeIds.add(requireNonNull(chooser.chooseReplica(file, 1000, _ -> false)).getId()));
       requestCount += nodeIds.elementSet().size();
       for (int id : nodeIds.elementSet()) {
         // A request costs as much as three tasks.
@@ -100,8 +107,9 @@ class ReplicaChooserTest {
     for (int[] counts : new int[][] {{300, 8}, {300, 25}, {300, 100}, {25, 25}}) {
       Result greedy = routeQueries(counts[0], counts[1], false);
       Result covered = routeQueries(counts[0], counts[1], true);
-      System.out.println("SIM " + counts[0] + " " + counts[1] + " " + greedy + " " + covered);
-      assertThat(covered.nodesPerQuery).isLessThan(0.9 * greedy.nodesPerQuery);
+      assertThat(covered.nodesPerQuery)
+          .isLessThan((counts[0] == counts[1] ? 0.95 : 0.85) * greedy.nodesPerQuery);
+      assertThat(covered.busiestOverMean).isLessThan(1.05 * greedy.busiestOverMean);
     }
   }
 }

@@ -1,52 +1,52 @@
 package dev.skipline.broker.scan;
 
-import dev.skipline.core.error.SqlState;
-import dev.skipline.core.error.SqlException;
-import dev.skipline.engine.plan.GroupSelection;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.function.LongPredicate;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import dev.skipline.rpc.TaskRequest;
-import dev.skipline.rpc.NodeAddress;
-import dev.skipline.engine.plan.Plan;
-import dev.skipline.engine.vector.Vectors;
-import dev.skipline.core.vector.LongVector;
-import dev.skipline.core.vector.BatchCursor;
-import dev.skipline.core.vector.Batch;
-import dev.skipline.core.expression.Expression;
-import dev.skipline.broker.cache.PlanResults;
-import dev.skipline.broker.cache.PlanCosts;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.skipline.broker.cache.PlanCosts;
+import dev.skipline.broker.cache.PlanResults;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.read.PartStorage;
 import dev.skipline.broker.read.ScanStream;
 import dev.skipline.broker.read.SharedCache;
 import dev.skipline.broker.routing.ReadCluster;
 import dev.skipline.broker.routing.RoutedNode;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.aggregate.PartialMerger;
+import dev.skipline.engine.plan.GroupSelection;
+import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.vector.Vectors;
 import dev.skipline.planner.access.PartSynopses;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.TaskRequest;
 import dev.skipline.storage.part.Part;
 import dev.skipline.worker.read.ReadProtocol;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -163,29 +163,27 @@ class SharedCacheTest {
       QueryContext owner = ReadCluster.createContext();
       CompletableFuture<Boolean> ownerStart = new CompletableFuture<>();
       Future<?> canceled =
-          threads.submit(
-              () ->
-                  readPlan(
-                      cluster,
-                      owner,
-                      caches.getFirst(),
-                      () -> {
-                        ownerStart.complete(true);
-                        return owner.awaitResult(new CompletableFuture<>());
-                      }));
+          threads.submit(() ->
+              readPlan(
+                  cluster,
+                  owner,
+                  caches.getFirst(),
+                  () -> {
+                    ownerStart.complete(true);
+                    return owner.awaitResult(new CompletableFuture<>());
+                  }));
       ownerStart.join();
       AtomicInteger runCount = new AtomicInteger();
       List<Future<List<Object>>> results = new ArrayList<>();
       for (int query = 0; query < 9; query++) {
         ResultCache cache = caches.get(query % caches.size());
         results.add(
-            threads.submit(
-                () ->
-                    readPlan(
-                        cluster,
-                        ReadCluster.createContext(),
-                        cache,
-                        () -> createResult(runCount.incrementAndGet()))));
+            threads.submit(() ->
+                readPlan(
+                    cluster,
+                    ReadCluster.createContext(),
+                    cache,
+                    () -> createResult(runCount.incrementAndGet()))));
       }
       Thread.sleep(ReadProtocol.CLAIM_WAIT.multipliedBy(3));
       owner.cancel(new SqlException(SqlState.QUERY_CANCELED, "canceled"));
@@ -199,7 +197,8 @@ class SharedCacheTest {
       cluster.parts.removeLast();
       cluster.parts.add(cluster.parts.getFirst());
       assertThat(
-              readPlan(cluster, ReadCluster.createContext(), caches.getLast(), () -> createResult(2)))
+              readPlan(
+                  cluster, ReadCluster.createContext(), caches.getLast(), () -> createResult(2)))
           .containsExactly(2L);
     }
   }

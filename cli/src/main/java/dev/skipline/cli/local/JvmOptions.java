@@ -50,6 +50,8 @@ public final class JvmOptions {
     options.add(
         String.format(
             Locale.ROOT, "-XX:InitialRAMPercentage=%.4f", Math.min(initialPercentage, 100)));
+    // G1 would shrink the heap at its first marking cycle, and then mark almost continuously.
+    options.add("-XX:MaxHeapFreeRatio=100");
     options.add("-XX:ActiveProcessorCount=" + Math.min(Math.max(processorCount, 2), coreCount));
     options.addAll(ClusterLayout.selectOptions(layout.jvmOptions(), node));
     return options;

@@ -81,6 +81,14 @@ final class ChunkQueue {
     return null;
   }
 
+  /** Completes the remaining chunks of the scan of {@code work}, none of which has a match. */
+  synchronized void skipScan(ResultGroup.Assignment work) {
+    // After a discard, a paged scan's completed chunks must not grow.
+    if (remainingChunks > 0) {
+      countTaken(work.group().skipScan(work.scanIndex()));
+    }
+  }
+
   /** Prefers a group that no other worker works on, since sharing one costs a merge. */
   private ResultGroup selectGroup(@Nullable ResultGroup current) {
     if (current != null && current.getRemainingChunks() > 0) {

@@ -59,6 +59,16 @@ final class ResultGroup {
     return skipped;
   }
 
+  /** Skips the remaining chunks of one scan and returns their number. */
+  int skipScan(int scanIndex) {
+    int skipped =
+        Math.min(
+            remainingChunks, scans.get(scanIndex).chunks().length - takenCountsByScan[scanIndex]);
+    takenCountsByScan[scanIndex] += skipped;
+    remainingChunks -= skipped;
+    return skipped;
+  }
+
   /** Returns the first remaining chunk. */
   Assignment takeFirstChunk() {
     while (!hasChunks(firstOpenScan)) {

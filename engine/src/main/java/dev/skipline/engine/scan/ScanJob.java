@@ -191,6 +191,8 @@ final class ScanJob {
                 : ColumnChunk.getAllPages(segment.getRowCount(next.chunk()));
         if (pages != 0) {
           scanChunk(segment, next, pages);
+        } else if (probe.excludesSegment()) {
+          chunks.skipScan(next);
         }
         next = chunks.takeChunk(next);
       } while (next != null

@@ -8,6 +8,7 @@ import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.synopsis.Synopses;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A segment in a {@link ChecksummedFile} whose root is the directory.
@@ -35,6 +38,9 @@ final class MappedSegment extends FileSegment {
   private final int filterOffsetsStart;
   private final int descriptorOffsetsStart;
   private final int descriptorsStart;
+
+  /** By column ID; empty for a column without a filter. They save a probe two of three blocks. */
+  private final Map<Integer, int[]> filterDirectories = new ConcurrentHashMap<>();
 
   /** Only cold reads need these, and they take kilobytes. */
   private volatile SoftReference<List<ColumnExtents>> cachedExtents = new SoftReference<>(null);
@@ -82,11 +88,17 @@ final class MappedSegment extends FileSegment {
 
   @Override
   public Synopses getMembershipFilter(int chunk, int columnId) {
-    int column = findColumn(columnId);
-    int offset = column < 0 ? 0 : file.getInt(filterOffsetsStart + column * Integer.BYTES);
-    return offset == 0
+    int[] directory = filterDirectories.get(columnId);
+    if (directory == null) {
+      int column = findColumn(columnId);
+      int offset = column < 0 ? 0 : file.getInt(filterOffsetsStart + column * Integer.BYTES);
+      directory =
+          offset == 0 ? IntArrays.EMPTY_ARRAY : file.readInts(offset, 2 * (getChunkCount() + 1));
+      filterDirectories.put(columnId, directory);
+    }
+    return directory.length == 0
         ? Synopses.UNKNOWN
-        : new MembershipFilter(file, offset, chunk, chunkRowCounts[chunk]);
+        : new MembershipFilter(file, directory, chunk, chunkRowCounts[chunk]);
   }
 
   @Override

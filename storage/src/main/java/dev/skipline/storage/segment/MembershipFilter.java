@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The data is the file offset and the word or slot count of each filter (u32 each), then the
  * filters. A chunk without slots is not covered by filter 0 either, and may match anything.
+ *
+ * @param directory the offsets and counts
  */
-record MembershipFilter(ChecksummedFile file, int offset, int chunk, int rowCount)
+@SuppressWarnings("ArrayRecordComponent")
+record MembershipFilter(ChecksummedFile file, int[] directory, int chunk, int rowCount)
     implements Synopses {
   /** With more keys, probing takes as long as scanning the chunk. */
   private static final int MAX_KEYS = 1024;
@@ -51,6 +54,16 @@ record MembershipFilter(ChecksummedFile file, int offset, int chunk, int rowCoun
     int wordCount = getLength(0);
     keys.removeIf((long key) -> !mayBeInSegment(key, start, wordCount));
     return keys.toLongArray();
+  }
+
+  /** Returns whether filter 0 has the keys of every chunk. */
+  boolean coversSegment() {
+    for (int filter = 1; filter < directory.length / 2; filter++) {
+      if (getLength(filter) == 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the pages among {@code candidates} that may hold one of {@link #selectSegmentKeys}. */
@@ -106,11 +119,11 @@ record MembershipFilter(ChecksummedFile file, int offset, int chunk, int rowCoun
   }
 
   private int getStart(int filter) {
-    return file.getInt(offset + filter * Long.BYTES);
+    return directory[2 * filter];
   }
 
   private int getLength(int filter) {
-    return file.getInt(offset + filter * Long.BYTES + Integer.BYTES);
+    return directory[2 * filter + 1];
   }
 
   /** Returns the key of every value of {@code domain}, or null if there are too many. */

@@ -30,14 +30,32 @@ public final class MembershipProbe {
         ColumnChunk.getAllPages(segment.getRowCount(chunk)));
   }
 
+  /** Returns whether the segment's own filters rule out all of its chunks. */
+  public boolean excludesSegment() {
+    return Pruner.findPossibleMatches(filter, (leaf, unit) -> excludesLeaf(leaf) ? 0 : unit, 1)
+        == 0;
+  }
+
+  private boolean excludesLeaf(Filter.InDomain leaf) {
+    return segment.getMembershipFilter(0, leaf.column().column())
+            instanceof MembershipFilter members
+        && getKeys(leaf, members) instanceof long[] keys
+        && keys.length == 0
+        && members.coversSegment();
+  }
+
   private long findLeafPages(Filter.InDomain leaf, int chunk, long candidates) {
     if (!(segment.getMembershipFilter(chunk, leaf.column().column())
         instanceof MembershipFilter members)) {
       return candidates;
     }
+    return members.findCandidatePages(getKeys(leaf, members), candidates);
+  }
+
+  private long @Nullable [] getKeys(Filter.InDomain leaf, MembershipFilter members) {
     if (!keysByLeaf.containsKey(leaf)) {
       keysByLeaf.put(leaf, members.selectSegmentKeys(leaf.domain()));
     }
-    return members.findCandidatePages(keysByLeaf.get(leaf), candidates);
+    return keysByLeaf.get(leaf);
   }
 }

@@ -3,6 +3,7 @@ package dev.skipline.storage.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.skipline.core.filter.Domain;
+import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
@@ -70,7 +71,33 @@ class MembershipFilterTest {
       assertThat(findPages(segment, 1, LongDomain.ofKeys(42))).isZero();
       assertThat(findPages(segment, 1, LongDomain.ofKeys(42).withNull(true))).isEqualTo(ALL_PAGES);
       assertThat(findPages(segment, 2, LongDomain.NOT_NULL)).isEqualTo(ALL_PAGES);
+      assertThat(excludesSegment(segment, createLeaf(LongDomain.ofKeys(42)))).isFalse();
     }
+  }
+
+  @Test
+  void segmentIsExcludedOnlyIfNoRowMatches() throws IOException {
+    long[] keys = random.longs(CHUNK_COUNT * CHUNK_ROWS).toArray();
+    try (Segment segment = writeColumn(DataType.BIGINT, CHUNK_ROWS, row -> keys[row])) {
+      Filter range = createLeaf(LongDomain.NOT_NULL);
+      int excludedCount = 0;
+      for (int row = 0; row < keys.length; row += 32) {
+        Filter present = createLeaf(LongDomain.ofKeys(keys[row]));
+        Filter absent = createLeaf(LongDomain.ofKeys(keys[row] + 1));
+        assertThat(excludesSegment(segment, new Filter.Or(List.of(absent, present)))).isFalse();
+        assertThat(excludesSegment(segment, new Filter.Or(List.of(absent, range)))).isFalse();
+        excludedCount += excludesSegment(segment, new Filter.And(List.of(range, absent))) ? 1 : 0;
+      }
+      assertThat(excludedCount).isGreaterThan(keys.length / 32 * 9 / 10);
+    }
+  }
+
+  private static Filter createLeaf(Domain domain) {
+    return new Filter.InDomain(new Column(1, "id", DataType.BIGINT).toReference(), domain);
+  }
+
+  private static boolean excludesSegment(Segment segment, Filter filter) {
+    return new MembershipProbe(segment, filter).excludesSegment();
   }
 
   private void checkFilter(DataType type, Supplier<Object> identifiers) throws IOException {

@@ -1,15 +1,15 @@
 package dev.skipline.worker.read;
 
-import dev.skipline.worker.read.ReadProtocol.CachedValues;
-import java.util.concurrent.TimeUnit;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.RpcServer;
+import dev.skipline.worker.read.ReadProtocol.CachedValues;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A storage node's share of the brokers' shared cache. The values are opaque to it. A broker claims
