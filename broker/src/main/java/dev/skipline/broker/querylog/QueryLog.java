@@ -112,10 +112,13 @@ public final class QueryLog implements AutoCloseable {
 
   /**
    * Applies backpressure while over {@link #MAX_PENDING_BYTES} are pending. Returns false if no
-   * line has been written for {@link #WRITE_STALL_TIMEOUT}.
+   * line has been written for {@link #WRITE_STALL_TIMEOUT}, or the log is closed.
    */
   private boolean awaitQueueSpace() {
     while (pendingBytes.get() > MAX_PENDING_BYTES) {
+      if (writeGate.isClosed()) {
+        return false;
+      }
       Thread writer = ensureBacklogWriter();
       if (System.nanoTime() - progressNanos > WRITE_STALL_TIMEOUT.toNanos()) {
         return false;

@@ -125,6 +125,15 @@ class QueryLogTest {
     assertThat(Files.size(directory.resolve("queries.jsonl")) >> 20).isEqualTo(40);
   }
 
+  @Test
+  void appendAfterCloseNeitherBlocksNorWrites() {
+    QueryLog log = openLogWithBacklogLimit(16 << 20);
+    log.close();
+    QueryRecord record = createRecord("x".repeat(1 << 20));
+    assertTimeoutPreemptively(Duration.ofMinutes(1), () -> appendCopies(log, record, 20));
+    assertThat(directory).isEmptyDirectory();
+  }
+
   private QueryLog openLogWithBacklogLimit(long maxBacklogBytes) {
     return new QueryLog(
         new QueryLogArchive(directory, Duration.ofDays(90), 1L << 32), maxBacklogBytes);

@@ -51,6 +51,10 @@ public final class WriteGate implements AutoCloseable {
     }
   }
 
+  public boolean isClosed() {
+    return isClosed;
+  }
+
   private boolean tryEnter() {
     if (!lock.readLock().tryLock()) {
       return false;
