@@ -50,11 +50,13 @@ class StatementUsageTest {
         "rows_read > 0");
   }
 
+  /** No task of this join ends before the timeout, so only periodic reports show its CPU time. */
   @Test
   void canceledJoinShowsItsUsage() throws Exception {
     checkCanceledStatement(
-        "SELECT count(*) FROM usage_rows a JOIN usage_rows b ON a.k = b.k AND (a.v + b.v) % 997 = 1",
-        Role.STORAGE, "rows_read = " + 2 * ROW_COUNT);
+        "SELECT count(*) FROM usage_rows a JOIN usage_rows b ON a.k = b.k AND md5((a.v + b.v)::text) > md5(a.k::text)",
+        Role.STORAGE,
+        "rows_read = " + 2 * ROW_COUNT);
   }
 
   @Test
