@@ -60,3 +60,6 @@ moved their event from `COMMIT` to the wait in `AWAIT_SHARDS`. `SessionSafetyTes
 privilege after that user's `COMMIT` has begun, and `PausedCatalogTest.cancellationEndsCatalogReadOfCommit` now cancels both statements.
 `rerunSupersedesWaitingShard` no longer starts the rerun's other shard first, since a live client may now join it. The two tests of a
 silent client cover that order.
+
+**Reverted,** by another model. Without the refusal, both shards of the first test committed. With the wait after the request for the COPY's data,
+the rerun of the second test committed with the silent shard. Both tests failed.

@@ -40,7 +40,16 @@ The effect on throughput was not measured. Admission's cost model now learns fro
 still assumes a core per running request.
 
 **Tests.** `CpuAccountingTest`, `UsageReportTest`, `DispatcherUsageTest` (retry, hedge, failure) and `StatementUsageTest` (running, cancelled and
-shared statements, against `/proc`). They use new interfaces, so only the script of the table ran without the fix.
+shared statements, against `/proc`). A model that did not write the fix then reverted parts of it:
+
+| Reverted | Failed |
+|---|---|
+| Core time in place of the thread clocks | Two of the three tests of `CpuAccountingTest`; the third checks running work, which both count |
+| No report at a task's end | The three `reportPrecedes` tests of `UsageReportTest`, and all of `DispatcherUsageTest` |
+| No USAGE frames | `StatementUsageTest.canceledScanShowsItsUsage`, but **not** `canceledJoinShowsItsUsage` |
+
+That join's tasks ended within the test's timeout of 3 minutes, and their replies brought the CPU time. Its condition now hashes each pair, so none
+ends, and the test failed without the frames. Loads count no `storage_cpu_ms`, as the manual says: their calls carry no task context.
 
 ## Health
 
@@ -50,5 +59,5 @@ shared statements, against `/proc`). They use new interfaces, so only the script
 absent from the metrics and "Unknown" in the console, and `unknown` in `admin status`. A positive count stays, so that an alert does not clear.
 `unverified_node_count` alone would not do, since it stays positive while an empty disk awaits acceptance.
 
-**Test.** `HealingTest.newLeaderNeverReportsUncheckedFilesAsAvailable` stops all storage nodes and the leader. It was not run without the fix.
+**Test.** `HealingTest.newLeaderNeverReportsUncheckedFilesAsAvailable` stops all storage nodes and the leader. With `areCountsCurrent` forced to true, it failed with 0 unavailable files of 5.
 No test checks the console's new text.

@@ -30,3 +30,6 @@ No test covers the snapshot, the query log or the `warm-up` file.
 
 **A second race in that test.** Its four methods run concurrently in one JVM, and each cluster drew random ports, which it bound only
 later. One run failed with `Address already in use`. The clusters now take ports from a shared counter.
+
+**Found in review** by a model. With over 8 MiB pending, an append to a closed query log started a writer, which the gate skipped, and repeated that
+without end. The append now returns. `QueryLogTest.appendAfterCloseNeitherBlocksNorWrites` timed out without that change.

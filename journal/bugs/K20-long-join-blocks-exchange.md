@@ -41,5 +41,9 @@ of a group with weight 10,000 starts 8 s after another user's quadratic join.
 **Tests.** `ExchangeTasksTest` fills both kinds of slots through real sockets, and checks that a short task ends first and that the
 preempted one returns its rows. `FragmentQueueTest` has the rules, and a seeded simulation in which every task ends within the slot limit.
 
+**Independent check,** by a model. Twelve clients in three groups ran joins, windows and groupings over 3 million rows on three storage nodes, five of them with
+random timeouts. In 80 s, with 245 preemptions and 158 timeouts, all 276 answers equalled DuckDB's. A second run killed one node and paused another: 36 preemptions,
+no error but timeouts, and 25 of 25 checked answers right. Afterwards no heap held a ticket of `FragmentQueue` or `AdmissionQueue`, and no spill file was open.
+
 **Left.** A scan that feeds an exchange runs on one thread while another holds the node's extra scan threads; it does not wait. At the broker,
 a statement with large state still waits for a permit while nine others of several groups hold theirs.

@@ -25,3 +25,6 @@ have no markers was not tried, since the version after an ordinary first restore
 before incarnations, and a forced restore of it always begins at 10¹³, beyond nine forced restores of that release. A first restore whose first nodes
 have no markers does too. The version stays a multiple of 10¹², and the state lists 10,000 skipped node IDs. Ten or more forced restores by f259730 in a row are not covered.
 `skipsLoadVersionsOfGenerationWithoutIncarnationOrMarkers` and the four cases of `skipsGenerationsOfTheReleaseThatWroteTheBackup` failed without it.
+
+**Independent check,** by a model, with processes. One backup of f259730 was restored by force on that release, and then twice on this one, each time with the
+storage nodes stopped. The next loads had the versions 10¹² + 1, 10¹³ + 1 and 1.1 × 10¹³ + 1, and the expected rows, also after a restart. With the old markers deleted, the last two were 10¹² higher.

@@ -11,3 +11,6 @@ process made it a witness. If the empty directories were mount points of missing
 decision would only have narrowed the window.
 
 **Test.** `FailureDetectorTest` forces the order, and failed without the fix. The integration test is unchanged.
+
+**Independent check,** by a model. Three storage processes restarted on empty directories eight times, 0 to 1 s apart. No disk was accepted without
+an operator, and a single new disk afterwards was. That run does not force the order of the failure.
