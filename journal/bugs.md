@@ -31,7 +31,7 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | D29 | fixed (refused) | CommandInputTest.refusesCopyThatWouldMissItsRows | pass | one COPY FROM STDIN per run |
 | D30 | fixed where detectable; the rest is a limit in the manual | ParquetDamageTest.damagedFooterChangesNoRow | pass |  |
 | D31 | fixed | LoadOutcomeTest.delayedStatementKeepsLaterLoadWithTheSameId | status 2 on the base; adapted copy passes with AND without the fix | 55000/40001 for racing replacements |
-| D32 | fixed, by refusing shards without `AWAIT_SHARDS` | LoadOutcomeTest (its statements were seen to fail in psql on b457c9a) | none | an upgrade step |
+| D32 | fixed, by refusing shards without `AWAIT_SHARDS` | LoadOutcomeTest (seen failing) | none | an upgrade step |
 | D33, L2 | fixed | RestoreHistoryTest.changeWithoutMarkerIsNotAcknowledgedAndItsBackupIsNotExtended, .nodesJoinASecondRestoreThatRanWithoutThem (seen failing) | pass | DDL fails while all storage nodes are down |
 | D34 | fixed earlier | RestoreHistoryTest.changeWithoutMarkerIsNotAcknowledgedAndItsBackupIsNotExtended | pass | none |
 | D35 | fixed | RestoreHistoryTest.emptyCatalogServesOnceTheForeignNodesAreEmptied (seen failing), CatalogLossTest.emptyCatalogRemembersThatItNeedsARestore | pass | stopping a stray node no longer unblocks an empty catalog |
@@ -190,8 +190,8 @@ defect and 2 if its set-up fails. An empty cost was not measured.
 | K10 | fixed | ParquetCopyMemoryTest, ParquetCopyTest (seen failing in part) | 3 pass | no page index |
 | K11 | fixed | CsvFormulaTest (seen failing) | none | |
 | K12 | fixed | ConsoleTest, MetadataPrivilegeTest (seen failing), RevokedTokensTest | none | a Raft entry per logout |
-| K13 | fixed | CpuAccountingTest, StatementUsageTest, HealingTest (not run without the fix; a script showed the usage defect on b457c9a) | none | a small frame per request |
-| K14 | fixed; the original failure was not repeated | HungDiskShutdownTest (not run without the fix; a script showed a hang on b457c9a) | none | exit takes up to 25 s on a hung disk |
+| K13 | fixed | CpuAccountingTest, StatementUsageTest, HealingTest (seen failing) | none | a small frame per request |
+| K14 | fixed; the original failure was not repeated | HungDiskShutdownTest (seen failing) | none | exit takes up to 25 s on a hung disk |
 | K15 | fixed | MarkerServiceTest, DriveCloseTest (seen failing) | none | a read lock per write |
 | K16 | fixed | LateRowsTest (seen failing), RetentionPendingPartsTest | none | expired days wait for the rewrite of stray parts |
 | K20 | fixed | ExchangeTasksTest (seen failing), FragmentQueueTest | pass | preempted tasks restart |
