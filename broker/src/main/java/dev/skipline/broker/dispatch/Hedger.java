@@ -60,7 +60,7 @@ final class Hedger<T> {
       if (mayBeHung(attempt, nowNanos) && attempt.node.tryAcquireStallHedge(nowNanos)) {
         attempt.tasks.forEach(this::forgetRefusals);
         markHedged(attempt, nowNanos);
-        sender.applyAsInt(attempt.tasks);
+        var _ = sender.applyAsInt(attempt.tasks);
       } else if (attempt.isHedged) {
         if (attempt.node.isUnresponsive()
             && nowNanos - attempt.hedgeNanos > RoutingPolicy.REHEDGE_INTERVAL_NANOS) {
@@ -68,11 +68,11 @@ final class Hedger<T> {
           List<DispatchedTask<T>> stalled = attempt.tasks.stream().filter(this::isStalled).toList();
           stalled.forEach(this::forgetRefusals);
           attempt.hedgeNanos = nowNanos;
-          sender.applyAsInt(stalled);
+          var _ = sender.applyAsInt(stalled);
         }
       } else if (attempt.node.isUnresponsive()) {
         markHedged(attempt, nowNanos);
-        sender.applyAsInt(attempt.tasks);
+        var _ = sender.applyAsInt(attempt.tasks);
       } else if (isSlow(attempt, nowNanos - delayNanos, hasFewRunning)
           && router.getHedgeBudget().allowsHedge(estimateCpuNanos(attempt))) {
         markHedged(attempt, nowNanos);

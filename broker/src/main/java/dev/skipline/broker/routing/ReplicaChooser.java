@@ -102,10 +102,11 @@ public final class ReplicaChooser {
       StoredFile file = getFile.apply(task);
       if (getRowCount.applyAsLong(task) < LARGE_TASK_ROWS) {
         addWeight(new SmallTask(file), 1);
-      } else if (!file.replicas().isEmpty()
-          && findCandidate(file.replicas().get(file.getHomeIndex())) instanceof Candidate home
-          && home.node.isReachable()) {
-        largeTaskHomes.add(home);
+      } else if (!file.replicas().isEmpty()) {
+        Candidate home = findCandidate(file.replicas().get(file.getHomeIndex()));
+        if (home != null) {
+          largeTaskHomes.add(home);
+        }
       }
     }
     largeTaskHomes.forEach(this::addToCover);
@@ -119,7 +120,8 @@ public final class ReplicaChooser {
     List<Integer> replicas = task.file.replicas();
     int homeIndex = task.file.getHomeIndex();
     for (int i = 0; i < replicas.size(); i++) {
-      if (findCandidate(replicas.get(i)) instanceof Candidate candidate) {
+      Candidate candidate = findCandidate(replicas.get(i));
+      if (candidate != null) {
         candidate.uncoveredWeight += sign * (i == homeIndex ? 1 : 1 / AWAY_FROM_HOME_FACTOR);
         if (sign > 0) {
           candidate.smallTasks.add(task);

@@ -1,13 +1,23 @@
 package dev.skipline.core.codec;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Writes and reads a non-null value of one type as a field of the Protocol Buffers encoding. */
-record Codec<T>(FieldWriter<T> writer, ValueReader<T> reader) {
+/**
+ * Writes and reads a non-null value of one type as a field of the Protocol Buffers encoding. Most
+ * fields take one dynamic call, of their {@link ValueWriter} or {@link ValueReader}.
+ */
+final class Codec<T> {
+  /** The wire type of a codec that leaves the tag to other codecs. */
+  private static final int DELEGATED = -1;
+
   /** An object's header and padding, the reference to it, and a scalar's full width. */
   private static final int OBJECT_OVERHEAD_BYTES = 36;
 
@@ -24,23 +34,43 @@ record Codec<T>(FieldWriter<T> writer, ValueReader<T> reader) {
     T readValue(FieldInput input) throws IOException;
   }
 
+  /** Exactly one writer is set; {@code fieldWriter} if the wire type is {@link #DELEGATED}. */
+  private record Form<T>(
+      int wireType,
+      @Nullable ValueWriter<T> valueWriter,
+      @Nullable FieldWriter<T> fieldWriter,
+      ValueReader<T> reader) {}
+
+  private final Supplier<Form<T>> formSource;
+
+  /** Threads may race to set it, since they get equivalent immutable forms. */
+  private @Nullable Form<T> form;
+
+  private Codec(Supplier<Form<T>> formSource) {
+    this.formSource = formSource;
+  }
+
   static <T> Codec<T> of(int wireType, ValueWriter<T> writer, ValueReader<T> reader) {
-    return new Codec<>(
-        (output, number, value) -> {
-          output.fields.writeTag(number, wireType);
-          output.addOverhead(OBJECT_OVERHEAD_BYTES);
-          writer.writeValue(output, value);
-          if (wireType == WireFormat.WIRETYPE_START_GROUP) {
-            output.fields.writeTag(number, WireFormat.WIRETYPE_END_GROUP);
-          }
-        },
-        input -> {
-          if (input.getWireType() != wireType) {
-            throw new IOException(
-                "a field has wire type " + input.getWireType() + " instead of " + wireType);
-          }
-          return reader.readValue(input);
-        });
+    return new Codec<>(() -> new Form<>(wireType, writer, null, reader));
+  }
+
+  /** Creates a codec that passes each field to other codecs. */
+  static <T> Codec<T> ofDelegate(FieldWriter<T> writer, ValueReader<T> reader) {
+    return new Codec<>(() -> new Form<>(DELEGATED, null, writer, reader));
+  }
+
+  /** Creates a codec that becomes that of {@code source} when it is first used. */
+  static <T> Codec<T> ofDeferred(Supplier<Codec<T>> source) {
+    return new Codec<>(() -> source.get().getForm());
+  }
+
+  private Form<T> getForm() {
+    Form<T> known = form;
+    if (known == null) {
+      known = formSource.get();
+      form = known;
+    }
+    return known;
   }
 
   static <T> Codec<T> ofVarint(ValueWriter<T> writer, ValueReader<T> reader) {
@@ -62,14 +92,14 @@ record Codec<T>(FieldWriter<T> writer, ValueReader<T> reader) {
 
   /** Returns the codec of a type that is sent in the form of this one. */
   <U> Codec<U> adaptType(Function<U, T> encoder, Function<T, U> decoder) {
-    return new Codec<>(
-        (output, number, value) -> writer.writeField(output, number, encoder.apply(value)),
+    return ofDelegate(
+        (output, number, value) -> writeField(output, number, encoder.apply(value)),
         input -> decoder.apply(readValue(input)));
   }
 
   /** Returns a codec that writes each further occurrence of a group as the index of the first. */
   Codec<Object> shareValues() {
-    return new Codec<>(
+    return ofDelegate(
         (output, number, value) -> {
           int index = output.findShared(value);
           if (index == FieldOutput.NOT_WRITTEN) {
@@ -87,10 +117,25 @@ record Codec<T>(FieldWriter<T> writer, ValueReader<T> reader) {
 
   @SuppressWarnings("unchecked") // Callers select the codec by the value's declared type.
   void writeField(FieldOutput output, int number, Object value) throws IOException {
-    writer.writeField(output, number, (T) value);
+    Form<T> known = getForm();
+    if (known.valueWriter == null) {
+      requireNonNull(known.fieldWriter).writeField(output, number, (T) value);
+      return;
+    }
+    output.fields.writeTag(number, known.wireType);
+    output.addOverhead(OBJECT_OVERHEAD_BYTES);
+    known.valueWriter.writeValue(output, (T) value);
+    if (known.wireType == WireFormat.WIRETYPE_START_GROUP) {
+      output.fields.writeTag(number, WireFormat.WIRETYPE_END_GROUP);
+    }
   }
 
   T readValue(FieldInput input) throws IOException {
-    return reader.readValue(input);
+    Form<T> known = getForm();
+    if (known.wireType != DELEGATED && input.getWireType() != known.wireType) {
+      throw new IOException(
+          "a field has wire type " + input.getWireType() + " instead of " + known.wireType);
+    }
+    return known.reader.readValue(input);
   }
 }

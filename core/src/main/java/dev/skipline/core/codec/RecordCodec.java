@@ -3,7 +3,6 @@ package dev.skipline.core.codec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Suppliers;
 import com.google.common.primitives.Primitives;
 import com.google.protobuf.WireFormat;
 import dev.skipline.core.expression.Expression;
@@ -30,7 +29,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 
 /**
  * The binary form of messages between nodes: the Protocol Buffers encoding, with field numbers from
@@ -167,10 +165,12 @@ public final class RecordCodec {
     if (existing != null) {
       return existing;
     }
-    Supplier<Codec<?>> codec = Suppliers.memoize(() -> getCodec(type));
-    return new Codec<Object>(
-        (output, number, value) -> codec.get().writeField(output, number, value),
-        input -> codec.get().readValue(input));
+    return deferCodec(type);
+  }
+
+  @SuppressWarnings("unchecked") // Callers select the codec by the value's declared type.
+  private static Codec<Object> deferCodec(Type type) {
+    return Codec.ofDeferred(() -> (Codec<Object>) getCodec(type));
   }
 
   @SuppressWarnings("unchecked") // The codec of a class handles its instances.

@@ -111,7 +111,7 @@ final class VectorCodecs {
 
   static Codec<VectorList> createListCodec() {
     Codec<Vector> vectorCodec = RecordCodec.getTypedCodec(Vector.class);
-    return new Codec<>(
+    return Codec.ofDelegate(
         (output, number, list) -> {
           output.addOverhead(LIST_ELEMENT_BYTES * list.size());
           vectorCodec.writeField(output, number, list.getVector());

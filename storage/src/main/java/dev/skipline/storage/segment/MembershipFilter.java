@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param directory the offsets and counts
  */
-@SuppressWarnings("ArrayRecordComponent")
 record MembershipFilter(ChecksummedFile file, int[] directory, int chunk, int rowCount)
     implements Synopses {
   /** With more keys, probing takes as long as scanning the chunk. */

@@ -37,11 +37,12 @@ public final class MembershipProbe {
   }
 
   private boolean excludesLeaf(Filter.InDomain leaf) {
-    return segment.getMembershipFilter(0, leaf.column().column())
-            instanceof MembershipFilter members
-        && getKeys(leaf, members) instanceof long[] keys
-        && keys.length == 0
-        && members.coversSegment();
+    if (!(segment.getMembershipFilter(0, leaf.column().column())
+        instanceof MembershipFilter members)) {
+      return false;
+    }
+    long[] keys = getKeys(leaf, members);
+    return keys != null && keys.length == 0 && members.coversSegment();
   }
 
   private long findLeafPages(Filter.InDomain leaf, int chunk, long candidates) {
