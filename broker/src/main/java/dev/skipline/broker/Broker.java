@@ -1,5 +1,9 @@
 package dev.skipline.broker;
 
+import java.util.stream.Stream;
+import dev.skipline.broker.table.SuspendedProjections;
+import dev.skipline.ingest.learning.WorkloadReporter;
+
 import dev.skipline.broker.cache.JoinInputCache;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.routing.Router;
@@ -48,6 +52,8 @@ public final class Broker implements Database, AutoCloseable {
   private final ResultCache resultCache;
   private final TopGroupsHistory topGroupsHistory = new TopGroupsHistory();
   private final JoinInputCache joinInputs;
+private final WorkloadReporter workload;
+private final SuspendedProjections suspensions = new SuspendedProjections();
 
   private Broker(NodeConfig config, SpillSpace spillSpace) throws IOException {
     long heapBytes = Runtime.getRuntime().maxMemory();
@@ -64,6 +70,7 @@ public final class Broker implements Database, AutoCloseable {
     storage = new RemotePartStorage(router, new GroupExchange(router), heapBytes / 6);
     resultCache = new ResultCache(heapBytes / 8);
     joinInputs = new JoinInputCache(heapBytes / 16);
+workload = new WorkloadReporter(catalog);
     loads =
         new LoadCoordinator(
             catalog, client, server, config.address(), config.dataDirectory().resolve("temporary"));
@@ -100,13 +107,13 @@ public final class Broker implements Database, AutoCloseable {
   }
 
   public List<VirtualTable> getSystemTables() {
-    return new SystemTables(catalog, new FileClient(client)).listTables();
+    return Stream.of(new SystemTables(catalog, new FileClient(client)).listTables(), new LearningTables(catalog).listTables()).flatMap(List::stream).toList();
   }
 
   @Override
   public Snapshot openSnapshot(QueryContext context) {
     CatalogLease lease = Cancellation.awaitBlockingRead(catalog::readState, CatalogLease::close);
-    return new BrokerSnapshot(lease, storage, resultCache, joinInputs, topGroupsHistory);
+    return new BrokerSnapshot(lease, storage, resultCache, joinInputs, topGroupsHistory, workload.getLog(), suspensions);
   }
 
   @Override
@@ -147,7 +154,8 @@ public final class Broker implements Database, AutoCloseable {
   @Override
   public void close() {
     server.close();
-    catalog.close();
+    workload.close();
+catalog.close();
     client.close();
   }
 }

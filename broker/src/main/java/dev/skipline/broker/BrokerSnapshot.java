@@ -1,5 +1,9 @@
 package dev.skipline.broker;
 
+import dev.skipline.broker.table.LearningReader;
+import dev.skipline.broker.table.SuspendedProjections;
+import dev.skipline.planner.access.workload.WorkloadLog;
+
 import dev.skipline.broker.cache.JoinInputCache;
 import dev.skipline.broker.cache.PlanResults;
 import dev.skipline.broker.cache.ResultCache;
@@ -32,7 +36,7 @@ record BrokerSnapshot(
     RemotePartStorage storage,
     ResultCache cache,
     JoinInputCache joinInputs,
-    TopGroupsHistory history)
+    TopGroupsHistory history, WorkloadLog workload, SuspendedProjections suspensions)
     implements Snapshot {
   @Override
   public long getLoadVersion() {
@@ -45,6 +49,11 @@ record BrokerSnapshot(
   }
 
   @Override
+  public int getFeatureLevel() {
+    return lease.getState().featureLevel();
+  }
+
+  @Override
   public Map<String, User> getUsers() {
     return lease.getState().users();
   }
@@ -54,8 +63,12 @@ record BrokerSnapshot(
     return createReader(query, context).executeQuery();
   }
 
-  private TableReader createReader(TableQuery query, QueryContext context) {
-    return new TableReader(query, storage, cache, history, context);
+  private LearningReader createReader(TableQuery query, QueryContext context) {
+    LearningReader reader = new LearningReader(query, (planned, observer) -> new TableReader(planned, storage, cache, history, context, observer), suspensions, context);
+    if (lease.getState().isLearning()) {
+      reader.setLog(workload, lease.getState().learning());
+    }
+    return reader;
   }
 
   @Override

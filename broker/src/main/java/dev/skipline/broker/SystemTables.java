@@ -446,7 +446,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
   private static Stream<PartRow> streamParts(CatalogState state) {
     return state.tables().values().stream()
         .flatMap(table -> {
-          Map<Integer, String> names = mapProjectionNames(table.schema());
+          Map<Integer, String> names = mapProjectionNames(table.createBuildSchema(_ -> true));
           return table.partsByProjection().values().stream()
               .flatMap(PartSet::streamParts)
               .map(

@@ -1,5 +1,8 @@
 package dev.skipline.sql;
 
+import com.google.common.base.Ascii;
+import dev.skipline.core.schema.LearnedProjection;
+
 import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Map;
@@ -201,10 +204,23 @@ final class DefinitionParser {
     return statement;
   }
 
+  private SqlStatement.TableAction parseLearnedMode(String name) {
+    tokens.expect("set");
+    for (LearnedProjection.Mode mode : LearnedProjection.Mode.values()) {
+      if (tokens.accept(Ascii.toLowerCase(mode.name()))) {
+        return new SqlStatement.AlterLearnedProjection(name, mode);
+      }
+    }
+    throw tokens.createSyntaxError();
+  }
+
   private SqlStatement.TableAction parseTableAction() {
     if (tokens.accept("add")) {
       tokens.accept("column");
       return new SqlStatement.AddColumn(tokens.accept("if", "not", "exists"), parseColumn());
+    }
+    if (tokens.accept("alter", "learned", "rollup") || tokens.accept("alter", "learned", "index")) {
+      return parseLearnedMode(tokens.readIdentifier());
     }
     if (tokens.accept("discard", "lost", "files")) {
       return new SqlStatement.DiscardLostFiles();

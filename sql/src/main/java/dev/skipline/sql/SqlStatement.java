@@ -1,5 +1,7 @@
 package dev.skipline.sql;
 
+import dev.skipline.core.schema.LearnedProjection;
+
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import java.util.List;
@@ -73,6 +75,8 @@ public sealed interface SqlStatement
   record DropLoad(String loadId) implements TableAction {}
 
   record DiscardLostFiles() implements TableAction {}
+
+ record AlterLearnedProjection(String name, LearnedProjection.Mode mode) implements TableAction {}
 
   record RestoreRemoval(long removalId) implements Definition {}
 

@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers ungrouped counts and extremes over whole parts from their manifests, without a scan. */
-final class SynopsisAggregates {
+public final class SynopsisAggregates {
   private static final Set<AggregateFunction> FUNCTIONS =
       Set.of(AggregateFunction.COUNT, AggregateFunction.MIN, AggregateFunction.MAX);
 
@@ -67,7 +67,8 @@ final class SynopsisAggregates {
     return remaining;
   }
 
-  static boolean canAnswer(ScanOutput.Groups groups) {
+  /** Whether {@code groups} needs no scan of the parts whose rows all match. */
+ public static boolean canAnswer(ScanOutput.Groups groups) {
     return groups.keys().isEmpty()
         && groups.aggregates().stream().allMatch(SynopsisAggregates::isSupported);
   }

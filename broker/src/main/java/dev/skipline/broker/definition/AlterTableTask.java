@@ -22,7 +22,8 @@ record AlterTableTask(SqlStatement.AlterTable statement) implements DefinitionTa
   private TableActionTask createActionTask() {
     return switch (statement.action()) {
       case SqlStatement.AddColumn add -> new AddColumnTask(add);
-      case SqlStatement.DiscardLostFiles _ -> new DiscardLostFilesTask();
+      case SqlStatement.AlterLearnedProjection alter -> new AlterLearnedProjectionTask(alter);
+case SqlStatement.DiscardLostFiles _ -> new DiscardLostFilesTask();
       case SqlStatement.DropLoad drop -> new DropLoadTask(drop);
       case SqlStatement.SetOptions set -> new SetOptionsTask(set);
     };

@@ -1,5 +1,7 @@
 package dev.skipline.broker.read;
 
+import dev.skipline.planner.access.LoadCoverage;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the base reads of one query by reads through indexes. An index that stores every column
- * of the query replaces the base layout, and any other narrows its scan to the hits.
+ * of the query replaces the base layout, and any other narrows its scan to the hits. The loads that a
+ * learned index lacks stay with the base layout.
  */
 public final class IndexReader {
   private final PartScanner scanner;
@@ -54,16 +57,17 @@ public final class IndexReader {
       return plan.addStrayReads(plan.remainingReads());
     }
     IndexReader reader = new IndexReader(scanner, plan.indexFilter(), output);
-    return plan.addStrayReads(
-        indexPlan.isCovering()
-            ? reader.selectCoveringReads(indexPlan)
-            : reader.locateHits(indexPlan, plan.remainingReads()));
+    LoadCoverage coverage = indexPlan.getCoverage(scanner.table());
+    List<PartRead> uncoveredReads = coverage.selectUncoveredReads(plan.remainingReads());
+    List<PartRead> reads = new ArrayList<>(indexPlan.isCovering() ? reader.selectCoveringReads(indexPlan, coverage, !uncoveredReads.isEmpty()) : reader.locateHits(indexPlan, coverage.selectCoveredReads(plan.remainingReads())));
+    reads.addAll(uncoveredReads);
+    return plan.addStrayReads(reads);
   }
 
   /**
    * Each index returns the matching rows that have one of its keys and none of an earlier index.
    */
-  private List<PartRead> selectCoveringReads(IndexPlan plan) {
+  private List<PartRead> selectCoveringReads(IndexPlan plan, LoadCoverage coverage, boolean hasBaseReads) {
     List<PartRead> reads = new ArrayList<>();
     List<Filter> conjuncts = new ArrayList<>(List.of(filter));
     for (Probe probe : plan.probes()) {
@@ -75,9 +79,9 @@ public final class IndexReader {
               ? filter
               : Filter.allOf(List.of(new Filter.InDomain(key, keys), Filter.allOf(conjuncts)));
       conjuncts.add(new Filter.InDomain(key, keys.complement()));
-      List<PartRead> indexReads = scanner.pruner().selectParts(probe.index().id(), restricted);
+      List<PartRead> indexReads = coverage.selectCoveredReads(scanner.pruner().selectParts(probe.index().id(), restricted));
       reads.addAll(
-          HashedKeys.countKeys(keys) < 0 && plan.probes().size() == 1
+          HashedKeys.countKeys(keys) < 0 && plan.probes().size() == 1 && !hasBaseReads
               ? indexReads
               : markLookups(indexReads, keys));
     }

@@ -1,5 +1,7 @@
 package dev.skipline.broker.read;
 
+import dev.skipline.planner.access.ReadObserver;
+
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.access.PartPruner;
 import dev.skipline.planner.access.PartRead;
@@ -8,9 +10,14 @@ import dev.skipline.storage.part.Table;
 import java.util.List;
 
 /** Prunes and scans the parts of one table for one statement. */
-public record PartScanner(Table table, PartStorage storage, QueryContext context) {
+public record PartScanner(Table table, PartStorage storage, QueryContext context, ReadObserver observer) {
+ public PartScanner(Table table, PartStorage storage, QueryContext context) {
+ this(table, storage, context, ReadObserver.NONE);
+}
+
+
   public PartPruner pruner() {
-    return new PartPruner(table, storage, context);
+    return new PartPruner(table, storage, context, observer);
   }
 
   /** Prunes and scans {@code reads} as one result group. */

@@ -1,5 +1,7 @@
 package dev.skipline.broker.stage;
 
+import dev.skipline.broker.table.LearningReader;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.read.RemotePartials;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Creates the stages of one gather. */
 public final class StageBuilder {
   private final StageContext context;
-  private final Function<Plan.RemoteScan, TableReader> readers;
+  private final Function<Plan.RemoteScan, LearningReader> readers;
   private final BrokerPlans plans;
 
   /** The results of the {@link StagePlan.Groups} that no stage has taken yet, by their scans. */
@@ -41,7 +43,7 @@ public final class StageBuilder {
       Router router,
       QueryContext query,
       BrokerPlans plans,
-      Function<TableQuery, TableReader> readerFactory) {
+      Function<TableQuery, LearningReader> readerFactory) {
     context = StageContext.create(router, query, plans.policy(), plans.operators());
     readers = readerFactory.compose(plans::resolveScan);
     this.plans = plans;

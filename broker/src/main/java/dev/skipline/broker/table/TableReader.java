@@ -1,5 +1,7 @@
 package dev.skipline.broker.table;
 
+import dev.skipline.planner.access.ReadObserver;
+
 import dev.skipline.broker.cache.GroupCollector;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.read.GroupQuery;
@@ -49,18 +51,21 @@ public final class TableReader {
 
   private @Nullable BatchCursor keptPartials;
 
-  public TableReader(
+  public TableReader(TableQuery query, PartStorage storage, ResultCache cache, TopGroupsHistory history, QueryContext context) {
+ this(query, storage, cache, history, context, ReadObserver.NONE);
+}
+
+public TableReader(
       TableQuery query,
       PartStorage storage,
       ResultCache cache,
-      TopGroupsHistory history,
-      QueryContext context) {
+      TopGroupsHistory history, QueryContext context, ReadObserver observer) {
     this.query = query;
     this.context = context;
     this.cache = cache;
     this.history = history;
     maxCollectedBytes = context.getMemory().getLimitBytes() / COLLECTED_MEMORY_DIVISOR;
-    scanner = new PartScanner(query.table(), storage, context);
+    scanner = new PartScanner(query.table(), storage, context, observer);
     planner = new AccessPlanner(query, scanner.pruner());
   }
 
@@ -194,7 +199,7 @@ public final class TableReader {
 
   /** Returns the final batches of an auxiliary query, whatever their size. */
   private List<Batch> collectGroups(TableQuery other, boolean prunesGroups) {
-    TableReader reader = new TableReader(other, scanner.storage(), cache, history, context);
+    TableReader reader = new TableReader(other, scanner.storage(), cache, history, context, scanner.observer());
     reader.maxCollectedBytes = Long.MAX_VALUE;
     return reader.readGroups(
         reader.planner.planAccess(reader.planner.selectMatchingReads()), prunesGroups);

@@ -49,7 +49,7 @@ public final class BucketCountPolicy {
   /** Returns, by day, the parts of indexes that have no buckets or an outdated number of them. */
   public static Collection<List<Part>> listOutdatedParts(Table table, int nodeCount) {
     List<List<Part>> outdated = new ArrayList<>();
-    for (Projection projection : table.schema().projections()) {
+    for (Projection projection : table.streamProjections().toList()) {
       if (projection instanceof Projection.Index) {
         int bucketCount = chooseBucketCount(table, projection.id(), 0, nodeCount);
         outdated.addAll(

@@ -1,5 +1,8 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.LearningSettings;
+
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
@@ -41,7 +44,7 @@ public record CatalogSnapshot(
     WorkloadSettings workloads,
     RecoveryInfo recovery,
     int featureLevel,
-    @Nullable List<Integer> skippedNodeIds) {
+    @Nullable List<Integer> skippedNodeIds, @Nullable LearningSettings learning) {
   public CatalogSnapshot {
     pendingWrites = requireNonNullElse(pendingWrites, Map.of());
     rowRevisions = requireNonNullElse(rowRevisions, Map.of());
@@ -67,8 +70,12 @@ public record CatalogSnapshot(
     }
   }
 
-  /** A table with the parts of all its projections. */
-  public record TableContents(TableSchema schema, List<Part> parts, List<LoadRecord> loads) {}
+  /**
+   * A table with the parts of all its projections.
+   *
+   * @param learnedProjections null if there are none, so that earlier releases can read it
+   */
+  public record TableContents(TableSchema schema, List<Part> parts, List<LoadRecord> loads, @Nullable List<LearnedProjection> learnedProjections) {}
 
   public static CatalogSnapshot of(CatalogState state) {
     List<TableContents> tables = new ArrayList<>();
@@ -76,7 +83,7 @@ public record CatalogSnapshot(
       List<Part> parts = PartSets.listParts(table.partsByProjection());
       tables.add(
           new TableContents(
-              table.schema(), parts, List.copyOf(state.getLoads(table.schema().id()).values())));
+              table.schema(), parts, List.copyOf(state.getLoads(table.schema().id()).values()), table.learnedProjections().isEmpty() ? null : table.learnedProjections()));
     }
     return new CatalogSnapshot(
         state.position(),
@@ -98,7 +105,7 @@ public record CatalogSnapshot(
         state.workloads(),
         state.recovery(),
         state.featureLevel(),
-        state.skippedNodeIds().isEmpty() ? null : List.copyOf(state.skippedNodeIds()));
+        state.skippedNodeIds().isEmpty() ? null : List.copyOf(state.skippedNodeIds()), state.learning().equals(LearningSettings.DEFAULT) ? null : state.learning());
   }
 
   public CatalogState toState() {
@@ -108,7 +115,7 @@ public record CatalogSnapshot(
 
       tablesByName =
           tablesByName.plus(
-              table.schema().name(), new Table(table.schema(), groupParts(table.parts())));
+              table.schema().name(), new Table(table.schema(), groupParts(table.parts()), requireNonNullElse(table.learnedProjections(), List.of())));
       loads = loads.plus(table.schema().id(), indexValues(table.loads(), LoadRecord::loadId));
     }
     RecentResults results = RecentResults.EMPTY;
@@ -131,8 +138,7 @@ public record CatalogSnapshot(
         TreePMap.from(openWrites),
         TreePMap.from(pendingWrites),
         retained == null ? RetainedPartSet.EMPTY : retained.toPartSet(),
-        TreePMap.from(Maps.transformValues(rowRevisions, TreePMap::from)),
-        workloads,
+        TreePMap.from(Maps.transformValues(rowRevisions, TreePMap::from)), requireNonNullElse(learning, LearningSettings.DEFAULT), workloads,
         recovery,
         results,
         featureLevel,

@@ -1,5 +1,7 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.schema.LearningSettings;
+
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
@@ -57,7 +59,8 @@ public record CatalogState(
     PSortedMap<Long, PendingWrite> pendingWrites,
     RetainedPartSet retained,
     PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions,
-    WorkloadSettings workloads,
+    LearningSettings learning,
+WorkloadSettings workloads,
     RecoveryInfo recovery,
     RecentResults recentResults,
     int featureLevel,
@@ -95,7 +98,8 @@ public record CatalogState(
           TreePMap.empty(),
           RetainedPartSet.EMPTY,
           TreePMap.empty(),
-          WorkloadSettings.EMPTY,
+          LearningSettings.DEFAULT,
+WorkloadSettings.EMPTY,
           RecoveryInfo.EMPTY,
           RecentResults.EMPTY,
           0,
@@ -168,8 +172,7 @@ public record CatalogState(
         TreePMap.empty(),
         TreePMap.empty(),
         retained,
-        rowRevisions,
-        workloads,
+        rowRevisions, learning, workloads,
         recovery,
         recentResults,
         featureLevel,
@@ -186,6 +189,11 @@ public record CatalogState(
     List<String> incarnationIds = new ArrayList<>(recovery.restoreIds());
     incarnationIds.addFirst(clusterId);
     return new Lineage(incarnationIds, recovery.replacedClusterId());
+  }
+
+  /** Returns whether queries are recorded and learned projections are built. */
+  public boolean isLearning() {
+    return learning.isEnabled() && featureLevel >= LearningSettings.FEATURE_LEVEL;
   }
 
   /** Returns whether the catalog has no table and never had a row, so a restore may replace it. */

@@ -1,5 +1,7 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.schema.LearnedProjection;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -86,6 +88,7 @@ final class CommitEditor {
     }
     checkAddedCoverage(removed, added);
     Table changed = replaceParts(removed, added);
+    checkLearnedParts(changed);
     List<LoadRecord> removedLoads = loads.resolveRemovedLoads();
     Set<Long> removedNumbers = Set.copyOf(listLoadNumbers(removedLoads));
 
@@ -284,7 +287,7 @@ final class CommitEditor {
     for (Part part : added) {
       int projectionId = part.projectionId();
       checkPrecondition(
-          table.schema().collectProjectionIds().contains(projectionId),
+          acceptsParts(projectionId),
           "projection %d does not exist",
           projectionId);
       checkPrecondition(
@@ -292,6 +295,20 @@ final class CommitEditor {
           "projection %d already covers a load of part %s",
           projectionId,
           part.getId());
+    }
+  }
+
+  private boolean acceptsParts(int projectionId) {
+    LearnedProjection learned = table.findLearnedProjection(projectionId);
+    return learned == null ? table.schema().collectProjectionIds().contains(projectionId) : new LearningEditor(editor).acceptsParts(learned);
+  }
+
+  /** Learned parts may cover any loads, but only those that their day has. */
+  private void checkLearnedParts(Table changed) {
+    for (Part part : commit.addedParts()) {
+      checkPrecondition(
+          !table.isLearned(part.projectionId()) || collectLoadNumbers(changed, Projection.BASE_ID, part.day()).containsAll(part.loadNumbers()),
+          "part %s has a load that day %d lacks", part.getId(), part.day());
     }
   }
 
@@ -328,7 +345,7 @@ final class CommitEditor {
     Integer readyId = commit.readyProjectionId();
     return new Table(
         readyId == null ? table.schema() : SchemaEditor.markReady(table.schema(), readyId),
-        PartSets.replaceParts(table.partsByProjection(), removed, added));
+        PartSets.replaceParts(table.partsByProjection(), removed, added), table.learnedProjections());
   }
 
   /** Checks that the base rows of {@code day} change only as the commit declares. */

@@ -20,10 +20,11 @@ final class RemovalEditor {
   }
 
   /**
-   * Takes over {@code parts}, whose replicas are assigned, after the load version has grown.
+   * Takes over {@code removedParts}, whose replicas are assigned, after the load version has grown.
    * Returns the removal's ID, or 0 without a grace period.
    */
-  long addRemoval(Removal.Kind kind, TableSchema schema, List<LoadRecord> loads, List<Part> parts) {
+  long addRemoval(Removal.Kind kind, TableSchema schema, List<LoadRecord> loads, List<Part> removedParts) {
+    List<Part> parts = new LearningEditor(editor).releaseLearnedParts(schema.id(), removedParts);
     long removalId = 0;
     if (retainsRows()) {
       removalId = editor.nextId++;

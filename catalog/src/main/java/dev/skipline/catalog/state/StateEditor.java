@@ -1,5 +1,7 @@
 package dev.skipline.catalog.state;
 
+import dev.skipline.core.schema.LearningSettings;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -46,7 +48,8 @@ final class StateEditor {
   PSortedMap<Long, PendingWrite> pendingWrites;
   RetainedPartSet retained;
   PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions;
-  WorkloadSettings workloads;
+  LearningSettings learning;
+WorkloadSettings workloads;
   private String clusterId;
   private int replicaCount;
   private int featureLevel;
@@ -78,7 +81,8 @@ final class StateEditor {
     loads = previous.loads();
     retained = previous.retained();
     rowRevisions = previous.rowRevisions();
-    workloads = previous.workloads();
+    learning = previous.learning();
+workloads = previous.workloads();
   }
 
   /** Returns the value of the command's result, or throws its rejection. */
@@ -168,8 +172,11 @@ final class StateEditor {
     replicaCount = count;
   }
 
+  /** Stores {@code table}, without the learned projections that a change of its columns breaks. */
   void putTable(Table table) {
-    tables = tables.minus(table.schema().name()).plus(table.schema().name(), table);
+    String name = table.schema().name();
+    Table old = tables.get(name);
+    tables = tables.minus(name).plus(name, old == null ? table : new LearningEditor(this).dropInvalidProjections(table, old.schema()));
   }
 
   /** Returns the table with the changes of this entry so far, or throws UNDEFINED_TABLE. */
@@ -194,7 +201,9 @@ final class StateEditor {
     }
   }
 
+  /** Records that rows of {@code days} have left or returned, and discards their learned parts. */
   void incrementRowRevisions(long tableId, Set<Integer> days) {
+    new LearningEditor(this).discardDays(tableId, days);
     if (entry.hasRulesVersion(1) && !days.isEmpty()) {
       PSortedMap<Integer, Long> revisions = rowRevisions.getOrDefault(tableId, TreePMap.empty());
       for (int day : days) {
@@ -284,8 +293,7 @@ final class StateEditor {
         openWrites,
         pendingWrites.minusAll(Sets.difference(pendingWrites.keySet(), openWrites.keySet())),
         retained,
-        rowRevisions,
-        workloads,
+        rowRevisions, learning, workloads,
         recovery,
         previous.recentResults().addResult(result),
         featureLevel,

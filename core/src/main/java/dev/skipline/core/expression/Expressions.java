@@ -36,6 +36,18 @@ public final class Expressions {
     return columns;
   }
 
+  /** Returns the columns that a grouping reads. */
+  public static Set<ColumnReference> collectColumns(List<Expression> keys, List<AggregateCall> aggregates) {
+    List<Expression> expressions = new ArrayList<>(keys);
+    for (AggregateCall call : aggregates) {
+      expressions.addAll(call.arguments());
+      expressions.add(call.filter());
+    }
+    Set<ColumnReference> columns = new LinkedHashSet<>();
+    expressions.forEach(expression -> columns.addAll(collectColumns(expression)));
+    return columns;
+  }
+
   /** Replaces the outermost nodes for which {@code replacer} returns an expression. */
   public static Expression rewrite(
       Expression expression, Function<Expression, @Nullable Expression> replacer) {

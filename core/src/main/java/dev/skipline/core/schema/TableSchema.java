@@ -1,5 +1,8 @@
 package dev.skipline.core.schema;
 
+import java.util.Collection;
+import dev.skipline.core.expression.Expression;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -78,6 +81,11 @@ public record TableSchema(
     columnIds.addAll(index.keyColumnIds());
     columnIds.addAll(index.includedColumnIds());
     return columnIds;
+  }
+
+  /** Whether each of {@code references} has the ID and the type of a visible column. */
+  public boolean hasColumns(Collection<Expression.ColumnReference> references) {
+    return references.stream().allMatch(reference -> columns.stream().anyMatch(column -> column.id() == reference.column() && column.type().equals(reference.type())));
   }
 
   public Column getColumn(int columnId) {

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * Starts merges as independent jobs, each with its own commit, so that a slow or failed node delays
  * only the jobs that use it. One thread calls it.
  */
-final class Compactor {
+public final class Compactor {
   private static final Logger LOGGER = LoggerFactory.getLogger(Compactor.class);
   private static final Duration FAILURE_DELAY = Duration.ofSeconds(2);
   private static final int NODES_PER_JOB = 4;
@@ -110,7 +110,7 @@ final class Compactor {
         plan.mergeParts(merges.pollFirstEntry().getValue());
       } while (!merges.isEmpty()
           && !plan.isFull(1)
-          && canShareJob(days.getFirst(), merges.firstKey()));
+          && canShareJob(state.getTable(tableId), days.getFirst(), merges.firstKey()));
       claimedDays.addAll(days);
       runningJobCount.incrementAndGet();
       Thread.startVirtualThread(() -> runJob(tableId, plan, days));
@@ -130,8 +130,9 @@ final class Compactor {
     }
   }
 
-  private boolean canShareJob(DayKey first, DayKey second) {
-    return first.tableId == second.tableId
+  /** A learned projection may be dropped at any time, which must not fail the merge of other parts. */
+  private boolean canShareJob(Table table, DayKey first, DayKey second) {
+    return first.tableId == second.tableId && table.isLearned(first.projectionId) == table.isLearned(second.projectionId)
         && !failureCounts.containsKey(first)
         && !failureCounts.containsKey(second);
   }
@@ -198,7 +199,8 @@ final class Compactor {
         && !Collections.disjoint(loadNumbers, Part.collectLoadNumbers(parts));
   }
 
-  static boolean areReadable(List<Part> parts, CatalogState state) {
+  /** Returns whether each segment of {@code parts} has a live replica. */
+ public static boolean areReadable(List<Part> parts, CatalogState state) {
     return parts.stream()
         .flatMap(part -> part.segments().stream())
         .allMatch(segment ->
@@ -247,7 +249,7 @@ final class Compactor {
   }
 
   private static String findName(Table table, int projectionId) {
-    return table.schema().projections().stream()
+    return table.streamProjections()
         .filter(projection -> projection.id() == projectionId)
         .map(Projection::name)
         .findFirst()

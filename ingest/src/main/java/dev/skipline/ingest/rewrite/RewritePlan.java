@@ -301,7 +301,8 @@ public final class RewritePlan {
       WriteJob job, CatalogState state, BuiltParts built, QueryContext context) {
     List<Part> parts = new ArrayList<>();
 
-    TableSchema schema = state.getTable(job.getSchema().id()).schema();
+    Set<Integer> projectionIds = newParts.keySet().stream().map(Target::projectionId).collect(Collectors.toSet());
+    TableSchema schema = state.getTable(job.getSchema().id()).createBuildSchema(projectionIds::contains);
     Shuffle shuffle = new Shuffle(job, schema);
     newParts.forEach((target, content) -> {
       List<Part> reused = built.partsByDerivation.get(new Derivation(target, content));

@@ -108,6 +108,7 @@ public final class LoadWorker implements AutoCloseable {
                     session -> new SplitSorter(address, session, store, request).sortSplit())));
     server.register(WriteProtocol.BUILD, this::startBuild);
     server.registerBlocking(WriteProtocol.CHECKSUM, this::computeChecksum);
+    server.register(SegmentSampler.SAMPLE, request -> workers.submitTask(REWRITE_DELAY, SegmentSampler.MEMORY_BYTES, () -> SegmentSampler.sampleSegment(store, request)));
 
     server.register(WriteProtocol.FETCH, this::startFetch);
     new InputGatherer().registerHandlers(server);

@@ -89,7 +89,9 @@ public final class AccessPlanner {
                       remainingReads,
                       collectColumnIds(remainingFilter, query.output()))
                   .choosePlan(indexFilter);
-      return new AccessPlan(matchingReads, rollups, remainingReads, indexFilter, indexPlan);
+      AccessPlan plan = new AccessPlan(matchingReads, rollups, remainingReads, indexFilter, indexPlan);
+ pruner.observer().recordPlan(plan);
+ return plan;
     });
   }
 
@@ -100,8 +102,10 @@ public final class AccessPlanner {
       lines.add(describeScan("Rollup", step.rollup().name(), step.reads()));
     }
     IndexPlan indexPlan = plan.indexPlan();
-    boolean isCovered = indexPlan != null && indexPlan.isCovering();
+    List<PartRead> baseReads = plan.remainingReads();
     if (indexPlan != null) {
+      boolean isCovered = indexPlan.isCovering();
+      baseReads = isCovered ? indexPlan.getCoverage(query.table()).selectUncoveredReads(baseReads) : baseReads;
       for (IndexPlan.Probe probe : indexPlan.probes()) {
         lines.add(
             describeScan(
@@ -110,7 +114,7 @@ public final class AccessPlanner {
                 pruner.selectParts(probe.index().id(), probe.filter())));
       }
     }
-    List<PartRead> baseReads = plan.addStrayReads(isCovered ? List.of() : plan.remainingReads());
+    baseReads = plan.addStrayReads(baseReads);
     if (lines.isEmpty() || !baseReads.isEmpty()) {
       lines.add(describeScan("Base", query.table().schema().name(), baseReads));
     }

@@ -1,5 +1,7 @@
 package dev.skipline.planner.access;
 
+import dev.skipline.storage.part.Table;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.filter.Domain;
@@ -8,7 +10,7 @@ import dev.skipline.core.schema.Projection;
 import java.util.List;
 
 /**
- * Index scans that find the rows of a filter.
+ * Index scans that find the rows of a filter, within the loads that all of the indexes cover.
  *
  * @param probes each on another index
  * @param clusterFilter restricts the cluster key, and admits the matching rows that no probe finds
@@ -25,5 +27,16 @@ public record IndexPlan(List<Probe> probes, Filter clusterFilter, boolean isCove
     public Domain getKeys() {
       return requireNonNull(Filters.findDomain(filter, getKeyColumnId()));
     }
+  }
+
+  /** Returns what all of the indexes cover. A declared index covers every load. */
+  public LoadCoverage getCoverage(Table table) {
+    LoadCoverage coverage = LoadCoverage.COMPLETE;
+    for (Probe probe : probes) {
+      if (table.isLearned(probe.index.id())) {
+        coverage = coverage.intersect(LoadCoverage.of(table, probe.index.id()));
+      }
+    }
+    return coverage;
   }
 }

@@ -11,6 +11,9 @@ public final class LookupPolicy {
   public static final int MIN_HIT_LIMIT = 64;
   public static final int MAX_HIT_LIMIT = 500_000;
 
+  /** Probing the membership filters of this many rows costs as much as scanning one. */
+  static final int PROBED_ROWS_PER_COST = 20;
+
   /** An index is used for this many keys without an estimate of the base scan. */
   static final int MAX_UNESTIMATED_KEYS = 16;
 

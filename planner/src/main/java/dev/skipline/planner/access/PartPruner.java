@@ -22,9 +22,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rules out parts by the catalog's time bounds, then parts, segments and chunks by their manifests.
  */
-public record PartPruner(Table table, SynopsisSource synopsisSource, QueryContext context) {
+public record PartPruner(Table table, SynopsisSource synopsisSource, QueryContext context, ReadObserver observer) {
   /** Pruning a part is mostly cache misses, so long ranges are pruned on several cores. */
   private static final int PARTS_PER_SLICE = 1024;
+
+  public PartPruner(Table table, SynopsisSource synopsisSource, QueryContext context) {
+    this(table, synopsisSource, context, ReadObserver.NONE);
+  }
 
   /** Returns the parts of a projection whose time bounds admit {@code filter}, oldest day first. */
   public List<PartRead> selectParts(int projectionId, Filter filter) {
@@ -135,7 +139,9 @@ public record PartPruner(Table table, SynopsisSource synopsisSource, QueryContex
    * @param resultGroups gives the ascending result group for the index of each read
    */
   public List<ScanTask> planTasks(List<PartRead> reads, IntUnaryOperator resultGroups) {
-    return pruneParts(reads, resultGroups, context.getStatistics());
+    List<ScanTask> tasks = pruneParts(reads, resultGroups, context.getStatistics());
+    observer.recordScan(reads, tasks);
+    return tasks;
   }
 
   /** Returns the rows in the chunks of {@code reads} that may match. */
@@ -146,6 +152,7 @@ public record PartPruner(Table table, SynopsisSource synopsisSource, QueryContex
   public List<ScanTask> pruneParts(
       List<PartRead> reads, IntUnaryOperator resultGroups, QueryStatistics statistics) {
     long startNanos = System.nanoTime();
+ observer.recordPruning(reads);
     Set<Integer> columnIds = new HashSet<>();
     List<Part> parts = new ArrayList<>(reads.size());
     ResidualResolver resolver = new ResidualResolver(context.isPruningEnabled());

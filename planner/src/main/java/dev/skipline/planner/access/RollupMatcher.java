@@ -49,7 +49,7 @@ public final class RollupMatcher {
     this(rollup.keys(), rollup.aggregates(), table);
   }
 
-  RollupMatcher(List<Expression> keys, List<AggregateCall> aggregates, Table table) {
+  public RollupMatcher(List<Expression> keys, List<AggregateCall> aggregates, Table table) {
     Integer timeColumnId = table.schema().timeColumnId();
     NavigableMap<Integer, List<Part>> days = table.getParts(Projection.BASE_ID).getCalendarDays();
     minTime =

@@ -38,7 +38,7 @@ public record RollupPlan(List<Step> steps, Filter remainingFilter) {
       PartPruner pruner, Expression predicate, Filter filter, ScanOutput.Groups groups) {
     Table table = pruner.table();
     List<Projection.Rollup> rollups = new ArrayList<>();
-    for (Projection projection : table.schema().projections()) {
+    for (Projection projection : table.streamProjections().toList()) {
       if (projection instanceof Projection.Rollup rollup && rollup.ready()) {
         rollups.add(rollup);
       }
@@ -54,7 +54,7 @@ public record RollupPlan(List<Step> steps, Filter remainingFilter) {
     WindowedPredicate window = WindowedPredicate.of(table, predicate);
     UnansweredRows unanswered =
         new UnansweredRows(
-            table, window.timeColumn(), UnansweredRows.extendOverGaps(table, window));
+            table, window.timeColumn(), window.extendOverGaps(table));
     Set<Expression.ColumnReference> keyColumns = Expressions.collectColumns(window.remainder());
     groups.keys().forEach(key -> keyColumns.addAll(Expressions.collectColumns(key)));
     for (int i = 0; i < rollups.size() && !unanswered.getTimes().isEmpty(); i++) {

@@ -46,6 +46,11 @@ public record WindowedPredicate(
     return new WindowedPredicate(time, times, Expressions.combineConjuncts(otherConjuncts));
   }
 
+  /** See {@link UnansweredRows#extendOverGaps}. */
+  public LongDomain extendOverGaps(Table table) {
+    return UnansweredRows.extendOverGaps(table, this);
+  }
+
   /** Omits the overflow checks that no time in {@code table} needs. */
   static Filter translatePredicate(Table table, Expression predicate) {
     return FilterTranslator.translate(

@@ -19,6 +19,11 @@ public interface Snapshot extends AutoCloseable {
   /** Returns the tables by name. */
   Map<String, Table> getTables();
 
+  /** Returns the protocol version that every node speaks. */
+  default int getFeatureLevel() {
+    return 0;
+  }
+
   /** Returns the users by name. */
   Map<String, User> getUsers();
 

@@ -1,5 +1,8 @@
 package dev.skipline.server.node;
 
+import dev.skipline.ingest.learning.Learner;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ticker;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogProtocol;
@@ -61,6 +64,7 @@ public final class CatalogNode implements AutoCloseable {
   private final List<NodeAddress> catalogMembers;
   private volatile @Nullable CatalogLeader leader;
   private @Nullable RewriteScheduler rewrites;
+private @Nullable Learner learner;
 
   private CatalogNode(NodeConfig config, User administrator, int replicaCount) throws IOException {
     this.administrator = administrator;
@@ -101,7 +105,9 @@ public final class CatalogNode implements AutoCloseable {
     server.registerBlocking(CatalogProtocol.LIST_BROKERS, _ -> getLeader().listBrokers());
     server.registerBlocking(CatalogProtocol.GET_HEALTH, _ -> getLeader().getClusterHealth());
 
-    MetricsSampler sampler = new MetricsSampler();
+    server.registerBlocking(Learner.ADD_REPORT, report -> getLearner().addReport(report));
+server.registerBlocking(Learner.GET_REPORT, _ -> getLearner().createReport());
+MetricsSampler sampler = new MetricsSampler();
     server.registerBlocking(
         CatalogProtocol.GET_MEMBER_REPORT,
         _ ->
@@ -221,7 +227,12 @@ public final class CatalogNode implements AutoCloseable {
     return new CatalogCommand.Initialize(UUID.randomUUID().toString(), administrator, replicaCount);
   }
 
-  private @Nullable CatalogLeader findLeader() {
+  private synchronized Learner getLearner() {
+var _ = getLeader();
+return requireNonNull(learner);
+}
+
+private @Nullable CatalogLeader findLeader() {
     CatalogLeader current = leader;
     return current != null && current.getTerm().isCurrent() ? current : updateLeader();
   }
@@ -245,7 +256,11 @@ public final class CatalogNode implements AutoCloseable {
                   createInitialization(),
                   catalogMembers);
       leader = current;
-      if (rewrites != null) {
+      if (learner != null) {
+learner.close();
+}
+learner = null;
+if (rewrites != null) {
         rewrites.close();
       }
 
@@ -254,6 +269,7 @@ public final class CatalogNode implements AutoCloseable {
         CatalogClient catalog =
             new CatalogClient(rpc, catalogMembers, term.member().getAppliedLog().state());
         rewrites = new RewriteScheduler(rpc, catalog);
+learner = new Learner(rpc, catalog);
       }
     }
     return current;

@@ -1,0 +1,42 @@
+package dev.skipline.ingest.learning;
+
+import dev.skipline.planner.access.workload.AgeClasses;
+import dev.skipline.core.schema.LearnedProjection;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import dev.skipline.planner.access.workload.Template;
+
+/**
+ * Decides whether a projection pays, and for how many days.
+ *
+ * @param maxBytes the greatest size of one candidate
+ * @param isRejected tells the templates whose projection has proved too large or useless
+ */
+record Appraiser(RowCounts rowCounts, double thresholdNanos, double maxBytes, Predicate<Template> isRejected) {
+  /** What a projection costs and what its queries have cost, per base row. */
+  record RowCosts(double byteCount, double buildNanos, double baseNanos) {}
+
+  /**
+   * Returns the extent with the greatest surplus, or null if none repays enough of its build.
+   *
+   * @param savedNanos by age class
+   */
+  @Nullable Candidate appraiseTemplate(Template template, @Nullable LearnedProjection extended, double[] savedNanos, RowCosts costs) {
+    int firstClass = extended == null ? 0 : AgeClasses.countClasses(extended);
+    Candidate best = null;
+    double sumNanos = 0;
+    for (int ageClass = firstClass; ageClass < AgeClasses.COUNT; ageClass++) {
+      sumNanos += savedNanos[ageClass];
+      long rowCount = rowCounts.countRows(firstClass, ageClass + 1);
+      Candidate candidate =
+          new Candidate(template, extended, ageClass + 1, rowCount * costs.byteCount, rowCount * costs.buildNanos, sumNanos, costs.baseNanos);
+      if (rowCount > 0
+          && sumNanos >= thresholdNanos
+          && candidate.byteCount() <= maxBytes
+          && candidate.getSurplusNanos() > (best == null ? 0 : best.getSurplusNanos())) {
+        best = candidate;
+      }
+    }
+    return best == null || (extended == null && isRejected.test(template)) ? null : best;
+  }
+}

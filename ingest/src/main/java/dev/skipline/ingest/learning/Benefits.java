@@ -1,0 +1,68 @@
+package dev.skipline.ingest.learning;
+
+import dev.skipline.catalog.state.CatalogState;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.skipline.core.schema.LearnedProjection;
+import java.util.Map;
+import dev.skipline.planner.access.workload.WorkloadLog;
+
+/**
+ * What each learned projection is worth: the CPU time that queries report as saved, and a credit
+ * for the time before they can. Both decay. Thread-safe.
+ */
+final class Benefits {
+  /** A projection is unused after this many half-lives without a query. */
+  private static final int UNUSED_HALF_LIFE_COUNT = 24;
+
+  /**
+   * What was predicted for a projection.
+   *
+   * @param weight decays from 1
+   */
+  private record Credit(double savedNanos, double byteCount, double weight) {}
+
+  private final WorkloadLog log;
+  private final Map<Integer, Credit> credits = new ConcurrentHashMap<>();
+  private volatile double thresholdNanos;
+  private long decayNanos = System.nanoTime();
+
+  Benefits(WorkloadLog log) {
+    this.log = log;
+  }
+
+  /** Ages the log and the credits by the time since the last call. One thread calls it. */
+  void applyDecay(CatalogState state) {
+    long nowNanos = System.nanoTime();
+    double factor = state.isLearning() ? Math.pow(0.5, (nowNanos - decayNanos) / (1e6 * state.learning().halfLifeMillis())) : 0;
+    decayNanos = nowNanos;
+    thresholdNanos = state.learning().getThresholdNanos();
+    log.decayUsage(factor);
+    credits.replaceAll((_, credit) -> new Credit(credit.savedNanos, credit.byteCount, factor * credit.weight));
+    credits.keySet().removeIf(id -> state.tables().values().stream().noneMatch(table -> table.isLearned(id)));
+  }
+
+  void setCredit(int projectionId, double savedNanos, double byteCount) {
+    credits.put(projectionId, new Credit(savedNanos, byteCount, 1));
+  }
+
+  /** A projection of an earlier term gets a credit too, so a new leader drops none at once. */
+  private Credit getCredit(LearnedProjection learned) {
+    return credits.computeIfAbsent(learned.id(), _ -> new Credit(thresholdNanos, 0, 1));
+  }
+
+  double getSavedNanos(LearnedProjection learned) {
+    Credit credit = getCredit(learned);
+    return log.getUsage(learned.id()).savedNanos() + credit.weight * credit.savedNanos;
+  }
+
+  /** Returns its size, or while it is being built the greater of that and the predicted one. */
+  double predictBytes(Footprint footprint) {
+    return footprint.isBuilt() || footprint.learned().isBanned()
+        ? footprint.byteCount()
+        : Math.max((double) footprint.byteCount(), getCredit(footprint.learned()).byteCount);
+  }
+
+  boolean isUnused(LearnedProjection learned) {
+    return log.getUsage(learned.id()).queryCount() + getCredit(learned).weight < Math.scalb(1.0, -UNUSED_HALF_LIFE_COUNT);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.skipline.ingest.learning;
+
+import dev.skipline.planner.access.workload.AgeClasses;
+import java.util.ArrayList;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.core.schema.LearnedProjection;
+import java.util.List;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.storage.part.Table;
+
+/**
+ * The stored parts of a learned projection, in figures.
+ *
+ * @param coveredRowCount the base rows of the calendar days for which it has parts
+ * @param expectedRowCount those of the days that it is to cover
+ */
+record Footprint(LearnedProjection learned, long rowCount, long byteCount, long coveredRowCount, long expectedRowCount) {
+  static List<Footprint> listFootprints(Table table, RowCounts rowCounts) {
+    PartSet base = table.getParts(Projection.BASE_ID);
+    List<Footprint> footprints = new ArrayList<>();
+    for (LearnedProjection learned : table.learnedProjections()) {
+      PartSet parts = table.getParts(learned.id());
+      footprints.add(
+          new Footprint(
+              learned,
+              parts.getRowCount(),
+              CatalogState.countBytes(parts.streamParts().toList()),
+              parts.getPartsByDay().keySet().stream().filter(day -> !Part.isStrayDay(day)).mapToLong(base::countDayRows).sum(),
+              rowCounts.countRows(0, AgeClasses.countClasses(learned))));
+    }
+    return footprints;
+  }
+
+  /** Whether it has parts for the days with nine tenths of the rows that it is to cover. */
+  boolean isBuilt() {
+    return 10 * coveredRowCount >= 9 * expectedRowCount;
+  }
+
+  /** Returns its rows per base row. The newest day alone is often too short to tell, so 0 until built. */
+  double getGroupShare() {
+    return isBuilt() ? (double) rowCount / Math.max(1, coveredRowCount) : 0;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.skipline.ingest.learning;
+
+import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.state.CatalogState;
+import java.util.function.Consumer;
+import java.time.Duration;
+import dev.skipline.rpc.Empty;
+import dev.skipline.core.error.FatalErrors;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.skipline.core.memory.MemoryBudget;
+import java.util.function.Predicate;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcMethod;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.storage.part.Table;
+import dev.skipline.planner.access.workload.WorkloadLog;
+
+/**
+ * Runs the {@link Advisor} and the {@link LearnedBuilder} on the catalog leader. The projections
+ * are in the catalog; the workload log starts empty in each term.
+ */
+public final class Learner implements AutoCloseable {
+  /** Adds a broker's recent queries to the leader's log. */
+  public static final RpcMethod<WorkloadLog.Report, Empty> ADD_REPORT =
+      new RpcMethod<>("learning.addReport", WorkloadLog.Report.class, Empty.class).asBulk();
+
+  public static final RpcMethod<Empty, WorkloadLog.Report> GET_REPORT =
+      new RpcMethod<>("learning.getReport", Empty.class, WorkloadLog.Report.class).asBulk();
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Learner.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  private final CatalogClient catalog;
+  private final WorkloadLog log = new WorkloadLog();
+  private final QueryContext context = new QueryContext(false, false, new MemoryBudget("learning", 0, null));
+  private final List<Thread> threads;
+  private volatile boolean isClosed;
+
+  /** Starts the learner of one leadership term. */
+  public Learner(RpcClient client, CatalogClient catalog) {
+    this.catalog = catalog;
+    Benefits benefits = new Benefits(log);
+    Advisor advisor = new Advisor(catalog, new TableSampler(client), log, benefits);
+    LearnedBuilder builder = new LearnedBuilder(catalog, client, context, benefits);
+    threads =
+        List.of(
+            startLoop("learning-advisor", benefits::applyDecay, advisor::adviseTable),
+            startLoop("learning-builder", _ -> {}, builder::runStep));
+  }
+
+  public Empty addReport(WorkloadLog.Report report) {
+    log.addReport(report);
+    return Empty.INSTANCE;
+  }
+
+  public WorkloadLog.Report createReport() {
+    return log.createReport();
+  }
+
+  /** Repeats {@code step} for each table, at once as long as it returns true for any. */
+  private Thread startLoop(String name, Consumer<CatalogState> preparation, Predicate<Table> step) {
+    return FatalErrors.buildEssentialThread(name)
+        .start(() -> {
+          try {
+            while (!isClosed) {
+              CatalogState state = catalog.getCachedState();
+              preparation.accept(state);
+              boolean hasWork = false;
+              for (Table table : state.tables().values()) {
+                hasWork |= state.isLearning() && runStep(table, step);
+              }
+              if (!hasWork) {
+                Thread.sleep(POLL_INTERVAL);
+              }
+            }
+          } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+          }
+        });
+  }
+
+  private boolean runStep(Table table, Predicate<Table> step) {
+    try {
+      return step.test(table);
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      FatalErrors.exitIfFatal(failure);
+      if (!isClosed) {
+        LOGGER.warn("Learning for table {} failed and will be retried: {}", table.schema().name(), failure.toString());
+      }
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    context.cancel(new SqlException(SqlState.QUERY_CANCELED, "this member is no longer the leader"));
+    threads.forEach(Thread::interrupt);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.skipline.planner.access.workload;
+
+import dev.skipline.core.expression.AggregateCall;
+import java.util.ArrayList;
+import dev.skipline.planner.access.Coarsening;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expressions;
+import java.util.function.IntFunction;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import dev.skipline.planner.plan.PlanFormatter;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.planner.access.RollupMatcher;
+import dev.skipline.engine.plan.ScanOutput;
+import java.util.stream.Stream;
+import dev.skipline.storage.part.Table;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.codec.Tag;
+import java.util.concurrent.TimeUnit;
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.planner.access.WindowedPredicate;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.skipline.core.expression.Expression.ColumnReference;
+
+/**
+ * What a rollup must store to answer an aggregate query, whatever its time range and the values
+ * that it looks for.
+ *
+ * @param keys what its predicate and groups need of the columns other than time: a column, or a
+ *     <i>derived key</i>, an expression that may have far fewer values than its columns
+ * @param bucketMicros the widest of {@link #BUCKET_WIDTHS} that it does not look into other than by
+ *     its time range
+ */
+@Tag(201)
+public record GroupTemplate(
+    long tableId, List<Expression> keys, List<AggregateCall> aggregates, long bucketMicros)
+    implements Template {
+  public static final int MAX_KEYS = 8;
+  public static final int MAX_AGGREGATES = 24;
+
+  /** The time buckets of learned rollups. Each is a multiple of the later ones. */
+  private static final List<Long> BUCKET_WIDTHS =
+      LongStream.of(24 * 60, 60, 30, 15, 5, 1).map(TimeUnit.MINUTES::toMicros).boxed().toList();
+
+  public static final long MIN_BUCKET_MICROS = BUCKET_WIDTHS.getLast();
+
+/** Returns null if no learned rollup can answer the query. */
+  static @Nullable GroupTemplate matchQuery(
+      Table table, WindowedPredicate window, ScanOutput.Groups groups) {
+    TemplateCollector collector = new TemplateCollector(table.schema());
+    groups.keys().forEach(collector::addKeys);
+    Expressions.splitConjuncts(window.remainder()).forEach(collector::addKeys);
+    groups.aggregates().forEach(collector::addAggregate);
+    List<Expression> keys = collector.listKeys();
+    List<AggregateCall> aggregates = collector.listAggregates();
+    if (keys.size() > MAX_KEYS || aggregates.size() > MAX_AGGREGATES) {
+      return null;
+    }
+    for (long width : collector.readsTime() ? BUCKET_WIDTHS : BUCKET_WIDTHS.subList(0, 1)) {
+      GroupTemplate template = new GroupTemplate(table.schema().id(), keys, aggregates, width);
+      RollupMatcher matcher = template.createMatcher(table);
+      if (matcher.rewriteGroups(groups) != null
+          && matcher.rewriteExpression(window.remainder()) != null) {
+        return template;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the template that {@link #listRollupKeys} and its aggregates made {@code rollup} of. */
+  public static GroupTemplate of(TableSchema schema, Projection.Rollup rollup) {
+    List<Expression> keys = rollup.keys();
+    boolean hasTime = schema.timeColumnId() != null;
+    Coarsening bucket = hasTime ? Coarsening.parseKey(keys.getFirst()) : null;
+    return new GroupTemplate(
+        schema.id(),
+        keys.subList(hasTime ? 1 : 0, keys.size()),
+        rollup.aggregates(),
+        bucket == null ? Timestamps.MICROS_PER_DAY : bucket.size());
+  }
+
+  /** Returns the keys of its rollup: the time bucket in UTC, if any, and then {@link #keys}. */
+  public List<Expression> listRollupKeys(TableSchema schema) {
+    List<Expression> all = new ArrayList<>(keys);
+    if (schema.timeColumnId() != null) {
+      ColumnReference time = schema.getColumn(schema.timeColumnId()).toReference();
+      all.addFirst(requireNonNullElse(new Coarsening(time, bucketMicros).toExpression(), time));
+    }
+    return all;
+  }
+
+  /** Returns the matcher of its rollup. */
+  public RollupMatcher createMatcher(Table table) {
+    return new RollupMatcher(listRollupKeys(table.schema()), aggregates, table);
+  }
+
+  /** Returns the template with {@code newKeys}, less those that its plain columns imply. */
+  public GroupTemplate withKeys(Collection<Expression> newKeys) {
+    return new GroupTemplate(tableId, TemplateCollector.normalizeKeys(newKeys), aggregates, bucketMicros);
+  }
+
+  public GroupTemplate withBucket(long newBucketMicros) {
+    return new GroupTemplate(tableId, keys, aggregates, newBucketMicros);
+  }
+
+  /** Returns the template with the keys and aggregates of both, and this one's bucket. */
+  public GroupTemplate mergeTemplate(GroupTemplate other) {
+    List<AggregateCall> merged = new ArrayList<>(aggregates);
+    other.aggregates.forEach(call -> TemplateCollector.addMissingState(call, merged));
+    return new GroupTemplate(tableId, keys, merged, bucketMicros)
+        .withKeys(Stream.concat(keys.stream(), other.keys.stream()).toList());
+  }
+
+  @Override
+  public boolean fitsSchema(TableSchema schema) {
+    return schema.hasColumns(Expressions.collectColumns(keys, aggregates));
+  }
+
+  @Override
+  public String formatText(TableSchema schema) {
+    IntFunction<String> columnNames = id -> schema.getColumn(id).name();
+    List<String> keyTexts =
+        listRollupKeys(schema).stream().map(key -> Expressions.toSql(key, columnNames)).toList();
+    return aggregates.stream()
+            .map(call -> PlanFormatter.formatAggregate(call, columnNames))
+            .collect(Collectors.joining(", "))
+        + (keyTexts.isEmpty() ? "" : " GROUP BY " + String.join(", ", keyTexts));
+  }
+}

@@ -1,0 +1,237 @@
+package dev.skipline.planner.access.workload;
+
+import dev.skipline.planner.access.AccessPlan;
+import java.util.ArrayList;
+import dev.skipline.planner.access.Coarsening;
+import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.core.filter.Domain;
+import dev.skipline.planner.access.Filters;
+import java.util.HashMap;
+import java.util.HashSet;
+import dev.skipline.planner.access.IndexPlan;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.LearningSettings;
+import java.util.List;
+import dev.skipline.planner.access.LoadCoverage;
+import dev.skipline.core.filter.LongDomain;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.skipline.storage.part.Part;
+import dev.skipline.planner.access.PartRead;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.engine.plan.ScanOutput;
+import java.util.Set;
+import dev.skipline.storage.part.Table;
+import dev.skipline.planner.database.TableQuery;
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.planner.access.WindowedPredicate;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.skipline.planner.access.workload.WorkloadLog.ProjectionUsage;
+import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
+
+/**
+ * Divides the measured CPU time of one table query among the days and projections that it scanned,
+ * in proportion to their rows in the time range. See journal/learned-rollups.md.
+ */
+final class ReadCosts {
+  /** The cost of a row of a rollup, and of a base row that an index represents, in base rows. */
+  private static final double ROLLUP_ROW_WEIGHT = 3;
+  private static final double INDEX_ROW_WEIGHT = 0.25;
+
+  /** Code that is not compiled yet costs more than this, and the requests of small scans too. */
+  private static final double MAX_ROW_NANOS = 400;
+
+  /** The least that a row of an aborted aggregation would have cost. */
+  private static final double ABORTED_ROW_NANOS = 3;
+
+  /** A lookup that reads at most this share of its rows has read only the pages of its hits. */
+  private static final double MAX_HIT_ROW_SHARE = 0.25;
+
+  /** The cost of such a page, which an index does not save. */
+  private static final double HIT_PAGE_NANOS = 50_000;
+
+  /**
+   * What the storage nodes have reported.
+   *
+   * @param abortedRowCount the planned rows, if the scans did not end; otherwise 0
+   */
+  record Totals(double cpuNanos, long readRowCount, long abortedRowCount) {}
+
+  /**
+   * One read.
+   *
+   * @param times those of the part that it scanned
+   * @param rowCount the base rows with those times that the part has or represents
+   * @param weight its cost in base rows
+   */
+  private record Scan(PartRead read, LongDomain times, double rowCount, double weight) {
+    Part getPart() {
+      return read.part();
+    }
+  }
+
+  private final TableQuery query;
+  private final Table table;
+  private final AccessPlan plan;
+  private final Totals totals;
+  private final WindowedPredicate window;
+  private final AgeClasses ages;
+  private final List<Scan> scans = new ArrayList<>();
+  private final Map<Integer, ProjectionUsage> projections = new HashMap<>();
+
+  ReadCosts(TableQuery query, AccessPlan plan, List<PartRead> reads, Totals totals) {
+    this.query = query;
+    this.plan = plan;
+    this.totals = totals;
+    table = query.table();
+    window = WindowedPredicate.of(table, query.predicate());
+    ages = new AgeClasses(table);
+    // A top-N plan scans its rows more than once.
+    Set<List<Object>> seen = new HashSet<>();
+    for (PartRead read : reads) {
+      Scan scan = describeRead(read);
+      if (seen.add(List.of(read.part().getId(), scan.times))) {
+        scans.add(scan);
+      }
+    }
+  }
+
+  private Scan describeRead(PartRead read) {
+    Part part = read.part();
+    boolean isRollup = table.findProjection(part.projectionId()) instanceof Projection.Rollup;
+    LongDomain times = LongDomain.EMPTY;
+    double rowCount = (double) part.rowCount();
+    if (part.day() != Part.NO_DAY && window.timeColumn() != null) {
+      Domain filtered = isRollup ? null : Filters.findDomain(read.filter(), window.timeColumn().column());
+      LongDomain partTimes = LongDomain.ofRange(part.minTime(), part.maxTime());
+      times = partTimes.intersect(requireNonNullElse(filtered, window.times()));
+      rowCount *= measureLength(times) / measureLength(partTimes);
+    }
+    if (isRollup) {
+      double rowsPerGroup =
+          (double) table.getParts(Projection.BASE_ID).countDayRows(part.day())
+              / (double) table.getParts(part.projectionId()).countDayRows(part.day());
+      return new Scan(read, times, rowsPerGroup * rowCount, ROLLUP_ROW_WEIGHT * rowCount);
+    }
+    return new Scan(read, times, rowCount, isBase(part) ? rowCount : INDEX_ROW_WEIGHT * rowCount);
+  }
+
+  private static boolean isBase(Part part) {
+    return part.projectionId() == Projection.BASE_ID;
+  }
+
+  private static double measureLength(LongDomain times) {
+    double length = 0;
+    for (int index = 0; index < times.bounds().length; index += 2) {
+      length += (double) times.bounds()[index + 1] - (double) times.bounds()[index] + 1;
+    }
+    return length;
+  }
+
+  WorkloadLog.Report createReport(LearningSettings settings) {
+    List<TemplateUsage> usages = new ArrayList<>(listLookupUsages(settings));
+    if (query.output() instanceof ScanOutput.Groups groups
+        && findGroupUsage(groups, settings) instanceof TemplateUsage usage) {
+      usages.add(usage);
+    }
+    return new WorkloadLog.Report(usages, projections);
+  }
+
+  /** Returns the CPU time per unit of {@link Scan#weight}. */
+  private static double computeWeightNanos(List<Scan> selected, double cpuNanos) {
+    return Math.min(MAX_ROW_NANOS, cpuNanos / (1 + selected.stream().mapToDouble(Scan::weight).sum()));
+  }
+
+  /** Credits the learned projections of {@code kind} with what the base layout would have cost. */
+  private void addSavings(List<Scan> selected, double weightNanos, Class<? extends Projection> kind) {
+    Map<Integer, Double> savings = new HashMap<>();
+    for (Scan scan : selected) {
+      LearnedProjection learned = table.findLearnedProjection(scan.getPart().projectionId());
+      if (learned != null && kind.isInstance(learned.projection())) {
+        savings.merge(learned.id(), scan.rowCount * learned.baseRowNanos() - scan.weight * weightNanos, Double::sum);
+      }
+    }
+    savings.forEach((id, nanos) -> projections.put(id, new ProjectionUsage(1, Math.max(0, nanos))));
+  }
+
+  private List<TemplateUsage> listLookupUsages(LearningSettings settings) {
+    IndexPlan indexPlan = plan.indexPlan();
+    LoadCoverage coverage = indexPlan == null ? null : indexPlan.getCoverage(table);
+    List<Scan> searches =
+        scans.stream()
+            .filter(scan -> coverage == null
+                    || !isBase(scan.getPart())
+                    || !coverage.selectUncoveredReads(List.of(scan.read)).isEmpty())
+            .toList();
+    double cpuNanos = totals.cpuNanos;
+    if (totals.readRowCount <= MAX_HIT_ROW_SHARE * searches.stream().mapToDouble(Scan::rowCount).sum()) {
+      double fetchNanos = HIT_PAGE_NANOS * totals.readRowCount / ColumnChunk.PAGE_ROWS;
+      cpuNanos = Math.max(cpuNanos / 8, cpuNanos - fetchNanos);
+    }
+    double weightNanos = computeWeightNanos(searches, cpuNanos);
+    addSavings(searches, weightNanos, Projection.Index.class);
+    double[] nanos = new double[AgeClasses.COUNT];
+    double rowCount = 0;
+    for (Scan scan : searches) {
+      if (isBase(scan.getPart())) {
+        nanos[ages.findClass(scan.getPart().day())] += scan.weight * weightNanos;
+        rowCount += scan.rowCount;
+      }
+    }
+    List<TemplateUsage> usages = new ArrayList<>();
+    if (rowCount * weightNanos >= settings.getMinReadNanos()) {
+      for (Template template : LookupTemplate.listTemplates(table.schema(), plan.indexFilter())) {
+        usages.add(new TemplateUsage(template, 1, rowCount, nanos, new double[nanos.length]));
+      }
+    }
+    return usages;
+  }
+
+  private @Nullable TemplateUsage findGroupUsage(ScanOutput.Groups groups, LearningSettings settings) {
+    double cpuNanos = Math.max(totals.cpuNanos, ABORTED_ROW_NANOS * totals.abortedRowCount);
+    double weightNanos = computeWeightNanos(scans, cpuNanos);
+    addSavings(scans, weightNanos, Projection.Rollup.class);
+    GroupTemplate template =
+        cpuNanos < settings.getMinReadNanos() ? null : GroupTemplate.matchQuery(table, window, groups);
+    TemplateUsage usage = template == null ? null : divideNanos(template, weightNanos);
+    return usage == null || usage.sumNanos() < settings.getMinReadNanos() ? null : usage;
+  }
+
+  /** Leaves out the rows in partial buckets, which any rollup would leave to the base layout. */
+  private TemplateUsage divideNanos(GroupTemplate template, double weightNanos) {
+    LongDomain times = window.extendOverGaps(table);
+    boolean hasHours = window.timeColumn() != null && window.timeColumn().type().kind() != TypeKind.DATE;
+    LongDomain wholeDays = hasHours ? times.retainWholeUnits(Timestamps.MICROS_PER_DAY) : times;
+    LongDomain wholeBuckets =
+        hasHours ? times.retainWholeUnits(Math.min(template.bucketMicros(), Coarsening.HOUR_MICROS)) : times;
+    double[] dayNanos = new double[AgeClasses.COUNT];
+    double[] hourNanos = new double[AgeClasses.COUNT];
+    double rowCount = 0;
+    for (Scan scan : scans) {
+      Part part = scan.getPart();
+      double rowNanos = findBaseRowNanos(scan, weightNanos);
+      if (rowNanos > 0 && scan.rowCount > 0) {
+        boolean isWholeDay = part.day() == Part.NO_DAY || wholeDays.contains(part.minTime());
+        double share = isWholeDay ? 1 : measureLength(scan.times.intersect(wholeBuckets)) / measureLength(scan.times);
+        (isWholeDay ? dayNanos : hourNanos)[ages.findClass(part.day())] += share * scan.rowCount * rowNanos;
+        rowCount += share * scan.rowCount;
+      }
+    }
+    return new TemplateUsage(template, 1, rowCount, dayNanos, hourNanos);
+  }
+
+  /**
+   * Returns 0 if no new rollup could replace the scan. A learned rollup counts as the rows that it
+   * represents, or a frequent query would never get a narrower one.
+   */
+  private double findBaseRowNanos(Scan scan, double weightNanos) {
+    Part part = scan.getPart();
+    if (isBase(part)) {
+      return part.isStray() || scan.read.isLookup() ? 0 : weightNanos;
+    }
+    LearnedProjection learned = table.findLearnedProjection(part.projectionId());
+    return learned != null && learned.projection() instanceof Projection.Rollup ? learned.baseRowNanos() : 0;
+  }
+}

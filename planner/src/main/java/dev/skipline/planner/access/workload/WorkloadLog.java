@@ -1,0 +1,135 @@
+package dev.skipline.planner.access.workload;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import dev.skipline.core.schema.TableSchema;
+
+/**
+ * Sums the CPU time of reads per {@link Template}, and what learned projections saved. Thread-safe.
+ */
+public final class WorkloadLog {
+  static final int MAX_TEMPLATE_COUNT = 4096;
+
+  /** Far less than one query after the half-lives for which an unused projection is kept. */
+  private static final double MIN_QUERY_COUNT = 1e-9;
+
+  /**
+   * The CPU time that the cache misses of a template took on the base layout, or would have taken
+   * without a learned rollup. The arrays are by {@linkplain AgeClasses age class}.
+   *
+   * @param rowCount the base rows in the time ranges that this CPU time was spent on
+   * @param dayNanos that for whole days of the time range, and all of it for lookups
+   * @param hourNanos that for the other rows that a rollup with shorter buckets can answer
+   */
+  public record TemplateUsage(
+      Template template, double queryCount, double rowCount, double[] dayNanos, double[] hourNanos) {
+    /** Returns the sum of both usages, with this one's template. */
+    public TemplateUsage addUsage(TemplateUsage other) {
+      return new TemplateUsage(
+          template,
+          queryCount + other.queryCount,
+          rowCount + other.rowCount,
+          addArrays(dayNanos, other.dayNanos),
+          addArrays(hourNanos, other.hourNanos));
+    }
+
+    private static double[] addArrays(double[] first, double[] second) {
+      return IntStream.range(0, first.length).mapToDouble(index -> first[index] + second[index]).toArray();
+    }
+
+    public TemplateUsage withTemplate(Template changed) {
+      return new TemplateUsage(changed, queryCount, rowCount, dayNanos, hourNanos);
+    }
+
+    TemplateUsage scaleBy(double factor) {
+      return new TemplateUsage(
+          template,
+          factor * queryCount,
+          factor * rowCount,
+          Arrays.stream(dayNanos).map(nanos -> factor * nanos).toArray(),
+          Arrays.stream(hourNanos).map(nanos -> factor * nanos).toArray());
+    }
+
+    public double sumNanos() {
+      double sum = 0;
+      for (int ageClass = 0; ageClass < dayNanos.length; ageClass++) {
+        sum += dayNanos[ageClass] + hourNanos[ageClass];
+      }
+      return sum;
+    }
+
+    /** Returns the CPU time per base row. */
+    public double getRowNanos() {
+      return sumNanos() / rowCount;
+    }
+  }
+
+  /** The reads of a learned projection, and the CPU time that they saved. */
+  public record ProjectionUsage(double queryCount, double savedNanos) {
+    static final ProjectionUsage NONE = new ProjectionUsage(0, 0);
+
+    ProjectionUsage addUsage(ProjectionUsage other) {
+      return new ProjectionUsage(queryCount + other.queryCount, savedNanos + other.savedNanos);
+    }
+  }
+
+  /** The content of a log. {@code projections} is by projection ID. */
+  public record Report(List<TemplateUsage> templates, Map<Integer, ProjectionUsage> projections) {
+    public static final Report EMPTY = new Report(List.of(), Map.of());
+
+    public ProjectionUsage getUsage(int projectionId) {
+      return projections.getOrDefault(projectionId, ProjectionUsage.NONE);
+    }
+
+    /** Returns the usages of the table's templates that fit {@code schema}. */
+    public List<TemplateUsage> listUsages(TableSchema schema) {
+      return templates.stream()
+          .filter(usage -> usage.template.tableId() == schema.id() && usage.template.fitsSchema(schema))
+          .toList();
+    }
+  }
+
+  private final Map<Template, TemplateUsage> templates = new HashMap<>();
+  private final Map<Integer, ProjectionUsage> projections = new HashMap<>();
+
+  /** Adds {@code report}. A full log then forgets the cheapest quarter of its templates. */
+  public synchronized void addReport(Report report) {
+    report.templates.forEach(usage -> templates.merge(usage.template, usage, TemplateUsage::addUsage));
+    report.projections.forEach((id, usage) -> projections.merge(id, usage, ProjectionUsage::addUsage));
+    if (templates.size() > MAX_TEMPLATE_COUNT) {
+      templates.values().stream()
+          .sorted(Comparator.comparingDouble(TemplateUsage::sumNanos).reversed())
+          .skip(MAX_TEMPLATE_COUNT * 3 / 4)
+          .toList()
+          .forEach(usage -> templates.remove(usage.template));
+    }
+  }
+
+  public synchronized Report createReport() {
+    return new Report(List.copyOf(templates.values()), Map.copyOf(projections));
+  }
+
+  public synchronized ProjectionUsage getUsage(int projectionId) {
+    return projections.getOrDefault(projectionId, ProjectionUsage.NONE);
+  }
+
+  /** Returns the content and empties the log. */
+  public synchronized Report drainReport() {
+    Report report = createReport();
+    templates.clear();
+    projections.clear();
+    return report;
+  }
+
+  /** Multiplies every figure by {@code factor}, and deletes the entries that become negligible. */
+  public synchronized void decayUsage(double factor) {
+    templates.replaceAll((_, usage) -> usage.scaleBy(factor));
+    templates.values().removeIf(usage -> usage.queryCount < MIN_QUERY_COUNT);
+    projections.replaceAll((_, usage) -> new ProjectionUsage(factor * usage.queryCount, factor * usage.savedNanos));
+    projections.values().removeIf(usage -> usage.queryCount < MIN_QUERY_COUNT);
+  }
+}
