@@ -14,7 +14,7 @@ class FaultInjectionTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "kill_leader,pause_storage_nodes,wipe_and_roll_back_storage,corrupt_storage,fill_storage_disks,skew_clocks,partition_one_way,roll_back_quorum",
+        "kill_leader,pause_storage_nodes,wipe_and_roll_back_storage,corrupt_storage,fill_storage_disks,skew_clocks,partition_one_way,roll_back_quorum,lose_learned_files",
         "overwrite_storage_files,exhaust_file_descriptors,swap_storage_addresses,hide_storage_volumes,roll_back_across_restore,elect_on_full_disks"
       })
   void keepsTheGuarantees(String scenarios) throws Exception {

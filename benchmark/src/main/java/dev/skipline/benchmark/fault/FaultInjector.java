@@ -1,5 +1,7 @@
 package dev.skipline.benchmark.fault;
 
+import dev.skipline.benchmark.history.HistoryRecorder;
+
 import dev.skipline.benchmark.history.HistoryEntry;
 import dev.skipline.server.node.Role;
 import java.io.IOException;
@@ -34,6 +36,8 @@ final class FaultInjector {
   VirtualCluster getCluster() {
     return cluster;
   }
+
+  
 
   /** The catalog leader at the start of the episode. */
   VirtualHost getLeader() {
@@ -125,6 +129,13 @@ final class FaultInjector {
     } else {
       faults.add("corrupt stopped " + host);
       restartAfter(host, damage);
+    }
+  }
+
+  void damageAllCopies(Set<String> fileIds) throws IOException {
+    faults.add("damage all copies of " + fileIds.size() + " files");
+    for (VirtualHost host : cluster.listHosts(Role.STORAGE)) {
+      runWhilePaused(host, () -> host.getDisk().damageDataFiles(fileIds, random));
     }
   }
 

@@ -61,6 +61,8 @@ enum Scenario {
   ELECT_ON_FULL_DISKS(false),
   CORRUPT_METADATA(false),
   FILL_CATALOG_DISK(false),
+  /** Every copy of the learned files is damaged. They can be computed again, so no query fails. */
+  LOSE_LEARNED_FILES(true),
   /** Three faults of different kinds on any nodes, a few seconds apart. */
   MIXED(false);
 
@@ -215,6 +217,7 @@ enum Scenario {
         injector.fillDisk(leader);
         injector.fillDisk(injector.sampleHost(BROKER));
       }
+      case LOSE_LEARNED_FILES -> injector.damageAllCopies(cluster.awaitLearnedFiles());
       case MIXED -> injectMixedFaults(injector);
     }
   }

@@ -18,6 +18,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -198,6 +199,18 @@ final class VirtualCluster {
   void awaitRecovery(List<VirtualHost> absentHosts) throws InterruptedException, TimeoutException {
     waitUntil(() ->
         findRecoveryProblem(hosts.stream().filter(host -> !absentHosts.contains(host)).toList()));
+  }
+
+  /** Waits until learned rollups or indexes have segments, and returns their IDs. */
+  Set<String> awaitLearnedFiles() throws InterruptedException, TimeoutException {
+    Set<String> fileIds = new HashSet<>();
+    waitUntil(() -> {
+      fileIds.addAll(
+          listFileIds(
+              "SELECT segment_id FROM system.segments WHERE projection_name LIKE 'learned\\_%'"));
+      return fileIds.isEmpty() ? Optional.of("nothing has been learned") : Optional.empty();
+    });
+    return fileIds;
   }
 
   /** Waits until each of the three zones has an intact copy of every live or retained file. */

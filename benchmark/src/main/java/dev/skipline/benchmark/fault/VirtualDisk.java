@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -117,6 +118,15 @@ final class VirtualDisk {
       throws IOException {
     for (Path path : listFiles(subdirectory)) {
       if (Files.size(path) > 0 && random.nextDouble() < fraction) {
+        damageFile(path, random);
+      }
+    }
+  }
+
+  /** Does the same to the stored files with {@code fileIds}. */
+  void damageDataFiles(Set<String> fileIds, SplittableRandom random) throws IOException {
+    for (Path path : listFiles("files")) {
+      if (fileIds.contains(MoreFiles.getNameWithoutExtension(path))) {
         damageFile(path, random);
       }
     }

@@ -8,6 +8,9 @@ public enum Feature {
   // Successful queries of the recording clients, from system.queries.
   INDEX_QUERIES("projections LIKE '%\\_by\\_%'"),
   ROLLUP_QUERIES("projections LIKE '%\\_hourly%' OR projections LIKE '%\\_daily%'"),
+  LEARNED_QUERIES("projections LIKE '%learned\\_%'"),
+  
+  LEARNED_SET_QUERIES("projections LIKE '%learned\\_%' AND query LIKE '%percentile_disc%'"),
   CACHED_QUERIES("cache_hits > 0"),
   SHARED_CACHE_QUERIES("shared_cache_hits > 0"),
   WHOLE_HOUR_CACHE_QUERIES("cache_hits > 0 AND query LIKE '%substring(category%'"),

@@ -26,6 +26,8 @@ public final class HistoryRecorder {
   private static final int MAX_WRITE_PAUSE_MILLIS = 1200;
   private static final int SCHEMA_CHANGE_PAUSE_MILLIS = 8000;
   private static final int BULK_REPLACEMENT_PAUSE_MILLIS = 20_000;
+  private static final int LEARNING_ON_MILLIS = 40_000;
+  private static final int LEARNING_OFF_MILLIS = 20_000;
   private static final int QUERIES_PER_REPORT = 40;
   private static final int QUERIES_PER_LARGE_GROUPING = 300;
   private static final int MAX_EXCHANGE_PAUSE_MILLIS = 1500;
@@ -98,6 +100,25 @@ public final class HistoryRecorder {
     }
   }
 
+  /**
+   * Makes the cluster learn from this small table, and drop what it has learned once a minute, so
+   * that faults also meet the caches and scans that rollups replace. It changes cluster settings.
+   */
+  public void cycleLearning() throws IOException, InterruptedException {
+    WritingClient client = new WritingClient(context, createRandom(-3));
+    
+    boolean isLearning = false;
+    do {
+      isLearning = !isLearning;
+      for (String setting :
+          List.of("learning_threshold = '10ms'", "learning = " + (isLearning ? "on" : "off"))) {
+        String statement = "ALTER SYSTEM SET skipline." + setting;
+        client.sendRequest(
+            statement, false, connection -> ConnectionPool.executeSql(connection, statement));
+      }
+    } while (context.continueAfter(isLearning ? LEARNING_ON_MILLIS : LEARNING_OFF_MILLIS));
+  }
+
   public String getTableName() {
     return context.table().name();
   }
@@ -134,7 +155,7 @@ public final class HistoryRecorder {
                 HistoryEntry.Digest.of(query, rows)));
   }
 
-  /** Sends recurring queries that no rollup serves. */
+  /** Sends recurring queries that only learned rollups can serve. */
   public void runReports(int clientIndex) throws IOException, SQLException, InterruptedException {
     runReads(
         clientIndex,

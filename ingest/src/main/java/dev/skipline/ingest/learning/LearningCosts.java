@@ -47,6 +47,10 @@ final class LearningCosts {
     return !AggregateStates.isCompact(call);
   }
 
+  static boolean collectsValues(GroupTemplate template) {
+    return template.aggregates().stream().anyMatch(LearningCosts::collectsValues);
+  }
+
   static Expression getCollectedValue(AggregateCall call) {
     return call.arguments().getFirst();
   }

@@ -163,7 +163,8 @@ final class RollupSelector {
       for (GroupTemplate template : List.of(narrow, growTemplate(narrow, seed.countClasses()))) {
         // Hours also serve the edges of any time range, and cost little while they stay tiny.
         GroupTemplate hourly = divideIntoHours(template);
-        templates.add(sortKeys(createDesign(hourly).groupShare <= TINY_GROUP_SHARE ? hourly : template));
+        boolean isCheap = createDesign(hourly).groupShare <= TINY_GROUP_SHARE && !LearningCosts.collectsValues(template);
+ templates.add(sortKeys(isCheap ? hourly : template));
       }
     }
     return templates;
@@ -197,12 +198,21 @@ final class RollupSelector {
         continue;
       }
       RollupDesign grown = createDesign(merged);
-      if (grown.groupShare <= Math.max(TINY_GROUP_SHARE, (1 + MAX_FREE_GROWTH) * design.groupShare)
+      if (grown.groupShare <= findMaxGroupShare(design, other)
           && other.sumSaving(classCount, seed.bucketMicros(), grown.estimateReadShare(other)) > pricedRowCount * (grown.estimateBuildNanos() - buildNanos)) {
         design = grown;
       }
     }
     return design.template;
+  }
+
+  /** Returns how far {@code design} may grow for {@code other}. More groups would divide a set. */
+  private double findMaxGroupShare(RollupDesign design, Demand other) {
+    double freeShare = (1 + MAX_FREE_GROWTH) * design.groupShare;
+    if (LearningCosts.collectsValues(other.template)) {
+      return Math.min(freeShare, (1 + MAX_FREE_GROWTH) * createDesign(other.template.withBucket(design.template.bucketMicros())).groupShare);
+    }
+    return LearningCosts.collectsValues(design.template) ? freeShare : Math.max(freeShare, TINY_GROUP_SHARE);
   }
 
   /** The cluster key comes first, so that it prunes as in the base layout; then the longest runs. */

@@ -1,0 +1,150 @@
+package dev.skipline.ingest.learning;
+
+import dev.skipline.planner.access.workload.AgeClasses;
+import dev.skipline.core.expression.AggregateCall;
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.skipline.planner.access.Coarsening;
+import java.util.Collection;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.DataType;
+import org.junit.jupiter.params.provider.EnumSource;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.ExpressionFactory;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.planner.access.workload.GroupTemplate;
+import java.util.stream.IntStream;
+import dev.skipline.core.schema.LearnedProjection;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.core.schema.Projection;
+import java.util.Random;
+import java.util.Set;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.part.Table;
+import dev.skipline.core.schema.TableSchema;
+import org.junit.jupiter.api.Test;
+import dev.skipline.core.type.Timestamps;
+import java.time.ZoneOffset;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
+
+class RollupSelectorTest {
+  private static final long DAY_ROW_COUNT = 10_000_000;
+  private static final int DAY_COUNT = 40;
+  private static final int SMALL_COLUMN_COUNT = 30;
+  private static final ExpressionFactory FACTORY = new ExpressionFactory(ZoneOffset.UTC, 0);
+  private static final ColumnReference TOWER = new ColumnReference(2, DataType.INTEGER);
+  private static final ColumnReference PHONE = new ColumnReference(3, DataType.TEXT);
+
+  private final List<TemplateUsage> usages = new ArrayList<>();
+  private Table table = createTable();
+
+  private static ColumnReference getSmallColumn(int index) {
+    return new ColumnReference(4 + index, DataType.INTEGER);
+  }
+
+  private static Table createTable() {
+    List<Column> columns = new ArrayList<>();
+    columns.add(new Column(1, "ts", DataType.TIMESTAMP));
+    columns.add(new Column(2, "tower", DataType.INTEGER));
+    columns.add(new Column(3, "phone", DataType.TEXT));
+    IntStream.range(0, SMALL_COLUMN_COUNT).forEach(index -> columns.add(new Column(4 + index, "c" + index, DataType.INTEGER)));
+    List<Part> parts = new ArrayList<>();
+    for (int day = 0; day < DAY_COUNT; day++) {
+      StoredFile file = new StoredFile(new FileId(1, day), 1, 0, List.of(1));
+      long start = day * Timestamps.MICROS_PER_DAY;
+      parts.add(new Part(Projection.BASE_ID, day, start, start + Timestamps.MICROS_PER_DAY - 1, DAY_ROW_COUNT, 1, List.of(1L), file, List.of(file)));
+    }
+    return new Table(new TableSchema(1, "calls", 0, columns, 1, List.of(2), List.of(), 0), Map.of(Projection.BASE_ID, PartSet.EMPTY.replaceParts(List.of(), parts)));
+  }
+
+  /** Every expression is independent of the others. A small column has 10 values. */
+  private static RowSample createSample(Collection<Expression> expressions) {
+    RowSample sample = new RowSample(DAY_ROW_COUNT);
+    for (Expression expression : expressions) {
+      int valueCount =
+          expression.equals(PHONE) ? Integer.MAX_VALUE : expression.equals(TOWER) ? 20_000 : expression.type().equals(DataType.BOOLEAN) ? 2 : 10;
+      sample.addValues(expression, new Random(expression.toString().hashCode()).ints(RowSample.MAX_ROW_COUNT, 0, valueCount).toArray());
+    }
+    return sample;
+  }
+
+  /** Logs queries of the newest {@code classCount} age classes, at 5 ns a row. */
+  private void addQueries(int queryCount, int classCount, Expression... keys) {
+    RowCounts rowCounts = RowCounts.of(table);
+    double[] nanos = new double[AgeClasses.COUNT];
+    Arrays.setAll(nanos, ageClass -> ageClass < classCount ? 5.0 * queryCount * rowCounts.countRows(ageClass, ageClass + 1) : 0);
+    usages.add(
+        new TemplateUsage(
+            new GroupTemplate(1, List.of(keys), List.of(AggregateCall.COUNT_ROWS), Timestamps.MICROS_PER_DAY),
+            queryCount,
+            (double) queryCount * rowCounts.countRows(0, classCount),
+            nanos,
+            new double[nanos.length]));
+  }
+
+  private List<Candidate> selectRollups() {
+    return RollupSelector.selectRollups(table, new Appraiser(RowCounts.of(table), 1e9, 1e10, _ -> false), RollupSelectorTest::createSample, usages, 8);
+  }
+
+  private List<Set<Expression>> selectKeys() {
+    return selectRollups().stream().map(candidate -> Set.copyOf(((GroupTemplate) candidate.template()).keys())).toList();
+  }
+
+  @Test
+  void queriesThatNeverRepeatGetNoRollup() {
+    for (int index = 0; index < SMALL_COLUMN_COUNT; index++) {
+      addQueries(1, AgeClasses.COUNT, getSmallColumn(index));
+    }
+    assertThat(selectRollups()).isEmpty();
+  }
+
+  @Test
+  void rollupsMergeOnlyWhileTheyStayTiny() {
+    addQueries(30, AgeClasses.COUNT, getSmallColumn(0));
+    addQueries(20, AgeClasses.COUNT, getSmallColumn(1));
+    addQueries(25, AgeClasses.COUNT, TOWER, getSmallColumn(2));
+    addQueries(1000, AgeClasses.COUNT, PHONE);
+    assertThat(selectKeys()).containsExactly(Set.of(getSmallColumn(0), getSmallColumn(1)), Set.of(TOWER, getSmallColumn(2)));
+  }
+
+  @Test
+  void rollupCoversOnlyTheDaysThatRepayIt() {
+    addQueries(50, 2, getSmallColumn(0));
+    assertThat(selectRollups()).singleElement().extracting(Candidate::getDayCount).isEqualTo(8);
+  }
+
+  @Test
+  void prefixServesPatternsWithAnyLiteral() {
+    for (String pattern : List.of("353%", "441%", "331%", "491%")) {
+      addQueries(1, AgeClasses.COUNT, FACTORY.createCall("like", PHONE, new Expression.Constant(pattern, DataType.TEXT)));
+    }
+    assertThat(selectKeys()).containsExactly(Set.of(requireNonNull(new Coarsening(PHONE, 3).toExpression())));
+  }
+
+  @Test
+  void predicateBecomesAKeyOnlyOnceItOutlivesASession() {
+    Expression predicate = FACTORY.createCall(">", PHONE, new Expression.Constant("5", DataType.TEXT));
+    addQueries(8, AgeClasses.COUNT, predicate);
+    assertThat(selectKeys()).isEmpty();
+    addQueries(12, AgeClasses.COUNT, predicate);
+    assertThat(selectKeys()).containsExactly(Set.of(predicate));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void existingOrBannedRollupIsNotChosenAgain(LearnedProjection.Mode mode) {
+    addQueries(50, AgeClasses.COUNT, getSmallColumn(0));
+    GroupTemplate template = (GroupTemplate) selectRollups().getFirst().template();
+    Projection rollup = Projection.Rollup.create("", template.listRollupKeys(table.schema()), template.aggregates(), "", null).copyWith(1, "learned_1", true);
+    table = table.withLearnedProjections(List.of(new LearnedProjection(rollup, LearnedProjection.ALL_DAYS, 5, mode, null)));
+    assertThat(selectRollups()).isEmpty();
+  }
+}

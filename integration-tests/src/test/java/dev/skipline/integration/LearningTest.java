@@ -1,0 +1,323 @@
+package dev.skipline.integration;
+
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.Collections;
+import com.google.common.collect.Iterables;
+import tools.jackson.databind.JsonNode;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.time.LocalDate;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import java.time.ZoneOffset;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import static dev.skipline.integration.StorageFaults.waitUntil;
+import static dev.skipline.integration.TestCluster.executeSql;
+import static dev.skipline.integration.TestCluster.queryRows;
+
+import java.sql.Connection;
+import java.time.Duration;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The cluster learns from its traffic, and every answer still equals that of a full scan. */
+class LearningTest {
+  private static final long SEED = Long.getLong("learning.seed", 1);
+  private static final int DAY_COUNT = 6;
+  private static final int ROWS_PER_DAY = 20_000;
+  private static final int ROW_COUNT = DAY_COUNT * ROWS_PER_DAY;
+  private static final int ACCOUNT_COUNT = 30_000;
+  private static final LocalDate FIRST_DAY = LocalDate.now(ZoneOffset.UTC).minusDays(DAY_COUNT + 1);
+
+  // Each template takes a number from 0 to 5.
+  private static final String PLAIN_ROLLUP =
+      "SELECT kind, count(*), sum(amount) FROM events WHERE site = %d GROUP BY 1 ORDER BY 1";
+  private static final String COVERED_LOOKUP =
+      "SELECT ts, site FROM events WHERE account = 100%d";
+  private static final String FETCHING_LOOKUP =
+      "SELECT * FROM events WHERE account IN (7, 200%d) ORDER BY ts DESC, amount, device LIMIT 5";
+  private static final List<String> TEMPLATES =
+      List.of(
+          PLAIN_ROLLUP,
+          COVERED_LOOKUP,
+          FETCHING_LOOKUP,
+          "SELECT kind, sum(amount) FROM events WHERE account = 300%d GROUP BY 1",
+          "SELECT date_trunc('hour', ts AT TIME ZONE 'Asia/Kolkata'), avg(amount) FROM events WHERE kind <> 'k%d' AND ts >= '"
+              + FIRST_DAY
+              + " 12:34Z' GROUP BY 1",
+          "SELECT plan, count(*) FILTER (WHERE kind = 'k%d'), max(amount) FROM events GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
+          "SELECT kind, sum(site) FROM events WHERE device LIKE '%d%%' GROUP BY 1",
+          "SELECT ts::date, count(DISTINCT amount) FROM events WHERE plan IS DISTINCT FROM 'p%d' GROUP BY 1",
+          "SELECT area, CASE WHEN amount < 37 THEN 'low' ELSE 'high' END, count(*) FROM events LEFT JOIN sites USING (site) WHERE site <> %d GROUP BY 1, 2");
+
+  private static TestCluster cluster;
+
+  private final Random random = new Random(SEED);
+  private Connection connection;
+  private int loadCount;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = TestCluster.start(3, 1);
+    cluster.executeSql("CREATE TABLE sites (site int, area text)");
+    cluster.copyCsv("sites", StorageFaults.generateCsv(18, site -> site + ",a" + site % 3));
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void loadEvents() throws Exception {
+    connection = cluster.connect();
+    setOption("learning", "on");
+    setOption("learning_budget_percent", "400");
+    setOption("learning_threshold", "1ms");
+    setOption("learning_half_life", "1h");
+    executeSql(connection, "DROP TABLE IF EXISTS events");
+    executeSql(
+        connection,
+        "CREATE TABLE events (ts timestamptz, site int, kind text, plan text, account int, amount int, device text) WITH (time_column = 'ts', cluster_by = 'site')");
+    loadRows(DAY_COUNT, ROW_COUNT);
+  }
+
+  @AfterEach
+  void closeConnection() throws Exception {
+    connection.close();
+  }
+
+  private static void setOption(String name, String value) throws Exception {
+    cluster.executeSql("ALTER SYSTEM SET skipline." + name + " = '" + value + "'");
+  }
+
+  /** Loads rows of the first {@code dayCount} days and a few without a time; returns the load ID. */
+  private String loadRows(int dayCount, int rowCount, String... settings) throws Exception {
+    String loadId = "load" + loadCount++;
+    String csv =
+        StorageFaults.generateCsv(
+            rowCount,
+            row ->
+                "%s,%d,k%d,%s,%d,%d,%d"
+                    .formatted(
+                        row % 1000 == 999 ? "" : FIRST_DAY.atStartOfDay().plusSeconds(random.nextInt(dayCount * 86_400)) + "Z",
+                        random.nextInt(20),
+                        random.nextInt(6),
+                        row % 50 == 0 ? "" : "p" + random.nextInt(4),
+                        // Every load has the keys that the lookups seek.
+                        row < 18 ? 1000 * (1 + row / 6) + row % 6 : random.nextInt(ACCOUNT_COUNT),
+                        random.nextInt(200),
+                        random.nextInt(80_000)));
+    try (Connection loader = cluster.connect()) {
+      executeSql(loader, "SET skipline.load_id = '" + loadId + "'");
+      for (String setting : settings) {
+        executeSql(loader, "SET skipline." + setting);
+      }
+      TestCluster.copyCsv(loader, "events (ts, site, kind, plan, account, amount, device)", csv);
+    }
+    return loadId;
+  }
+
+  private JsonNode explainQuery(String sql) throws Exception {
+    executeSql(connection, "RESET ALL; SET skipline.cache = off");
+    return JsonMapper.shared().readTree(String.join("\n", queryRows(connection, "EXPLAIN (ANALYZE, FORMAT JSON) " + sql)));
+  }
+
+  private boolean usesLearnedProjection(String sql) throws Exception {
+    return explainQuery(sql).get("projections").toString().contains("learned_");
+  }
+
+  /** Compares each template, cached and uncached, with a full scan. */
+  private void verifyQueries(List<String> templates) throws Exception {
+    for (String template : templates) {
+      String sql = template.formatted(random.nextInt(6));
+      executeSql(connection, "RESET ALL; SET skipline.pruning = off");
+      List<String> expectedRows = queryRows(connection, sql);
+      for (String cache : List.of("on", "off")) {
+        executeSql(connection, "RESET ALL; SET skipline.cache = " + cache);
+        assertThat(queryRows(connection, sql)).as("seed %d: %s", SEED, sql).containsExactlyInAnyOrderElementsOf(expectedRows);
+      }
+    }
+  }
+
+  /** Sends each template with the numbers 0 and 1 until learned projections answer most rows. */
+  private void waitUntilLearned(List<String> templates) throws Exception {
+    Set<String> unlearned = new LinkedHashSet<>(templates);
+    try {
+      waitUntil(
+          "the templates are learned",
+          () -> {
+            for (String template : List.copyOf(unlearned)) {
+              if (isLearned(template.formatted(0)) && isLearned(template.formatted(1))) {
+                unlearned.remove(template);
+              }
+            }
+            return unlearned.isEmpty();
+          });
+    } finally {
+      assertThat(unlearned).as("learned: %s", listProjections("definition, day_count, row_count")).isEmpty();
+    }
+  }
+
+  private boolean isLearned(String sql) throws Exception {
+    JsonNode figures = explainQuery(sql);
+    return figures.get("projections").toString().contains("learned_") && figures.get("rows_read").asLong() < ROW_COUNT / 4;
+  }
+
+  private static List<String> listProjections(String columns) throws Exception {
+    return cluster.queryRows("SELECT " + columns + " FROM system.learned_projections ORDER BY name");
+  }
+
+  private static void restoreLastRemoval() throws Exception {
+    cluster.executeSql("RESTORE REMOVAL " + cluster.queryRows("SELECT max(removal_id) FROM system.removals").getFirst());
+  }
+
+  /** Runs the steps, and verifies the answers after each, while the learned parts lag and later. */
+  private void verifyChanges(ThrowingCallable... steps) throws Exception {
+    for (ThrowingCallable step : steps) {
+      assertThatCode(step).doesNotThrowAnyException();
+      verifyQueries(TEMPLATES);
+    }
+    waitUntilLearned(TEMPLATES);
+    verifyQueries(TEMPLATES);
+  }
+
+  @Test
+  void answersStayExactWhileRowsArriveLeaveAndReturn() throws Throwable {
+    verifyChanges();
+    for (String template : TEMPLATES) {
+      assertThat(usesLearnedProjection(template.formatted(5))).as(template).isTrue();
+    }
+    cluster.waitUntilResult("SELECT min(query_count) > 0 AND min(byte_count) > 0 FROM system.learned_projections WHERE kind = 'index'", "t");
+    List<ThrowingCallable> sequences = new ArrayList<>();
+    sequences.add(() -> verifyChanges(() -> loadRows(DAY_COUNT, 6000), () -> loadRows(2, 20)));
+    sequences.add(() -> {
+      String loadId = loadRows(DAY_COUNT, 6000);
+      verifyChanges();
+      verifyChanges(() -> loadRows(4, 3000, "replace_load_id = '" + loadId + "'"));
+      verifyChanges(LearningTest::restoreLastRemoval);
+    });
+    sequences.add(() -> {
+      String loadId = loadRows(3, 3000);
+      verifyChanges(() -> cluster.executeSql("ALTER TABLE events DROP LOAD '" + loadId + "'"), LearningTest::restoreLastRemoval);
+    });
+    sequences.add(() -> verifyChanges(
+            () -> {
+              cluster.executeSql("ALTER TABLE events SET (retention_days = 5)");
+              cluster.waitUntilResult("SELECT count(*) FROM system.parts WHERE day = '" + FIRST_DAY + "'", "0");
+            },
+            () -> {
+              cluster.executeSql("ALTER TABLE events SET (retention_days = 0)");
+              restoreLastRemoval();
+            }));
+    sequences.add(() -> verifyChanges(() -> cluster.executeSql("ALTER TABLE events ADD COLUMN note text")));
+    sequences.add(() -> verifyChanges(this::deleteLearnedFiles));
+    //MORE
+    Collections.shuffle(sequences, random);
+    for (ThrowingCallable sequence : sequences) {
+      sequence.call();
+    }
+    verifyChanges(() -> {
+      cluster.executeSql("DROP TABLE events");
+      assertThat(listProjections("name")).isEmpty();
+      restoreLastRemoval();
+    });
+  }
+
+  /** Deletes the segments or the manifest of each learned part, and waits until all are replaced. */
+  private void deleteLearnedFiles() throws Exception {
+    String partSql = "SELECT part_id FROM system.parts WHERE projection_name IS NOT NULL";
+    List<String> partIds = cluster.queryRows(partSql);
+    StorageFaults faults = new StorageFaults(cluster);
+    for (String partId : partIds) {
+      for (String fileId : random.nextBoolean() ? List.of(partId) : cluster.queryRows("SELECT segment_id FROM system.segments WHERE part_id = '" + partId + "'")) {
+        faults.deleteAllCopies(fileId);
+      }
+    }
+    verifyQueries(TEMPLATES);
+    loadRows(2, 1000);
+    assertThat(cluster.queryRows("SELECT * FROM system.missing_files")).isEmpty();
+    waitUntil(
+        "the lost parts are replaced",
+        () -> {
+          verifyQueries(List.of(TEMPLATES.get(random.nextInt(TEMPLATES.size()))));
+          return Collections.disjoint(cluster.queryRows(partSql), partIds);
+        });
+    faults.waitUntilHealed();
+  }
+
+  @Test
+  void lookupOfOneKeyContactsOneNode() throws Exception {
+    waitUntilLearned(List.of(COVERED_LOOKUP));
+    cluster.waitUntilResult("SELECT max_day_count IS NULL OR day_count = 6 FROM system.learned_projections", "t");
+    String window = " AND ts >= '" + FIRST_DAY + "'";
+    for (String sql : List.of(COVERED_LOOKUP.formatted(4), "SELECT * FROM events WHERE account = -1")) {
+      assertThat(explainQuery(sql + window).get("nodes_contacted").asLong()).as(sql).isLessThanOrEqualTo(1);
+    }
+    assertThat(listProjections("kind, definition")).containsExactly("index|(account)");
+  }
+
+  @Test
+  void buildErrorBansTheRollupAndFailsNoLoadOrQuery() throws Exception {
+    List<String> templates = List.of("SELECT kind, sum(1000 / (amount + 1)) FROM events WHERE site = %d GROUP BY 1");
+    waitUntilLearned(templates);
+    cluster.copyCsv("events", (FIRST_DAY.plusDays(DAY_COUNT - 1) + " 01:00Z,99,k1,p1,1,-1,d\n").repeat(200));
+    verifyQueries(templates);
+    cluster.waitUntilResult("SELECT DISTINCT mode, byte_count, build_error FROM system.learned_projections", "banned|0|22012");
+    verifyQueries(templates);
+  }
+
+  @Test
+  void operatorPinsBansAndTurnsOffLearning() throws Exception {
+    waitUntilLearned(List.of(PLAIN_ROLLUP));
+    String alterSql = "ALTER TABLE events ALTER LEARNED ROLLUP " + Iterables.getOnlyElement(listProjections("name")) + " SET ";
+    cluster.executeSql(alterSql + "BANNED");
+    // The advisor has seen the banned queries by the time that it has served later ones.
+    assertThat(usesLearnedProjection(PLAIN_ROLLUP.formatted(1))).isFalse();
+    waitUntilLearned(List.of(COVERED_LOOKUP));
+    assertThat(cluster.queryRows("SELECT mode, byte_count FROM system.learned_projections WHERE kind = 'rollup'")).containsExactly("banned|0");
+
+    cluster.executeSql(alterSql + "PINNED");
+    waitUntilLearned(List.of(PLAIN_ROLLUP));
+    setOption("learning_budget_percent", "0");
+    cluster.waitUntilResult("SELECT mode FROM system.learned_projections", "pinned");
+    setOption("learning", "off");
+    assertThat(listProjections("mode, byte_count")).containsExactly("pinned|0");
+    setOption("learning_budget_percent", "400");
+    setOption("learning", "on");
+    waitUntilLearned(List.of(PLAIN_ROLLUP));
+
+    cluster.executeSql(alterSql + "AUTOMATIC");
+    setOption("learning_half_life", "10ms");
+    cluster.waitUntilResult("SELECT count(projection_name) FROM system.parts", "0");
+    assertThatThrownBy(() -> cluster.executeSql(alterSql + "PINNED")).hasMessageContaining("has no learned rollup");
+    assertThatThrownBy(() -> setOption("learning_budget_percent", "-1")).hasMessageContaining("from 0 to 1000");
+    assertThatThrownBy(() -> setOption("learning_half_life", "3600")).hasMessageContaining("with the unit");
+  }
+
+  @Test
+  void onlyAdministratorsSeeLiteralsOfOtherQueries() throws Exception {
+    String template = "SELECT CASE WHEN device > 'secret' THEN 1 END, count(*) FROM events WHERE site = %d GROUP BY 1";
+    waitUntilLearned(List.of(template));
+    cluster.executeSql("CREATE USER analyst PASSWORD 'analyst password'; GRANT READ TO analyst");
+    try (Connection analyst = cluster.connect("broker-1", Map.of("user", "analyst", "password", "analyst password"))) {
+      for (String table : List.of("query_templates", "learned_projections")) {
+        String sql = "SELECT definition FROM system." + table;
+        assertThat(cluster.queryRows(sql)).anyMatch(definition -> definition.contains("secret"));
+        assertThatThrownBy(() -> queryRows(analyst, sql)).hasMessageContaining("ADMIN");
+      }
+      for (String sql : List.of("EXPLAIN SELECT site, count(*) FROM events GROUP BY 1", "EXPLAIN SELECT device, count(*) FROM events GROUP BY 1", "SELECT * FROM system.parts", "SELECT * FROM pg_matviews")) {
+        assertThat(queryRows(analyst, sql)).as(sql).noneMatch(row -> row.contains("secret"));
+      }
+    }
+  }
+}
