@@ -38,6 +38,33 @@ class ReflectionTest(unittest.TestCase):
             result = connection.execute(sqlalchemy.text("SELECT generate_series(1, :n)"), {"n": 50})
             self.assertEqual(list(result.scalars()), list(range(1, 51)))
 
+    def test_writes_data_frames(self):
+        frame = pandas.DataFrame(
+            {"n": range(2500), "share": 0.5, "label": "x", "at": pandas.Timestamp("2027-01-08")}
+        )
+        frame.to_sql("written", self.engine, chunksize=1000)
+        self.addCleanup(self.drop_table, "written")
+        result = pandas.read_sql("SELECT n, share, label, at FROM written ORDER BY 1", self.engine)
+        self.assertEqual(result.values.tolist(), frame.values.tolist())
+        with self.assertRaisesRegex(ValueError, "already exists"):
+            frame.to_sql("written", self.engine, if_exists="fail")
+
+        frame.head(5).to_sql("written", self.engine, if_exists="append", method="multi")
+        loads = "SELECT row_count FROM system.loads WHERE table_name = 'written' ORDER BY 1"
+        self.assertEqual(list(pandas.read_sql(loads, self.engine)["row_count"]), [5, 2500])
+
+        with self.assertRaisesRegex(Exception, "out of range"):
+            frame.assign(n=frame["n"] * 20).to_sql(
+                "written", self.engine, if_exists="replace", dtype={"n": sqlalchemy.SmallInteger}
+            )
+        self.assertEqual(len(pandas.read_sql_table("written", self.engine)), 2505)
+        frame[["label"]].head(3).to_sql("written", self.engine, if_exists="replace", index=False)
+        self.assertEqual(pandas.read_sql_table("written", self.engine).values.tolist(), [["x"]] * 3)
+
+    def drop_table(self, name):
+        with self.engine.begin() as connection:
+            connection.exec_driver_sql(f"DROP TABLE {name}")
+
     def test_reads_data_frames(self):
         frame = pandas.read_sql_table("calls", self.engine)
         self.assertEqual(sorted(frame["charge"]), [1.5, 2.25])

@@ -9,10 +9,10 @@ import dev.skipline.broker.stage.GroupExchange;
 import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
+import dev.skipline.catalog.SessionCatalog;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.SchemaChange;
-import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.Cancellation;
@@ -20,8 +20,8 @@ import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.ingest.coordinator.LoadCoordinator;
 import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
-import dev.skipline.planner.database.TableLoad;
 import dev.skipline.planner.database.VirtualTable;
 import dev.skipline.rpc.NodeConfig;
 import dev.skipline.rpc.RpcClient;
@@ -29,8 +29,6 @@ import dev.skipline.rpc.RpcServer;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -105,43 +103,22 @@ public final class Broker implements Database, AutoCloseable {
 
   @Override
   public Snapshot openSnapshot(QueryContext context) {
-    CatalogLease lease = Cancellation.awaitBlockingRead(catalog::readState, CatalogLease::close);
+    return createSnapshot(Cancellation.awaitBlockingRead(catalog::readState, CatalogLease::close));
+  }
+
+  Snapshot createSnapshot(CatalogLease lease) {
     return new BrokerSnapshot(lease, storage, resultCache, joinInputs, topGroupsHistory);
   }
 
   @Override
   public void changeSchema(SchemaChange change, QueryContext context) {
-    context.checkCancellation();
-    catalog.changeSchema(change, context.listAuthorizations());
-    if (change instanceof SchemaChange.CreateProjection creation) {
-      loads.awaitProjection(creation.tableId(), creation.projection().name(), context);
-    }
+    openSession().changeSchema(change, context);
   }
 
   @Override
-  public TableLoad beginLoad(
-      TableSchema table, @Nullable String loadId, List<String> replacedLoadIds) {
-    return loads.beginLoad(table, loadId, replacedLoadIds);
-  }
-
-  @Override
-  public Consumer<QueryContext> prepareLoadRemoval(TableSchema table, String loadId) {
-    return loads.prepareLoadRemoval(table, loadId);
-  }
-
-  @Override
-  public boolean awaitRelation(String name, QueryContext context) {
-    return loads.awaitRelation(name, context);
-  }
-
-  @Override
-  public void discardLostFiles(TableSchema table, QueryContext context) {
-    loads.discardLostFiles(table, context);
-  }
-
-  @Override
-  public void restoreRemoval(long removalId, QueryContext context) {
-    loads.restoreRemoval(removalId, context);
+  public SessionDatabase openSession() {
+    SessionCatalog view = new SessionCatalog(catalog);
+    return new BrokerSession(this, view, loads.withCatalog(view));
   }
 
   @Override

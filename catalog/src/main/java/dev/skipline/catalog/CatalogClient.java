@@ -48,7 +48,7 @@ import org.slf4j.LoggerFactory;
  * read renews its leases and open writes. Thread-safe; methods block and throw {@link
  * SqlException}.
  */
-public final class CatalogClient implements AutoCloseable {
+public final class CatalogClient implements Catalog, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CatalogClient.class);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(25);
   private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
@@ -102,21 +102,23 @@ public final class CatalogClient implements AutoCloseable {
             TimeUnit.MILLISECONDS);
   }
 
-  /** Leases a state that includes every commit acknowledged, or read, before this call began. */
+  @Override
   public CatalogLease readState() {
     if (Cancellation.isBound()) {
       awaitCancelableRead();
     } else {
       awaitFreshRead();
     }
-    synchronized (this) {
-      CatalogState leased = state;
-      leasedPositions.add(leased.position());
-      return new CatalogLease(leased, () -> releasePosition(leased.position()));
-    }
+    return leaseCachedState();
   }
 
-  /** Returns the latest state read, which may be stale and whose files are not leased. */
+  synchronized CatalogLease leaseCachedState() {
+    CatalogState leased = state;
+    leasedPositions.add(leased.position());
+    return new CatalogLease(leased, () -> releasePosition(leased.position()));
+  }
+
+  @Override
   public CatalogState getCachedState() {
     return state;
   }
@@ -132,29 +134,34 @@ public final class CatalogClient implements AutoCloseable {
     }
   }
 
-  public void changeSchema(SchemaChange change) {
-    changeSchema(change, List.of());
-  }
-
+  @Override
   public void changeSchema(SchemaChange change, List<Authorization> authorizations) {
     DefinitionLimits.checkChange(state, change);
     submitAuthorized(new CatalogCommand.ChangeSchema(change), authorizations);
   }
 
   private long submitAuthorized(CatalogCommand command, List<Authorization> authorizations) {
-    return submitCommand(
-        authorizations.isEmpty()
-            ? command
-            : new CatalogCommand.Authorized(authorizations, command));
+    return submitCommand(authorizeCommand(command, authorizations));
   }
 
-  /** Opens a write, which stays open until it commits or {@link #abortWrite} is called. */
-  public OpenWrite beginWrite(long tableId) {
-    long writeId = submitPreparation(new CatalogCommand.BeginWrite(tableId));
-    openWriteIds.add(writeId);
-    try (CatalogLease lease = readState()) {
-      PlacementInput placement = PlacementInput.of(lease.getState());
+  static CatalogCommand authorizeCommand(
+      CatalogCommand command, List<Authorization> authorizations) {
+    return authorizations.isEmpty()
+        ? command
+        : new CatalogCommand.Authorized(authorizations, command);
+  }
 
+  @Override
+  public OpenWrite beginWrite(long tableId) {
+    return openWrite(new CatalogCommand.BeginWrite(tableId), tableId, this);
+  }
+
+  /** Submits {@code command}, and reads the definition of the write's table from {@code view}. */
+  OpenWrite openWrite(CatalogCommand command, long tableId, Catalog view) {
+    long writeId = submitPreparation(command);
+    openWriteIds.add(writeId);
+    try (CatalogLease lease = view.readState()) {
+      PlacementInput placement = PlacementInput.of(lease.getState());
       return new OpenWrite(writeId, lease.getState().getTable(tableId).schema(), placement);
     } catch (SqlException failure) {
       abortWrite(writeId);
@@ -162,27 +169,33 @@ public final class CatalogClient implements AutoCloseable {
     }
   }
 
-  /**
-   * Returns the load version that first held the commit's rows. After STATEMENT_COMPLETION_UNKNOWN
-   * the commit may have taken effect; aborting the write is still safe.
-   */
+  /** Stops renewing a write that has committed. */
+  void forgetWrite(long writeId) {
+    openWriteIds.remove(writeId);
+  }
+
   public long commitWrite(Commit commit) {
     return commitWrite(commit, List.of());
   }
 
-  /** Like {@link #commitWrite(Commit)}, for a commit on behalf of users. */
+  @Override
   public long commitWrite(Commit commit, List<Authorization> authorizations) {
     List<CatalogCommand> commands = CommitSplitter.splitCommit(commit);
     commands.subList(0, commands.size() - 1).forEach(this::prepareWrite);
     long loadVersion = submitAuthorized(commands.getLast(), authorizations);
-    openWriteIds.remove(commit.writeId());
+    forgetWrite(commit.writeId());
     return loadVersion;
   }
 
-  /** Submits a command that changes no table, so that an unknown outcome is a plain failure. */
+  @Override
   public void prepareWrite(CatalogCommand command) {
+    var _ = submitReservation(command);
+  }
+
+  /** Like {@link #prepareWrite}, and returns the result's value. */
+  long submitReservation(CatalogCommand command) {
     try {
-      submitPreparation(command);
+      return submitPreparation(command);
     } catch (SqlException failure) {
       throw failure.getState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
           ? new SqlException(SqlState.CLUSTER_UNAVAILABLE, failure.getMessage(), failure)
@@ -200,10 +213,7 @@ public final class CatalogClient implements AutoCloseable {
     }
   }
 
-  /**
-   * Aborts a write unless it has committed, without blocking or failing. The leader collects every
-   * file of a closed write that its commit, if any, does not list.
-   */
+  @Override
   public void abortWrite(long writeId) {
     if (openWriteIds.remove(writeId)) {
       Thread.startVirtualThread(() -> {
@@ -216,7 +226,7 @@ public final class CatalogClient implements AutoCloseable {
     }
   }
 
-  /** Commits {@code command} exactly once and returns its result's value. */
+  @Override
   public long submitCommand(CatalogCommand command) {
     return connection.submitCommand(command, WRITE_TIMEOUT);
   }

@@ -16,8 +16,9 @@ final class DefinitionParser {
   }
 
   SqlStatement parseCreate() {
-    if (tokens.accept("table")) {
-      return parseCreateTable();
+    Boolean isTemporary = new WriteParser(tokens, queries).acceptTableKeywords();
+    if (isTemporary != null) {
+      return parseCreateTable(isTemporary);
     }
     if (tokens.accept("index")) {
       return parseCreateIndex();
@@ -107,19 +108,15 @@ final class DefinitionParser {
     return id;
   }
 
-  private SqlStatement parseCreateTable() {
+  private SqlStatement parseCreateTable(boolean isTemporary) {
+    WriteParser writes = new WriteParser(tokens, queries);
     boolean ifNotExists = tokens.accept("if", "not", "exists");
-    RelationName name = tokens.readRelationName();
-    if (tokens.isAt("as")) {
-      throw tokens.createUnsupportedError("CREATE TABLE ");
+    RelationName name = writes.parseNewTableName(isTemporary);
+    if (writes.isAtTableAs()) {
+      return writes.parseTableAs(name, ifNotExists);
     }
     List<SqlStatement.ColumnDefinition> columns = tokens.readParenthesizedList(this::parseColumn);
-    tokens.rejectKeywords("partition", "inherits", "using");
-    return new SqlStatement.CreateTable(
-        name,
-        ifNotExists,
-        columns,
-        tokens.accept("with") ? OptionParser.parseOptions(tokens) : Map.of());
+    return new SqlStatement.CreateTable(name, ifNotExists, columns, writes.parseTableOptions(name));
   }
 
   private SqlStatement.ColumnDefinition parseColumn() {
@@ -127,17 +124,16 @@ final class DefinitionParser {
     rejectConstraint();
     String name = tokens.readIdentifier();
     TypeName type = TypeParser.parseType(tokens);
-    tokens.accept("null");
+    boolean isNotNull = !tokens.accept("null") && tokens.accept("not", "null");
     tokens.rejectKeywords("default", "generated", "collate");
     rejectConstraint();
-    return new SqlStatement.ColumnDefinition(name, type);
+    return new SqlStatement.ColumnDefinition(name, type, isNotNull);
   }
 
   private void rejectConstraint() {
-    if (tokens.acceptAny(
-        "not", "constraint", "primary", "unique", "check", "foreign", "references")) {
+    if (tokens.acceptAny("constraint", "primary", "unique", "check", "foreign", "references")) {
       throw SqlErrors.createUnsupportedError(
-          "a constraint (NOT NULL, PRIMARY KEY, UNIQUE, CHECK or FOREIGN KEY)");
+          "a constraint (PRIMARY KEY, UNIQUE, CHECK or FOREIGN KEY)");
     }
   }
 

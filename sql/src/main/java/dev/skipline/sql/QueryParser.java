@@ -25,9 +25,48 @@ final class QueryParser {
   private final ExpressionParser expressions;
   private final Map<String, Integer> referenceCounts = new HashMap<>();
 
+  private int relationCount;
+  private int queryDepth;
+
+  /** Whether the next SELECT of the outermost query may have INTO. */
+  private boolean allowsInto;
+
+  private @Nullable RelationName intoTarget;
+
   QueryParser(TokenStream tokens) {
     this.tokens = tokens;
     this.expressions = new ExpressionParser(tokens, this);
+  }
+
+  Node parseExpression() {
+    return expressions.parseExpression();
+  }
+
+  /** Returns how many references to relations have been parsed. */
+  int getRelationCount() {
+    return relationCount;
+  }
+
+  /** Parses a query or SELECT INTO. */
+  SqlStatement parseQueryStatement() {
+    allowsInto = true;
+    intoTarget = null;
+    Query query = parseQuery();
+    allowsInto = false;
+    return intoTarget == null
+        ? query
+        : new SqlStatement.CreateTableAs(intoTarget, false, List.of(), Map.of(), query, true);
+  }
+
+  private void parseInto() {
+    boolean isAllowed = allowsInto && queryDepth == 1;
+    if (tokens.accept("into")) {
+      if (!isAllowed) {
+        throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT ... INTO is not allowed here");
+      }
+      intoTarget = new WriteParser(tokens, this).parseIntoTarget();
+    }
+    allowsInto &= !isAllowed;
   }
 
   boolean isAtQuery() {
@@ -40,6 +79,7 @@ final class QueryParser {
 
   Query parseQuery() {
     tokens.enterNesting();
+    queryDepth++;
     List<Query.CommonTable> commonTables = List.of();
     if (tokens.accept("with")) {
       if (tokens.accept("recursive")) {
@@ -50,6 +90,7 @@ final class QueryParser {
       }
     }
     Query query = continueQuery(parseTerm());
+    queryDepth--;
     tokens.exitNesting();
     if (commonTables.isEmpty()) {
       return query;
@@ -173,6 +214,7 @@ final class QueryParser {
   }
 
   private RelationName parseTableReference() {
+    relationCount++;
     int offset = tokens.peekToken(0).start();
     RelationName name = tokens.readRelationName();
     if (name.schema() == null) {
@@ -241,7 +283,7 @@ final class QueryParser {
         !distinct && (tokens.isAt("from") || tokens.isAt("where") || tokens.isAt(")"))
             ? List.of()
             : tokens.readList(this::parseSelectItem);
-    tokens.rejectKeywords("into");
+    parseInto();
     FromItem from = tokens.accept("from") ? parseFromList() : null;
     Node where = tokens.accept("where") ? expressions.parseExpression() : null;
     QueryBody.GroupBy groupBy =

@@ -32,6 +32,9 @@ public record SearchPath(List<String> schemas) {
       return List.of(name);
     }
     List<RelationName> candidates = new ArrayList<>(schemas.size() + 2);
+    if (!schemas.contains(RelationName.TEMPORARY_SCHEMA)) {
+      candidates.add(new RelationName(RelationName.TEMPORARY_SCHEMA, name.name()));
+    }
     candidates.add(new RelationName(RelationName.CATALOG_SCHEMA, name.name()));
     schemas.forEach(schema -> candidates.add(new RelationName(schema, name.name())));
     return candidates;

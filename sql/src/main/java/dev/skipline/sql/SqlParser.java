@@ -109,7 +109,7 @@ public final class SqlParser {
 
   private SqlStatement parseStatement() {
     if (queries.isAtQuery() || tokens.isAt("(")) {
-      return queries.parseQuery();
+      return queries.parseQueryStatement();
     }
     Supplier<SqlStatement> rule =
         switch (tokens.peekSymbol(0)) {
@@ -147,10 +147,12 @@ public final class SqlParser {
           case "unlisten" -> this::parseUnlisten;
           case "discard" -> this::parseDiscard;
           case "deallocate" -> this::parseDeallocate;
-          case "insert", "update", "delete", "merge", "truncate" ->
+          case "insert" -> new WriteParser(tokens, queries)::parseInsert;
+          case "truncate" -> new WriteParser(tokens, queries)::parseTruncate;
+          case "update", "delete", "merge" ->
               throw SqlException.of(
                   SqlState.FEATURE_NOT_SUPPORTED,
-                  "%s is not supported; add rows with COPY and remove them with ALTER TABLE ... DROP LOAD",
+                  "%s is not supported; remove rows with TRUNCATE or ALTER TABLE ... DROP LOAD",
                   Ascii.toUpperCase(tokens.peekSymbol(0)));
           case "analyze",
               "call",
@@ -301,6 +303,9 @@ public final class SqlParser {
   }
 
   private SqlStatement parseDiscard() {
+    if (tokens.acceptAny("temp", "temporary")) {
+      return new SqlStatement.DiscardTemporary();
+    }
     if (!tokens.accept("all")) {
       throw tokens.createUnsupportedError("DISCARD ");
     }

@@ -16,6 +16,8 @@ public sealed interface SqlStatement
         SqlStatement.DeclareCursor,
         SqlStatement.FetchRows,
         SqlStatement.Definition,
+        SqlStatement.Insert,
+        SqlStatement.CreateTableAs,
         SqlStatement.SessionCommand {
   record Explain(Query query, Map<String, String> options) implements SqlStatement {}
 
@@ -23,6 +25,27 @@ public sealed interface SqlStatement
       implements SqlStatement {}
 
   record CopyTo(Query query, Map<String, String> options) implements SqlStatement {}
+
+  /**
+   * An INSERT of values or of a query's rows.
+   *
+   * @param columnNames empty for the table's leading columns
+   * @param readsRelations whether {@code query} names a table or view
+   */
+  record Insert(RelationName table, List<String> columnNames, Query query, boolean readsRelations)
+      implements SqlStatement {}
+
+  /**
+   * CREATE TABLE AS or SELECT INTO. {@code columnNames} rename the leading outputs of the query.
+   */
+  record CreateTableAs(
+      RelationName name,
+      boolean ifNotExists,
+      List<String> columnNames,
+      Map<String, String> options,
+      Query query,
+      boolean hasData)
+      implements SqlStatement {}
 
   record DeclareCursor(String name, boolean isHoldable, Query query) implements SqlStatement {}
 
@@ -32,7 +55,9 @@ public sealed interface SqlStatement
   /** A statement that changes tables, projections, users or committed loads. */
   sealed interface Definition extends SqlStatement {}
 
-  record ColumnDefinition(String name, TypeName typeName) {}
+  record ColumnDefinition(String name, TypeName typeName, boolean isNotNull) {}
+
+  record Truncate(List<RelationName> tables) implements Definition {}
 
   record CreateTable(
       RelationName name,
@@ -132,6 +157,7 @@ public sealed interface SqlStatement
         case SetTransaction _ -> "SET";
         case ResetAll _ -> "RESET";
         case DiscardAll _ -> "DISCARD ALL";
+        case DiscardTemporary _ -> "DISCARD TEMP";
         case Show _ -> "SHOW";
         case CloseCursor close -> close.name() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR";
         case NoOperation(String tag) -> tag;
@@ -161,6 +187,8 @@ public sealed interface SqlStatement
   record ResetAll() implements SessionCommand {}
 
   record DiscardAll() implements SessionCommand {}
+
+  record DiscardTemporary() implements SessionCommand {}
 
   /** SHOW; a null {@code name} is ALL. */
   record Show(@Nullable String name) implements SessionCommand {}

@@ -3,7 +3,6 @@ package dev.skipline.broker.copy;
 import com.google.common.base.Ascii;
 import dev.skipline.broker.definition.TableDefinitions;
 import dev.skipline.broker.query.QueryProcessor;
-import dev.skipline.broker.settings.LoadSettings;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.broker.statement.StatementResult;
 import dev.skipline.broker.transaction.Transaction;
@@ -32,12 +31,8 @@ public final class CopyFromResult implements StatementResult.CopyIn {
       Transaction transaction) {
     this.statement = statement;
     transaction.checkWritable();
-    statement
-        .getContext()
-        .addAuthorization(
-            statement.authorizeChange(
-                LoadSettings.of(statement.getSettings()).getRequiredPrivilege()));
     table = processor.getTable(copy.table());
+    InsertExecutor.authorizeLoad(table, statement);
     statement.releaseSnapshot();
     columns = TableDefinitions.resolveColumns(table.columns(), copy.columnNames());
     options = new HashMap<>(copy.options());

@@ -4,6 +4,7 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlLimits;
 import dev.skipline.sql.SqlStatement;
 
@@ -12,6 +13,9 @@ record AddColumnTask(SqlStatement.AddColumn action) implements TableActionTask {
   @Override
   public PendingDefinition resolveChange(TableSchema table, DefinitionContext context) {
     SqlStatement.ColumnDefinition column = action.column();
+    if (column.isNotNull()) {
+      throw SqlErrors.createUnsupportedError("ADD COLUMN with NOT NULL");
+    }
     SqlLimits.checkCount(table.columns().size() + 1L, SqlLimits.MAX_COLUMNS, "columns in a table");
     SchemaChange change =
         new SchemaChange.AddColumn(

@@ -28,9 +28,9 @@ record CreateIndexTask(SqlStatement.CreateIndex statement) implements Definition
         statement.name() != null ? statement.name() : chooseIndexName(table, context.processor());
     return new RelationCreator(context)
         .prepareCreation(
-            new RelationName(RelationName.PUBLIC_SCHEMA, name),
+            new RelationName(RelationName.ofStoredName(table.name()).schema(), name),
             statement.ifNotExists(),
-            resolved -> bindIndex(table, resolved.name()));
+            resolved -> bindIndex(table, resolved.getStoredName()));
   }
 
   private SchemaChange bindIndex(TableSchema table, String name) {
@@ -48,12 +48,12 @@ record CreateIndexTask(SqlStatement.CreateIndex statement) implements Definition
   }
 
   private String chooseIndexName(TableSchema table, QueryProcessor processor) {
-    String stem = table.name() + "_" + String.join("_", statement.keyColumns());
+    RelationName tableName = RelationName.ofStoredName(table.name());
+    String stem = tableName.name() + "_" + String.join("_", statement.keyColumns());
     String prefix = Ascii.truncate(stem, SqlLimits.MAX_IDENTIFIER_LENGTH / 2, "") + "_idx";
     String name = prefix;
     for (int suffix = 1;
-        processor.getCatalog().findRelation(new RelationName(RelationName.PUBLIC_SCHEMA, name))
-            != null;
+        processor.getCatalog().findRelation(new RelationName(tableName.schema(), name)) != null;
         suffix++) {
       name = prefix + suffix;
     }

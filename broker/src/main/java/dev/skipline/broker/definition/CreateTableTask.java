@@ -1,6 +1,7 @@
 package dev.skipline.broker.definition;
 
 import com.google.common.collect.Lists;
+import dev.skipline.broker.transaction.Transaction;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
@@ -28,6 +29,9 @@ record CreateTableTask(SqlStatement.CreateTable statement) implements Definition
 
   @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
+    if (statement.columns().stream().anyMatch(SqlStatement.ColumnDefinition::isNotNull)) {
+      Transaction.checkUpgraded(context.database(), "NOT NULL");
+    }
     return new RelationCreator(context)
         .prepareCreation(statement.name(), statement.ifNotExists(), this::bindTable);
   }
@@ -41,7 +45,8 @@ record CreateTableTask(SqlStatement.CreateTable statement) implements Definition
               columns.size() + 1,
               column.name(),
               TableDefinitions.getStoredType(column),
-              TableDefinitions.findFractionDigits(column)));
+              TableDefinitions.findFractionDigits(column),
+              column.isNotNull() ? true : null));
     }
     Identifiers.checkDistinctColumns(Lists.transform(columns, Column::name));
     Map<String, String> options = statement.options();
@@ -60,7 +65,7 @@ record CreateTableTask(SqlStatement.CreateTable statement) implements Definition
     return new SchemaChange.CreateTable(
         new TableSchema(
             0,
-            name.name(),
+            name.getStoredName(),
             0,
             columns,
             timeColumnId,

@@ -2,12 +2,12 @@ package dev.skipline.broker.definition;
 
 import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.core.schema.SchemaChange;
-import dev.skipline.planner.database.Database;
+import dev.skipline.planner.database.SessionDatabase;
 import java.util.Collection;
 import java.util.List;
 
 /** The snapshot, user and database of a {@link DefinitionTask}. */
-record DefinitionContext(QueryProcessor processor, Database database) {
+record DefinitionContext(QueryProcessor processor, SessionDatabase database) {
   String getUserName() {
     return processor.getUser().name();
   }

@@ -2,10 +2,14 @@ package dev.skipline.broker.definition;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.broker.pgcatalog.CatalogRelation;
 import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.broker.statement.RunningStatement;
+import dev.skipline.broker.transaction.DefinitionKind;
 import dev.skipline.core.schema.Authorization;
+import dev.skipline.core.schema.User;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlStatement;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +31,59 @@ public final class DefinitionExecutor {
   public String resolveDefinition(SqlStatement.Definition definition) {
     DefinitionTask task = createTask(definition);
     authorization =
-        statement.authorizeChange(task.getRequiredPrivilege(statement.getUser().name()));
+        statement.authorizeChange(
+            changesOnlyTemporaryTables(definition)
+                ? User.Privilege.READ
+                : task.getRequiredPrivilege(statement.getUser().name()));
     pending = task.resolveChange(new DefinitionContext(processor, statement.getDatabase()));
     return task.getCommandTag();
+  }
+
+  private boolean changesOnlyTemporaryTables(SqlStatement.Definition definition) {
+    return switch (definition) {
+      case SqlStatement.CreateTable create -> create.name().isTemporary();
+      case SqlStatement.CreateIndex create -> isTemporary(create.table(), false);
+      case SqlStatement.AlterTable alter -> isTemporary(alter.table(), false);
+      case SqlStatement.Truncate(var names) ->
+          names.stream().allMatch(name -> isTemporary(name, false));
+      case SqlStatement.DropRelations drop ->
+          drop.names().stream().allMatch(name -> isTemporary(name, drop.ifExists()));
+      default -> false;
+    };
+  }
+
+  private boolean isTemporary(RelationName name, boolean resultIfAbsent) {
+    CatalogRelation relation = processor.getCatalog().findRelation(name);
+    return relation == null ? resultIfAbsent : relation.getFullName().isTemporary();
   }
 
   public void commitChanges(QueryContext context) {
     context.addAuthorization(requireNonNull(authorization));
     pending.commitChange(context);
+  }
+
+  public static DefinitionKind classifyDefinition(SqlStatement.Definition definition) {
+    return switch (definition) {
+      case SqlStatement.CreateIndex _,
+          SqlStatement.CreateMaterializedView _,
+          SqlStatement.RestoreRemoval _ ->
+          DefinitionKind.REWRITE;
+      case SqlStatement.AlterTable alter
+          when alter.action() instanceof SqlStatement.DropLoad
+              || alter.action() instanceof SqlStatement.DiscardLostFiles ->
+          DefinitionKind.REWRITE;
+      case SqlStatement.AlterDefault _,
+          SqlStatement.AlterPrivileges _,
+          SqlStatement.AlterSystem _,
+          SqlStatement.AlterUser _,
+          SqlStatement.CreateUser _,
+          SqlStatement.DefineWorkloadGroup _,
+          SqlStatement.DropUsers _,
+          SqlStatement.DropWorkloadGroup _,
+          SqlStatement.PurgeRemovals _ ->
+          DefinitionKind.ADMINISTRATION;
+      default -> DefinitionKind.METADATA;
+    };
   }
 
   private static DefinitionTask createTask(SqlStatement.Definition definition) {
@@ -54,6 +103,7 @@ public final class DefinitionExecutor {
       case SqlStatement.DropWorkloadGroup drop -> new DropWorkloadGroupTask(drop);
       case SqlStatement.PurgeRemovals purge -> new PurgeRemovalsTask(purge);
       case SqlStatement.RestoreRemoval restore -> new RestoreRemovalTask(restore);
+      case SqlStatement.Truncate truncate -> new TruncateTask(truncate);
     };
   }
 }

@@ -2,6 +2,7 @@ package dev.skipline.broker.definition;
 
 import dev.skipline.broker.pgcatalog.CatalogRelation;
 import dev.skipline.broker.pgcatalog.CatalogSession;
+import dev.skipline.broker.transaction.Transaction;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.SchemaChange;
@@ -27,7 +28,7 @@ record RelationCreator(DefinitionContext context) {
       return PendingDefinition.NONE;
     }
     SchemaChange change = binder.apply(resolved);
-    return query -> createUnlessExists(resolved.name(), change, query);
+    return query -> createUnlessExists(resolved.getStoredName(), change, query);
   }
 
   /** Waits for another statement's build of {@code name}, whose failure drops the projection. */
@@ -45,7 +46,11 @@ record RelationCreator(DefinitionContext context) {
   }
 
   /** Throws unless a new relation may have {@code name}; returns the name in its schema. */
-  private static RelationName resolveNewName(RelationName name, CatalogSession session) {
+  private RelationName resolveNewName(RelationName name, CatalogSession session) {
+    if (name.isTemporary()) {
+      Transaction.checkUpgraded(context.database(), "a temporary table");
+      return name;
+    }
     if (!name.isPublic()) {
       throw SqlErrors.createUnsupportedError("a relation outside the schema public");
     }

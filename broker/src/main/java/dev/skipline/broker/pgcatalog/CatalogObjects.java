@@ -45,7 +45,9 @@ public final class CatalogObjects {
           "information_schema",
           13000L,
           "system",
-          13001L);
+          13001L,
+          RelationName.TEMPORARY_SCHEMA,
+          13002L);
 
   /** PostgreSQL's OIDs of the catalogs that pg_dump knows by number. */
   private static final Map<String, Long> FIXED_OIDS =
@@ -85,7 +87,7 @@ public final class CatalogObjects {
     }
     for (Table table : new TreeMap<>(snapshot.getTables()).values()) {
       TableSchema schema = table.schema();
-      addRelation(createPublicName(schema.name()), schema::columns, table, null);
+      addRelation(RelationName.ofStoredName(schema.name()), schema::columns, table, null);
       for (Projection projection : schema.projections()) {
         Supplier<List<Column>> columns =
             switch (projection) {
@@ -97,7 +99,7 @@ public final class CatalogObjects {
                           .toList();
               case Projection.Rollup rollup -> () -> viewDescriber.apply(table, rollup);
             };
-        addRelation(createPublicName(projection.name()), columns, table, projection);
+        addRelation(RelationName.ofStoredName(projection.name()), columns, table, projection);
       }
     }
   }
@@ -109,11 +111,7 @@ public final class CatalogObjects {
   }
 
   static long deriveRelationOid(String tableName) {
-    return deriveOid(createPublicName(tableName).toString());
-  }
-
-  private static RelationName createPublicName(String name) {
-    return new RelationName(RelationName.PUBLIC_SCHEMA, name);
+    return deriveOid(RelationName.ofStoredName(tableName).toString());
   }
 
   private void addRelation(
@@ -188,6 +186,7 @@ public final class CatalogObjects {
 
   /** Returns the table that an index or materialized view belongs to. */
   CatalogRelation getBaseTable(CatalogRelation relation) {
-    return requireNonNull(findRelation(createPublicName(relation.getTableSchema().name())));
+    return requireNonNull(
+        findRelation(RelationName.ofStoredName(relation.getTableSchema().name())));
   }
 }

@@ -66,10 +66,12 @@ public record CatalogRelation(
                   : SqlParser.qualifyTableNames(rollup.definition()))
               + ";";
       case Projection.Index index ->
-          "CREATE INDEX %s ON public.%s USING btree %s%s"
+          "CREATE INDEX %s ON %s.%s USING btree %s%s"
               .formatted(
                   Identifiers.quoteIdentifier(name),
-                  Identifiers.quoteIdentifier(getTableSchema().name()),
+                  schema,
+                  Identifiers.quoteIdentifier(
+                      RelationName.ofStoredName(getTableSchema().name()).name()),
                   formatColumns(index.keyColumnIds()),
                   index.includedColumnIds().isEmpty()
                       ? ""

@@ -57,7 +57,7 @@ public final class InformationSchemaTables {
             """
             table_catalog name, table_schema name, table_name name, column_name name,
             ordinal_position int, data_type text, character_maximum_length int,
-            numeric_precision int, numeric_scale int, udt_name name, is_nullable text = YES,
+            numeric_precision int, numeric_scale int, udt_name name, is_nullable text,
             udt_schema name = pg_catalog,
             column_default text, is_identity text = NO,
             is_generated text = NEVER
@@ -121,7 +121,7 @@ public final class InformationSchemaTables {
                 || type.kind() == TypeKind.WIDE_DECIMAL
             ? type.scale()
             : null,
-        (isArray ? "_" : "")
-            + CatalogTypes.getTypeName(requireNonNull(CatalogTypes.findType(oid))));
+        (isArray ? "_" : "") + CatalogTypes.getTypeName(requireNonNull(CatalogTypes.findType(oid))),
+        column.rejectsNulls() ? "NO" : "YES");
   }
 }

@@ -75,7 +75,7 @@ public final class PgCatalogTables {
             "pg_attribute",
             """
             attrelid oid, attname name, atttypid oid, attlen int2, attnum int2, atttypmod int,
-            attnotnull bool = f, attacl text[],
+            attnotnull bool, attacl text[],
             attstattarget int = -1, attndims int = 0, attstorage text = p, attcompression text =,
             atthasdef bool = f, attidentity text =, attgenerated text =,
             attisdropped bool = f, attislocal bool = t, attinhcount int = 0, attcollation oid = 0,
@@ -327,7 +327,8 @@ public final class PgCatalogTables {
                 PostgresType.getLength(column.type()),
                 index + 1,
                 requireNonNullElse(
-                    column.fractionDigits(), PostgresType.getModifier(column.type()))));
+                    column.fractionDigits(), PostgresType.getModifier(column.type())),
+                column.rejectsNulls()));
   }
 
   private static List<@Nullable Object> describeIndex(

@@ -45,9 +45,11 @@ import dev.skipline.storage.part.Table;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   private final ExpressionFactory factory;
   private final Map<String, BrokerFunction> functions = new HashMap<>();
   private final DeclaredNumerics declaredNumerics = new DeclaredNumerics();
+  private final Set<Long> resolvedTableIds = new HashSet<>();
   private final Instant statementTime;
   private @Nullable CatalogObjects catalog;
 
@@ -118,11 +121,16 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   }
 
   public PlannedQuery planQuery(Query query, List<Constant> parameters) {
+    return planQuery(pass -> pass.bindQuery(query), parameters);
+  }
+
+  public PlannedQuery planQuery(
+      Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
 
     QueryStatistics statistics = statement.getContext().getStatistics();
     long startNanos =
         System.nanoTime() - statistics.getCount(QueryStatistics.Counter.PLANNING_NANOS);
-    PlannedQuery planned = buildPlan(pass -> pass.bindQuery(query), parameters);
+    PlannedQuery planned = buildPlan(binder, parameters);
     // The elapsed time already includes the pruning for subqueries and small join inputs.
     statistics.addCount(
         QueryStatistics.Counter.PLANNING_NANOS,
@@ -154,21 +162,22 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   }
 
   /** See {@code Session.resolveParameters}. */
-  public List<Constant> resolveParameters(Query query, List<Constant> values) {
+  public List<Constant> resolveParameters(
+      Function<BindContext, BoundQuery> binder, List<Constant> values) {
     Parameters literals = Parameters.ofLiterals(values);
-    var _ = new BindContext(this, literals).bindQuery(query);
+    var _ = binder.apply(new BindContext(this, literals));
     List<Constant> resolved = literals.convertLiterals(getFactory());
-    var _ = new BindContext(this, Parameters.ofLiterals(resolved)).bindQuery(query);
+    var _ = binder.apply(new BindContext(this, Parameters.ofLiterals(resolved)));
     return resolved;
   }
 
-  public BoundQuery describeQuery(Query query, Parameters parameters) {
+  public BoundQuery describeQuery(Function<BindContext, BoundQuery> binder, Parameters parameters) {
 
     boolean infersTypes = parameters.hasUnknownTypes();
-    BoundQuery bound = new BindContext(this, parameters).bindQuery(query);
+    BoundQuery bound = binder.apply(new BindContext(this, parameters));
     // A parameter's first use may precede the one that decides its type.
     return infersTypes
-        ? describeQuery(query, Parameters.ofTypes(parameters.listTypes(), 0))
+        ? describeQuery(binder, Parameters.ofTypes(parameters.listTypes(), 0))
         : bound;
   }
 
@@ -197,10 +206,27 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     for (RelationName candidate : searchPath.listCandidates(name)) {
       NamedRelation relation = findInSchema(candidate);
       if (relation != null) {
+        recordTable(relation);
         return relation;
       }
     }
     return null;
+  }
+
+  private void recordTable(NamedRelation relation) {
+    if (relation instanceof NamedRelation.Stored stored) {
+      resolvedTableIds.add(stored.table().schema().id());
+    } else if (relation instanceof NamedRelation.MaterializedView view) {
+      resolvedTableIds.add(view.table().schema().id());
+    }
+  }
+
+  /** Binds a query without running any part of it, and returns the tables that it reads. */
+  public Set<Long> collectReadTableIds(
+      Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
+    resolvedTableIds.clear();
+    var _ = binder.apply(new BindContext(this, Parameters.ofLiterals(parameters)));
+    return Set.copyOf(resolvedTableIds);
   }
 
   private @Nullable NamedRelation findInSchema(RelationName name) {
@@ -209,17 +235,18 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
       return new NamedRelation.Computed(
           name, computed.columns(), () -> readComputedTable(computed));
     }
-    if (!name.isPublic()) {
+    if (!name.isPublic() && !name.isTemporary()) {
       return null;
     }
-    Table table = snapshot.getTables().get(name.name());
+    Table table = snapshot.getTables().get(name.getStoredName());
     return table != null ? new NamedRelation.Stored(name, table) : findMaterializedView(name);
   }
 
   private @Nullable NamedRelation findMaterializedView(RelationName name) {
     for (Table table : snapshot.getTables().values()) {
       for (Projection projection : table.schema().projections()) {
-        if (projection instanceof Projection.Rollup rollup && rollup.name().equals(name.name())) {
+        if (projection instanceof Projection.Rollup rollup
+            && rollup.name().equals(name.getStoredName())) {
           return new NamedRelation.MaterializedView(name, table, rollup);
         }
       }

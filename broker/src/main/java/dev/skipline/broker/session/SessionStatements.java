@@ -16,7 +16,7 @@ import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.engine.plan.BrokerFunction;
 import dev.skipline.engine.spill.SpillSpace;
-import dev.skipline.planner.database.Database;
+import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SearchPath;
 import java.time.Instant;
@@ -48,8 +48,8 @@ final class SessionStatements implements StatementOwner, QueryEnvironment {
   }
 
   @Override
-  public Database getDatabase() {
-    return manager.database;
+  public SessionDatabase getDatabase() {
+    return session.database;
   }
 
   @Override

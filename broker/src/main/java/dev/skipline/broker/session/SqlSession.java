@@ -1,9 +1,12 @@
 package dev.skipline.broker.session;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
 import dev.skipline.broker.copy.CopyFromResult;
 import dev.skipline.broker.copy.CopyToResult;
+import dev.skipline.broker.copy.InsertExecutor;
 import dev.skipline.broker.copy.ParquetCopyResult;
 import dev.skipline.broker.definition.DefinitionExecutor;
 import dev.skipline.broker.pgcatalog.ColumnOrigin;
@@ -34,6 +37,7 @@ import dev.skipline.engine.operator.RowCollector;
 import dev.skipline.planner.binder.BoundQuery;
 import dev.skipline.planner.binder.Parameters;
 import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.sql.Query;
 import dev.skipline.sql.SqlStatement;
 import java.net.InetSocketAddress;
@@ -42,13 +46,14 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Dispatches one client's statements. */
 final class SqlSession implements Session {
-  private static final Pattern COPY_KEYWORD = Pattern.compile("(?i)\\bCOPY\\b");
+  private static final Pattern LOAD_KEYWORD = Pattern.compile("(?i)\\b(COPY|INSERT)\\b");
   private static final SecureRandom RANDOM = new SecureRandom();
 
   final SessionManager manager;
@@ -56,6 +61,7 @@ final class SqlSession implements Session {
   /** The user as of the login. {@link RunningStatement#getUser} has the current privileges. */
   final User loginUser;
 
+  final SessionDatabase database;
   final SessionControl control;
   final SessionActivity activity;
 
@@ -73,7 +79,8 @@ final class SqlSession implements Session {
     control = new SessionControl(manager);
     activity = new SessionActivity(settings);
     cursors = new SessionCursors(control::suspendResults);
-    this.transaction = new Transaction(settings, cursors, manager.database);
+    database = manager.database.openSession();
+    this.transaction = new Transaction(settings, cursors, database);
     statements = new SessionStatements(this, transaction);
   }
 
@@ -82,7 +89,7 @@ final class SqlSession implements Session {
     try {
       return control.parseStatements(sql, transaction.getSettings().getTimeoutMillis());
     } catch (SqlException failure) {
-      if (COPY_KEYWORD.matcher(sql).find()) {
+      if (LOAD_KEYWORD.matcher(sql).find()) {
         transaction.recordLoadAttempt();
       }
       throw failure;
@@ -96,20 +103,22 @@ final class SqlSession implements Session {
     Parameters parameters = Parameters.ofTypes(declaredTypes, parsed.parameterCount());
     List<Column> columns = null;
     List<ColumnOrigin> origins = List.of();
+    BoundQuery bound =
+        StatementQueries.hasQuery(parsed.statement())
+            ? analyzeStatement(
+                parsed,
+                processor ->
+                    processor.describeQuery(
+                        StatementQueries.createBinder(parsed.statement(), processor), parameters))
+            : null;
     switch (parsed.statement()) {
-      case Query query -> {
-        BoundQuery bound = describeQuery(parsed, query, parameters);
-        columns = bound.listColumns();
+      case Query _ -> {
+        columns = requireNonNull(bound).listColumns();
         origins = ColumnOrigin.listOrigins(bound.plan());
       }
-      case SqlStatement.DeclareCursor declare -> describeQuery(parsed, declare.query(), parameters);
       case SqlStatement.FetchRows fetch when !fetch.discardsRows() ->
           columns = cursors.getRows(fetch.name()).columns();
-      case SqlStatement.CopyTo copy -> describeQuery(parsed, copy.query(), parameters);
-      case SqlStatement.Explain explain -> {
-        describeQuery(parsed, explain.query(), parameters);
-        columns = ExplainCommand.COLUMNS;
-      }
+      case SqlStatement.Explain _ -> columns = ExplainCommand.COLUMNS;
       case SqlStatement.Show show -> columns = showSettings(show).columns();
       default -> {}
     }
@@ -118,17 +127,13 @@ final class SqlSession implements Session {
 
   @Override
   public List<Constant> resolveParameters(ParsedStatement parsed, List<Constant> parameters) {
-    Query query =
-        switch (parsed.statement()) {
-          case Query plain -> plain;
-          case SqlStatement.DeclareCursor declare -> declare.query();
-          case SqlStatement.CopyTo copy -> copy.query();
-          case SqlStatement.Explain explain -> explain.query();
-          default -> null;
-        };
-    return query == null
-        ? parameters
-        : analyzeStatement(parsed, processor -> processor.resolveParameters(query, parameters));
+    return StatementQueries.hasQuery(parsed.statement())
+        ? analyzeStatement(
+            parsed,
+            processor ->
+                processor.resolveParameters(
+                    StatementQueries.createBinder(parsed.statement(), processor), parameters))
+        : parameters;
   }
 
   @Override
@@ -152,14 +157,13 @@ final class SqlSession implements Session {
     return transaction.getSettings().getValue(setting);
   }
 
-  private BoundQuery describeQuery(ParsedStatement parsed, Query query, Parameters parameters) {
-    return analyzeStatement(parsed, processor -> processor.describeQuery(query, parameters));
-  }
-
   private <T> T analyzeStatement(ParsedStatement parsed, Function<QueryProcessor, T> analyzer) {
     try (RunningStatement statement = startStatement(parsed.text(), List.of(), 0)) {
       statement.logOnlyFailure();
-      return statement.runStep(() -> analyzer.apply(createProcessor(statement)));
+      return statement.runStep(() -> {
+        prepareSnapshot(parsed.statement(), statement);
+        return analyzer.apply(createProcessor(statement));
+      });
     }
   }
 
@@ -190,17 +194,18 @@ final class SqlSession implements Session {
   }
 
   private void recordLoadAttempt(ParsedStatement parsed) {
-    if (parsed.statement() instanceof SqlStatement.CopyFrom) {
+    if (addsRows(parsed.statement())) {
       transaction.recordLoadAttempt();
     }
   }
 
+  private static boolean addsRows(SqlStatement tree) {
+    return tree instanceof SqlStatement.CopyFrom
+        || tree instanceof SqlStatement.Insert
+        || tree instanceof SqlStatement.CreateTableAs;
+  }
+
   private void checkRunnable(SqlStatement tree) {
-    // psycopg sends DEALLOCATE between a DROP and its COMMIT.
-    if (tree instanceof SqlStatement.Deallocate
-        && transaction.getStatus() != TransactionStatus.FAILED) {
-      return;
-    }
     if (!(tree instanceof SqlStatement.Commit
         || tree instanceof SqlStatement.Rollback
         || tree instanceof SqlStatement.RollbackToSavepoint)) {
@@ -208,11 +213,43 @@ final class SqlSession implements Session {
     }
   }
 
+  /** Lets the statement's snapshot have the definitions of its transaction. */
+  private void prepareSnapshot(SqlStatement tree, RunningStatement statement) {
+    transaction.stageDefinition(statement.getContext());
+    if (tree instanceof SqlStatement.Insert insert
+        && !insert.readsRelations()
+        && transaction.isInsertTarget(insert.table())) {
+      // The commit detects a change of the table or of the user's privileges.
+      statement.acceptCachedSnapshot();
+    }
+  }
+
+  /** Stages the pending changes that {@code tree} must see or follow. */
+  private void stagePrecedingChanges(
+      SqlStatement tree, List<Constant> parameters, RunningStatement statement) {
+    prepareSnapshot(tree, statement);
+    if (tree instanceof SqlStatement.Definition || tree instanceof SqlStatement.CreateTableAs) {
+      transaction.stageChanges(statement.getContext());
+    } else if (transaction.hasUnstagedLoads() && StatementQueries.mayReadTables(tree)) {
+      QueryProcessor processor = createProcessor(statement);
+      Set<Long> tableIds =
+          processor.collectReadTableIds(StatementQueries.createBinder(tree, processor), parameters);
+      statement.releaseSnapshot();
+      transaction.stageLoads(tableIds::contains, statement.getContext());
+    }
+  }
+
+  private static StatementResult finishCommand(String tag, RunningStatement statement) {
+    statement.close();
+    return new StatementResult.Command(tag);
+  }
+
   private StatementResult startExecution(
       SqlStatement tree, List<Constant> parameters, RunningStatement statement) {
-    if (tree instanceof SqlStatement.CopyFrom || tree instanceof SqlStatement.Definition) {
+    if (addsRows(tree) || tree instanceof SqlStatement.Definition) {
       transaction.beginChange();
     }
+    stagePrecedingChanges(tree, parameters, statement);
     QueryProcessor processor = createProcessor(statement);
     return switch (tree) {
       case Query query -> openRows(processor.planQuery(query, parameters), statement);
@@ -231,14 +268,25 @@ final class SqlSession implements Session {
           startCopyOut(processor.planQuery(query, parameters), options, statement);
       case SqlStatement.CopyFrom copy ->
           new CopyFromResult(copy, statement, processor, transaction);
+      case SqlStatement.Insert insert ->
+          finishCommand(
+              new InsertExecutor(statement, processor, transaction).insertRows(insert, parameters),
+              statement);
+      case SqlStatement.CreateTableAs create ->
+          finishCommand(
+              new InsertExecutor(statement, processor, transaction).createTable(create, parameters),
+              statement);
       case SqlStatement.Definition definition -> {
         transaction.checkWritable();
         DefinitionExecutor executor = new DefinitionExecutor(statement, processor);
         String tag = executor.resolveDefinition(definition);
         statement.releaseSnapshot();
-        transaction.addDefinition(executor::commitChanges, statement.getContext());
-        statement.close();
-        yield new StatementResult.Command(tag);
+        transaction.addDefinition(
+            executor::commitChanges,
+            DefinitionExecutor.classifyDefinition(definition),
+            statement.getLoadVersion(),
+            statement.getContext());
+        yield finishCommand(tag, statement);
       }
       case SqlStatement.DeclareCursor declare -> {
         if (!declare.isHoldable() && transaction.getStatus() == TransactionStatus.IDLE) {
@@ -280,8 +328,9 @@ final class SqlSession implements Session {
           transaction.setValue(Setting.getByName(set.name()), set.value(), set.local());
       case SqlStatement.SetTransaction set -> setValues(set.settings(), set.local());
       case SqlStatement.ResetAll _ -> transaction.resetSettings();
+      case SqlStatement.DiscardTemporary _ -> dropTemporaryTables();
       case SqlStatement.DiscardAll _ -> {
-        transaction.checkOutsideBlock();
+        dropTemporaryTables();
         cursors.closeCursor(null);
         transaction.resetSettings();
       }
@@ -297,7 +346,7 @@ final class SqlSession implements Session {
         commitTransaction();
       }
       case SqlStatement.Rollback _ -> transaction.end(false);
-      case SqlStatement.CreateSavepoint(String name) -> transaction.createSavepoint(name);
+      case SqlStatement.CreateSavepoint(String name) -> createSavepoint(name);
       case SqlStatement.ReleaseSavepoint(String name) -> transaction.releaseSavepoint(name);
       case SqlStatement.RollbackToSavepoint(String name) -> transaction.rollBackToSavepoint(name);
       case SqlStatement.CloseCursor(String name) -> cursors.closeCursor(name);
@@ -306,6 +355,27 @@ final class SqlSession implements Session {
       case SqlStatement.Deallocate _, SqlStatement.Show _ -> {}
     }
     return command.getTag();
+  }
+
+  private void dropTemporaryTables() {
+    transaction.checkOutsideBlock();
+    if (transaction.hasPendingChange()) {
+      commitTransaction();
+    }
+    database.dropTemporaryTables();
+  }
+
+  private void createSavepoint(String name) {
+    if (transaction.hasPendingChange()) {
+      try (RunningStatement statement = startStatement("SAVEPOINT", List.of(), 0)) {
+        statement.logOnlyFailure();
+        statement.runStep(() -> {
+          transaction.prepareSavepoint(statement.getContext());
+          return name;
+        });
+      }
+    }
+    transaction.createSavepoint(name);
   }
 
   private void setValues(Map<String, String> values, boolean local) {
@@ -482,5 +552,6 @@ final class SqlSession implements Session {
     cursors.closeCursor(null);
     control.close();
     transaction.end(false);
+    database.dropTemporaryTables();
   }
 }

@@ -18,9 +18,9 @@ import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.core.type.TextFormat;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
-import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -58,6 +58,7 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
   private @Nullable BatchCursor cursor;
   private @Nullable Runnable resultCloser;
   private boolean logsSuccess = true;
+  private boolean acceptsCachedSnapshot;
   private boolean finished;
   private volatile boolean isSuspended;
   private volatile long loadVersion;
@@ -130,8 +131,13 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
     context.cancel(reason);
   }
 
-  public Database getDatabase() {
+  public SessionDatabase getDatabase() {
     return owner.getDatabase();
+  }
+
+  /** Spares a statement that reads no table its round trip to the catalog. */
+  public void acceptCachedSnapshot() {
+    acceptsCachedSnapshot = true;
   }
 
   /** Returns the statement's snapshot, which the first call opens. */
@@ -140,7 +146,11 @@ public final class RunningStatement implements AutoCloseable, MemoryHolder {
       long readNanos = System.nanoTime();
       SharedSnapshot latest;
       try {
-        latest = new SharedSnapshot(owner.getDatabase().openSnapshot(context));
+        latest =
+            new SharedSnapshot(
+                acceptsCachedSnapshot
+                    ? getDatabase().openCachedSnapshot()
+                    : getDatabase().openSnapshot(context));
       } finally {
         context
             .getStatistics()

@@ -7,7 +7,7 @@ import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.WorkloadGroup;
-import dev.skipline.planner.database.Database;
+import dev.skipline.planner.database.SessionDatabase;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link RunningStatement} needs from its session. */
 public interface StatementOwner {
-  Database getDatabase();
+  SessionDatabase getDatabase();
 
   /** Returns the user as of the login. {@link RunningStatement#getUser} has current privileges. */
   User getLoginUser();

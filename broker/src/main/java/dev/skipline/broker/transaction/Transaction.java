@@ -1,7 +1,5 @@
 package dev.skipline.broker.transaction;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.skipline.broker.settings.LoadSettings;
 import dev.skipline.broker.settings.Setting;
 import dev.skipline.broker.settings.SettingValues;
@@ -11,20 +9,23 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
-import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.TableLoad;
+import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlErrors;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The transactional state of a session: its settings, savepoints and one uncommitted load or
- * definition.
- */
+/** The transactional state of a session: its settings, savepoints and uncommitted changes. */
 public final class Transaction {
 
   /** The settings that remain after COMMIT, and those in effect, which include SET LOCAL. */
@@ -60,9 +61,8 @@ public final class Transaction {
     }
   }
 
-  private record Savepoint(SettingState settings, int inputCount, long cursorDeclarationCount) {}
-
-  private record PendingLoad(TableLoad load, TableSchema table, LoadSettings settings) {}
+  private record Savepoint(
+      SettingState settings, PendingChanges.Mark changes, long cursorDeclarationCount) {}
 
   private final SessionCursors cursors;
   private Settings defaults;
@@ -70,13 +70,11 @@ public final class Transaction {
   private TransactionStatus status = TransactionStatus.IDLE;
   private SettingState committed;
   private SettingState settings;
-  private final Database database;
-  private @Nullable PendingLoad pending;
+  private final SessionDatabase database;
+  private final PendingChanges changes;
+  private final Set<RelationName> insertTargets = new HashSet<>();
 
-  private @Nullable Consumer<QueryContext> pendingDefinition;
-  private int inputCount;
-
-  /** The settings of the latest COPY since the last load ended; null without one. */
+  /** The settings of the latest COPY or INSERT since the last load ended; null without one. */
   private @Nullable LoadSettings attemptedLoad;
 
   private @Nullable Instant startTime;
@@ -87,8 +85,9 @@ public final class Transaction {
   /** After a change, an implicit transaction reads the latest version, which includes it. */
   private boolean hasImplicitChange;
 
-  public Transaction(Settings defaults, SessionCursors cursors, Database database) {
+  public Transaction(Settings defaults, SessionCursors cursors, SessionDatabase database) {
     this.database = database;
+    changes = new PendingChanges(database);
     this.cursors = cursors;
     this.defaults = defaults;
     committed = new SettingState(defaults, defaults, LoadRetryGuard.EMPTY, LoadRetryGuard.EMPTY);
@@ -139,14 +138,10 @@ public final class Transaction {
   }
 
   public boolean hasPendingChange() {
-    return pending != null || pendingDefinition != null;
+    return !changes.isEmpty();
   }
 
   public void checkAcceptsStatements() {
-    if (pendingDefinition != null) {
-      throw createDefinitionError();
-    }
-
     if (status == TransactionStatus.FAILED) {
       throw new SqlException(
           SqlState.IN_FAILED_SQL_TRANSACTION,
@@ -180,22 +175,72 @@ public final class Transaction {
     }
   }
 
-  /** Commits a definition at once, or in a block at COMMIT, because it cannot be undone. */
-  public void addDefinition(Consumer<QueryContext> commit, QueryContext context) {
-    if (pending != null) {
-      throw createDefinitionError();
-    }
-    if (status == TransactionStatus.IDLE) {
-      commit.accept(context);
-    } else {
-      pendingDefinition = commit;
+  /** Throws unless every node supports {@code feature}, which protocol version 5 added. */
+  public static void checkUpgraded(SessionDatabase database, String feature) {
+    if (!database.supportsStaging()) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s is not supported until every node is upgraded",
+          feature);
     }
   }
 
-  private static SqlException createDefinitionError() {
-    return new SqlException(
-        SqlState.ACTIVE_SQL_TRANSACTION,
-        "a DDL statement must be the only change in its transaction and be followed by COMMIT; commit after each one or use autocommit");
+  /** Adds a definition that was resolved at {@code loadVersion}, after {@link #stageChanges}. */
+  public void addDefinition(
+      Consumer<QueryContext> action, DefinitionKind kind, long loadVersion, QueryContext context) {
+    boolean isInBlock = status != TransactionStatus.IDLE;
+    if (!isInBlock
+        && changes.isEmpty()
+        && (kind != DefinitionKind.METADATA || !database.supportsStaging())) {
+      action.accept(context);
+    } else {
+      changes.addDefinition(
+          action, loadVersion, isInBlock && kind != DefinitionKind.REWRITE, context);
+    }
+  }
+
+  /** Lets the next snapshot include the pending definition. */
+  public void stageDefinition(QueryContext context) {
+    changes.stageDefinition(context);
+  }
+
+  /** Lets the next snapshot include all changes. */
+  public void stageChanges(QueryContext context) {
+    changes.stageDefinition(context);
+    stageLoads(_ -> true, context);
+  }
+
+  /**
+   * Whether a query may have to {@link #stageLoads}. Until an upgrade ends, it does not see them.
+   */
+  public boolean hasUnstagedLoads() {
+    return changes.hasLoads() && database.supportsStaging();
+  }
+
+  /** Lets the next snapshot include the rows that were added to the selected tables. */
+  public void stageLoads(Predicate<Long> isSelectedTable, QueryContext context) {
+    changes.stageLoads(isSelectedTable, context);
+    insertTargets.clear();
+  }
+
+  /** Stages what a rollback to the next savepoint must keep. */
+  public void prepareSavepoint(QueryContext context) {
+    checkAllowsSavepoints();
+    changes.stageDefinition(context);
+    if (hasUnstagedLoads()) {
+      changes.stageAnonymousLoads(context);
+    }
+  }
+
+  /**
+   * Whether the transaction has resolved {@code name} for an INSERT since it last staged a load.
+   */
+  public boolean isInsertTarget(RelationName name) {
+    return insertTargets.contains(name);
+  }
+
+  public void addInsertTarget(RelationName name) {
+    insertTargets.add(name);
   }
 
   /** Changes a setting; a null {@code value} restores its value at the start of the session. */
@@ -251,47 +296,27 @@ public final class Transaction {
     status = TransactionStatus.IN_BLOCK;
   }
 
-  /** Makes a COPY use up the load settings, even if it fails before it reads any input. */
+  /**
+   * Makes a COPY or INSERT use up the load settings, even if it fails before it reads any input.
+   */
   public void recordLoadAttempt() {
     attemptedLoad = LoadSettings.of(getSettings());
   }
 
   /**
-   * Returns the load to which the next COPY adds its input, beginning it if necessary.
+   * Returns the load to which the next COPY or INSERT adds its input, beginning it if necessary.
    *
-   * @param columns the columns that the COPY fills
+   * @param columns the columns that the input fills
    */
   public TableLoad joinLoad(TableSchema table, List<Column> columns) {
     LoadSettings loadSettings = LoadSettings.of(getSettings());
     settings.effectiveGuard.checkLoad(loadSettings);
-    if (pending == null) {
-      pending =
-          new PendingLoad(
-              database.beginLoad(
-                  table, loadSettings.loadId(), List.copyOf(loadSettings.getReplacedLoadIds())),
-              table,
-              loadSettings);
-    } else if (pending.table.id() != table.id() || !pending.settings.hasSameIds(loadSettings)) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "the COPY statements of a transaction form one load and must have the same table and load ID");
-    } else if (!pending.table.columns().containsAll(columns)) {
-      throw SqlException.of(
-          SqlState.SERIALIZATION_FAILURE,
-          "a column of table \"%s\" was added after this transaction began to add rows; repeat the transaction",
-          table.name());
-    }
-    inputCount++;
-    return pending.load;
+    return changes.joinLoad(table, columns, loadSettings);
   }
 
-  /** Commits the pending change. A load returns its load version. */
+  /** Commits the changes, and returns the load version unless they are one definition. */
   public OptionalLong commitChange(QueryContext context) {
-    if (pendingDefinition != null) {
-      pendingDefinition.accept(context);
-      return OptionalLong.empty();
-    }
-    return OptionalLong.of(requireNonNull(pending).load.commit(context));
+    return changes.commitChanges(context);
   }
 
   /**
@@ -299,9 +324,13 @@ public final class Transaction {
    * {@code keepsSettings} be true. A load uses up its load IDs either way.
    */
   public void end(boolean keepsSettings) {
-    if (keepsSettings && pending != null) {
+    List<LoadSettings> loads = changes.listLoadSettings();
+    if (keepsSettings && !loads.isEmpty()) {
       defaults = LoadSettings.clearValues(defaults, LoadSettings.EMPTY);
-      committed = settings.recordCommittedLoad(pending.settings);
+      committed = settings;
+      for (LoadSettings load : new LinkedHashSet<>(loads)) {
+        committed = committed.recordCommittedLoad(load);
+      }
       attemptedLoad = null;
     } else if (keepsSettings) {
       committed = settings.discardLocalValues();
@@ -313,7 +342,7 @@ public final class Transaction {
     cursors.endTransaction(keepsSettings);
     hasImplicitChange = false;
     releaseSnapshot();
-    discardChanges();
+    discardChanges(PendingChanges.Mark.START);
   }
 
   private void releaseSnapshot() {
@@ -329,8 +358,8 @@ public final class Transaction {
       return;
     }
     status = TransactionStatus.FAILED;
-    if (savepoints.getCount() == 0 || pendingDefinition != null) {
-      discardChanges();
+    if (savepoints.getCount() == 0) {
+      discardChanges(PendingChanges.Mark.START);
     }
   }
 
@@ -348,7 +377,7 @@ public final class Transaction {
   public void createSavepoint(String name) {
     checkAllowsSavepoints();
     savepoints.addSavepoint(
-        name, new Savepoint(settings, inputCount, cursors.getDeclarationCount()));
+        name, new Savepoint(settings, changes.createMark(), cursors.getDeclarationCount()));
   }
 
   public void releaseSavepoint(String name) {
@@ -359,17 +388,7 @@ public final class Transaction {
   public void rollBackToSavepoint(String name) {
     checkAllowsSavepoints();
     Savepoint savepoint = savepoints.getState(name);
-    if (savepoint.inputCount == 0) {
-      discardChanges();
-    } else if (savepoint.inputCount != inputCount) {
-      throw SqlErrors.createUnsupportedError("rolling back only some of a load's COPY statements");
-    } else if (pending != null
-        && attemptedLoad != null
-        && !attemptedLoad.hasSameIds(pending.settings)) {
-      // A COPY of another load has failed, and the pending load continues.
-      recordFailedLoads(List.of(attemptedLoad), pending.settings);
-      attemptedLoad = pending.settings;
-    }
+    discardChanges(savepoint.changes);
     savepoints.removeLaterSavepoints(name);
     cursors.closeLaterCursors(savepoint.cursorDeclarationCount);
     // Discarding a load clears its settings in the savepoints too.
@@ -385,23 +404,23 @@ public final class Transaction {
     savepoints.updateStates(saved ->
         new Savepoint(
             saved.settings.recordFailedLoads(attempts, retained),
-            saved.inputCount,
+            saved.changes,
             saved.cursorDeclarationCount));
   }
 
-  private void discardChanges() {
+  private void discardChanges(PendingChanges.Mark mark) {
+    insertTargets.clear();
+    List<LoadSettings> attempts = new ArrayList<>(changes.rollBackChanges(mark));
+    List<LoadSettings> kept = changes.listLoadSettings();
     if (attemptedLoad != null) {
-      recordFailedLoads(
-          pending == null ? List.of(attemptedLoad) : List.of(pending.settings, attemptedLoad),
-          LoadSettings.EMPTY);
-      attemptedLoad = null;
-    }
-    PendingLoad closing = pending;
-    pending = null;
-    pendingDefinition = null;
-    inputCount = 0;
-    if (closing != null) {
-      closing.load.close();
+      // A kept load continues after the failure of a statement with its settings.
+      if (kept.stream().noneMatch(attemptedLoad::hasSameIds)) {
+        attempts.add(attemptedLoad);
+      }
+      if (!attempts.isEmpty()) {
+        recordFailedLoads(attempts, kept.isEmpty() ? LoadSettings.EMPTY : kept.getLast());
+      }
+      attemptedLoad = kept.isEmpty() ? null : kept.getLast();
     }
   }
 }

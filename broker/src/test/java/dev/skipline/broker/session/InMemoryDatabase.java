@@ -23,8 +23,8 @@ import dev.skipline.engine.operator.RowCollector;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.sort.Sorter;
 import dev.skipline.engine.vector.Vectors;
-import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.planner.database.TableQuery;
@@ -47,7 +47,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A database in this process that scans every row and records the table queries it receives. */
-final class InMemoryDatabase implements Database {
+final class InMemoryDatabase implements SessionDatabase {
   static final User ADMIN = new User("admin", 0, "", Set.of(User.Privilege.ADMIN));
 
   final List<TableQuery> queries = new CopyOnWriteArrayList<>();
@@ -173,6 +173,11 @@ final class InMemoryDatabase implements Database {
     List<List<Object>> rows = new ArrayList<>();
     return new TableLoad() {
       @Override
+      public long appendRows(BatchCursor cursor, List<Column> columns, QueryContext context) {
+        throw new UnsupportedOperationException("appendRows");
+      }
+
+      @Override
       public long appendInput(
           InputStream input,
           List<Column> columns,
@@ -250,5 +255,47 @@ final class InMemoryDatabase implements Database {
   @Override
   public Map<String, User> getCachedUsers() {
     return Map.of(ADMIN.name(), ADMIN);
+  }
+
+  @Override
+  public SessionDatabase openSession() {
+    return this;
+  }
+
+  /** Acts like a cluster whose upgrade has not ended. */
+  @Override
+  public boolean supportsStaging() {
+    return false;
+  }
+
+  @Override
+  public int getStagedCount() {
+    return 0;
+  }
+
+  @Override
+  public void rollBackStagedChanges(int stagedCount) {}
+
+  @Override
+  public void dropTemporaryTables() {}
+
+  @Override
+  public Snapshot openCachedSnapshot() {
+    throw new UnsupportedOperationException("openCachedSnapshot");
+  }
+
+  @Override
+  public void stageChanges(long loadVersion, Runnable action) {
+    throw new UnsupportedOperationException("stageChanges");
+  }
+
+  @Override
+  public TableSchema getLastCreatedTable() {
+    throw new UnsupportedOperationException("getLastCreatedTable");
+  }
+
+  @Override
+  public long commitStagedChanges(QueryContext context) {
+    throw new UnsupportedOperationException("commitStagedChanges");
   }
 }

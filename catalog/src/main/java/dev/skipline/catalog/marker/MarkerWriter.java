@@ -350,6 +350,7 @@ public final class MarkerWriter {
           CatalogCommand.RegisterNode _,
           CatalogCommand.RemoveNode _,
           CatalogCommand.BeginWrite _,
+          CatalogCommand.BeginStagedWrite _,
           CatalogCommand.AbortWrite _,
           CatalogCommand.AgeRemovals _,
           CatalogCommand.ChangeReplicas _,

@@ -16,7 +16,8 @@ final class AddColumnEditor {
             table.schema().lastColumnId() + 1,
             change.name(),
             change.type(),
-            change.fractionDigits());
+            change.fractionDigits(),
+            null);
     TableSchema changed =
         table
             .schema()

@@ -39,7 +39,12 @@ public sealed interface CatalogCommand
         CatalogCommand.ClearTombstones,
         CatalogCommand.SetOutcomes,
         CatalogCommand.AbortProjection,
-        CatalogCommand.Authorized {
+        CatalogCommand.Authorized,
+        CatalogCommand.CommitTransaction,
+        CatalogCommand.BeginStagedWrite,
+        CatalogCommand.ReserveIds,
+        CatalogCommand.WithReservedIds,
+        CatalogCommand.CheckTable {
   /** Names a new cluster and creates its first user. It has no effect on an initialized one. */
   @Tag(2)
   record Initialize(String clusterId, User administrator, int replicaCount, int featureLevel)
@@ -185,5 +190,36 @@ public sealed interface CatalogCommand
   /** Applies {@code command} only if each of its users exists and has the privilege. */
   @Tag(24)
   record Authorized(List<Authorization> authorizations, CatalogCommand command)
+      implements CatalogCommand {}
+
+  /**
+   * Applies all of {@code steps} in order, or none, as at most one load version. The result's value
+   * is the load version after it.
+   */
+  @Tag(100)
+  record CommitTransaction(List<CatalogCommand> steps) implements CatalogCommand {
+    /** The feature level of this command and the following ones, of NOT NULL and of TRUNCATE. */
+    public static final int FEATURE_LEVEL = 5;
+  }
+
+  /** Like {@link BeginWrite}, for a table that is temporary or not yet committed. */
+  @Tag(101)
+  record BeginStagedWrite(long tableId) implements CatalogCommand {}
+
+  /** Reserves consecutive IDs of tables or projections. The result's value is the first. */
+  @Tag(102)
+  record ReserveIds(boolean isProjection, int count) implements CatalogCommand {}
+
+  /** Applies {@code command}, whose new objects take reserved IDs in ascending order. */
+  @Tag(103)
+  record WithReservedIds(long firstId, int firstProjectionId, CatalogCommand command)
+      implements CatalogCommand {}
+
+  /**
+   * A precondition of the next step of a transaction: the table has {@code schemaEpoch}, and no
+   * load that was committed or restored after {@code loadVersion}, if that is not null.
+   */
+  @Tag(104)
+  record CheckTable(long tableId, long schemaEpoch, @Nullable Long loadVersion)
       implements CatalogCommand {}
 }

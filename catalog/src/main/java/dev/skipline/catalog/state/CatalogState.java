@@ -110,6 +110,9 @@ public record CatalogState(
       return this;
     }
     try {
+      if (entry.command() instanceof CatalogCommand.CommitTransaction(var steps)) {
+        return TransactionRules.commitSteps(this, entry, steps);
+      }
       StateEditor editor = new StateEditor(this, entry);
       return editor.buildAccepted(editor.applyCommand());
     } catch (RuntimeException rejection) {

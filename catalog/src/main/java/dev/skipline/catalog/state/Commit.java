@@ -248,6 +248,11 @@ public record Commit(
     });
   }
 
+  /** Returns this commit without the precondition that its replicas have stayed up. */
+  public Commit withoutConfirmation() {
+    return copyWith(copy -> copy.confirmedPosition = null);
+  }
+
   public List<StoredFile> listNewFiles() {
     return Stream.concat(addedParts.stream(), retainedParts.stream())
         .flatMap(part -> CatalogState.listFiles(part).stream())

@@ -56,6 +56,11 @@ final class CommitEditor {
     LoadEditor loads = new LoadEditor(editor, commit, table.schema().name());
     Long originalVersion = loads.findOriginalVersion();
     if (originalVersion != null) {
+      // Success would repeat the transaction's other changes without the load.
+      checkPrecondition(
+          !editor.isTransactionStep || commit.load() == null,
+          "another transaction has committed the load of write %d",
+          commit.writeId());
       loads.recordOutcomes(originalVersion);
       return originalVersion;
     }

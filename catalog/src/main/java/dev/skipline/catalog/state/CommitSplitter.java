@@ -4,6 +4,7 @@ import dev.skipline.storage.part.Part;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Divides a commit into commands that each fit a Raft entry. Only the last one changes a table. */
 public final class CommitSplitter {
@@ -19,10 +20,20 @@ public final class CommitSplitter {
   private CommitSplitter() {}
 
   public static List<CatalogCommand> splitCommit(Commit commit) {
+    return splitCommit(commit, 1);
+  }
+
+  /** Splits one of {@code commitCount} commits whose last commands share an entry. */
+  public static List<CatalogCommand> splitCommit(Commit commit, int commitCount) {
     var removed = splitList(commit.removedParts(), _ -> REFERENCE_BYTES);
     var added = splitList(commit.addedParts(), CommitSplitter::estimateBytes);
     var retained = splitList(commit.retainedParts(), CommitSplitter::estimateBytes);
-    if (removed.size() <= 1 && added.size() <= 1 && retained.size() <= 1) {
+    long byteCount =
+        (long) REFERENCE_BYTES * commit.removedParts().size()
+            + Stream.concat(commit.addedParts().stream(), commit.retainedParts().stream())
+                .mapToLong(CommitSplitter::estimateBytes)
+                .sum();
+    if (byteCount <= MAX_PIECE_BYTES / commitCount) {
       return List.of(commit);
     }
     List<CatalogCommand> commands = new ArrayList<>();

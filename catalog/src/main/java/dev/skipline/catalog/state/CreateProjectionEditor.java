@@ -14,7 +14,7 @@ final class CreateProjectionEditor {
   static void applyChange(StateEditor editor, SchemaChange.CreateProjection change) {
     Table table = editor.getTable(change.tableId());
     Projection projection = change.projection();
-    int id = editor.nextProjectionId++;
+    int id = editor.allocateProjectionId();
     TableRules.checkNameIsFree(editor, projection.name());
     TableSchema schema = table.schema();
     boolean ready = table.getParts(Projection.BASE_ID).getPartsByDay().isEmpty();

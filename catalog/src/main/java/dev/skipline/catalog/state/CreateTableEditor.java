@@ -11,7 +11,7 @@ final class CreateTableEditor {
 
   static void applyChange(StateEditor editor, SchemaChange.CreateTable change) {
     TableSchema table = change.table();
-    long id = editor.nextId++;
+    long id = editor.allocateId();
     TableRules.checkNameIsFree(editor, table.name());
     TableRules.checkColumnNames(table.columns());
     TableRules.checkRetention(table.retentionDays());

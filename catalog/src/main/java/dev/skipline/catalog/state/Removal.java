@@ -34,7 +34,9 @@ public record Removal(
     @Tag(3)
     REPLACEMENT,
     @Tag(4)
-    RETENTION
+    RETENTION,
+    @Tag(100)
+    TRUNCATE
   }
 
   /** Returns the numbers of the table's loads that are live once this removal is restored. */

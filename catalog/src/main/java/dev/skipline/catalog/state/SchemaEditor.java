@@ -36,6 +36,7 @@ final class SchemaEditor {
       case SchemaChange.SetGracePeriod set -> SetGracePeriodEditor.applyChange(editor, set);
       case SchemaChange.SetRetention set -> SetRetentionEditor.applyChange(editor, set);
       case SchemaChange.SetWorkloadGroup set -> SetWorkloadGroupEditor.applyChange(editor, set);
+      case SchemaChange.TruncateTable truncate -> TruncateTableEditor.applyChange(editor, truncate);
     }
   }
 

@@ -54,7 +54,17 @@ final class StateEditor {
   private final Map<Integer, List<FileId>> tombstonedFiles = new HashMap<>();
   private final Map<Integer, Long> byteChanges = new HashMap<>();
 
+  final boolean isTransactionStep;
+  int allocatedIdCount;
+  int allocatedProjectionIdCount;
+  private CatalogCommand.@Nullable WithReservedIds reservation;
+
   StateEditor(CatalogState previous, CatalogEntry entry) {
+    this(previous, entry, false);
+  }
+
+  StateEditor(CatalogState previous, CatalogEntry entry, boolean isTransactionStep) {
+    this.isTransactionStep = isTransactionStep;
 
     this.previous = previous;
     this.entry = entry;
@@ -95,10 +105,17 @@ final class StateEditor {
       }
       case CatalogCommand.Initialize command -> initializeCluster(command);
       case CatalogCommand.ChangeSchema(var change) -> new SchemaEditor(this).applyChange(change);
-      case CatalogCommand.BeginWrite(long tableId) -> {
-        value = nextId++;
-        openWrites = openWrites.plus(value, previous.getTable(tableId).schema().id());
+      case CatalogCommand.BeginWrite(long tableId) ->
+          value = beginWrite(previous.getTable(tableId).schema().id());
+      case CatalogCommand.BeginStagedWrite(long tableId) -> value = beginWrite(tableId);
+      case CatalogCommand.ReserveIds command -> value = reserveIds(command);
+      case CatalogCommand.WithReservedIds command -> {
+        reservation = command;
+        value = applyCommand(command.command());
       }
+      case CatalogCommand.CheckTable command -> TransactionRules.checkTable(previous, command);
+      case CatalogCommand.CommitTransaction _ ->
+          throw new IllegalArgumentException("a transaction must be the command of its entry");
       case CatalogCommand.AbortWrite(long writeId) -> openWrites = openWrites.minus(writeId);
       case CatalogCommand.ReserveLoads command -> PendingWrite.reserveLoads(this, command);
       case CatalogCommand.SetOutcomes command -> PendingWrite.setOutcomes(this, command);
@@ -131,6 +148,34 @@ final class StateEditor {
               updateNodeFiles(nodeId, files -> files.clearTombstones(through)));
     }
     return value;
+  }
+
+  private long beginWrite(long tableId) {
+    openWrites = openWrites.plus(nextId, tableId);
+    return nextId++;
+  }
+
+  private long reserveIds(CatalogCommand.ReserveIds command) {
+    if (command.isProjection()) {
+      nextProjectionId += command.count();
+      return nextProjectionId - command.count();
+    }
+    nextId += command.count();
+    return nextId - command.count();
+  }
+
+  /**
+   * Returns the ID of a new object. It is the same each time that a transaction's step is applied.
+   */
+  long allocateId() {
+    int index = allocatedIdCount++;
+    return reservation == null ? nextId++ : reservation.firstId() + index;
+  }
+
+  /** Like {@link #allocateId}, for a projection. */
+  int allocateProjectionId() {
+    int index = allocatedProjectionIdCount++;
+    return reservation == null ? nextProjectionId++ : reservation.firstProjectionId() + index;
   }
 
   private long abortProjection(CatalogCommand.AbortProjection command) {
@@ -245,12 +290,23 @@ final class StateEditor {
   }
 
   CatalogState buildAccepted(long value) {
+    applyFileChanges();
+    return buildState(createResult(value, null, ""));
+  }
+
+  /** Returns the state on which the next step of a transaction builds. */
+  CatalogState buildIntermediate() {
+    applyFileChanges();
+    loadVersion = previous.loadVersion();
+    return buildState(previous.position(), previous.recentResults());
+  }
+
+  private void applyFileChanges() {
 
     byteChanges.forEach((nodeId, bytes) -> updateNodeFiles(nodeId, files -> files.addBytes(bytes)));
     tombstonedFiles.forEach((nodeId, fileIds) ->
         updateNodeFiles(
             nodeId, files -> files.addTombstone(new Tombstone(position, List.copyOf(fileIds)))));
-    return buildState(createResult(value, null, ""));
   }
 
   CatalogState buildRejected(SqlException rejection) {
@@ -267,9 +323,12 @@ final class StateEditor {
   }
 
   private CatalogState buildState(CommandResult result) {
+    return buildState(position, previous.recentResults().addResult(result));
+  }
 
+  private CatalogState buildState(long statePosition, RecentResults results) {
     return new CatalogState(
-        position,
+        statePosition,
         clusterId,
         replicaCount,
         loadVersion,
@@ -287,7 +346,7 @@ final class StateEditor {
         rowRevisions,
         workloads,
         recovery,
-        previous.recentResults().addResult(result),
+        results,
         featureLevel,
         skippedNodeIds);
   }

@@ -161,7 +161,13 @@ public enum SqlState {
   @Tag(78)
   DATA_CORRUPTED("XX001"),
   @Tag(79)
-  INVALID_SCHEMA_NAME("3F000");
+  INVALID_SCHEMA_NAME("3F000"),
+  @Tag(100)
+  NOT_NULL_VIOLATION("23502"),
+  @Tag(101)
+  CONFIGURATION_LIMIT_EXCEEDED("53400"),
+  @Tag(102)
+  INVALID_TABLE_DEFINITION("42P16");
 
   private final String code;
 

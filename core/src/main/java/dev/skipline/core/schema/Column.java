@@ -9,13 +9,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fractionDigits the digits of a second to which loads round a time or timestamp; null for
  *     all
+ * @param notNull true or null, because nodes of protocol version 4 refuse the field
  */
-public record Column(int id, String name, DataType type, @Nullable Integer fractionDigits) {
+public record Column(
+    int id,
+    String name,
+    DataType type,
+    @Nullable Integer fractionDigits,
+    @Nullable Boolean notNull) {
   /** The hidden column of base and index rows that holds the number of the row's load. */
   public static final Column LOAD_NUMBER = new Column(0, "_load_number", DataType.BIGINT);
 
   public Column(int id, String name, DataType type) {
-    this(id, name, type, null);
+    this(id, name, type, null, null);
+  }
+
+  public boolean rejectsNulls() {
+    return notNull != null && notNull;
   }
 
   public Expression.ColumnReference toReference() {

@@ -92,6 +92,10 @@ public sealed interface SchemaChange {
       List<String> resetNames)
       implements SchemaChange {}
 
+  /** Removes all loads. It fails if one was committed or restored after {@code loadVersion}. */
+  @Tag(100)
+  record TruncateTable(long tableId, long loadVersion) implements SchemaChange {}
+
   /** Ends an HTTP token of a user. Needs {@link RevokedTokens#FEATURE_LEVEL}. */
   @Tag(150)
   record RevokeToken(String userName, RevokedTokens.TokenId token) implements SchemaChange {}

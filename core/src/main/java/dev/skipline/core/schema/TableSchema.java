@@ -1,5 +1,8 @@
 package dev.skipline.core.schema;
 
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.vector.Vector;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +30,29 @@ public record TableSchema(
     List<Integer> clusterColumnIds,
     List<Projection> projections,
     int retentionDays) {
+
+  /** Begins the name of a table that only one session has. No other name begins with pg_. */
+  public static final String TEMPORARY_PREFIX = "pg_temp.";
+
+  public boolean isTemporary() {
+    return name.startsWith(TEMPORARY_PREFIX);
+  }
+
+  /**
+   * Throws if {@code column} is NOT NULL and one of its values is NULL, as all are without {@code
+   * values}.
+   */
+  public void checkNotNull(Column column, @Nullable Vector values, int rowCount) {
+    for (int row = 0; column.rejectsNulls() && row < rowCount; row++) {
+      if (values == null || values.isNull(row)) {
+        throw SqlException.of(
+            SqlState.NOT_NULL_VIOLATION,
+            "null value in column \"%s\" of relation \"%s\" violates not-null constraint",
+            column.name(),
+            name);
+      }
+    }
+  }
 
   /** Returns the greatest column ID. */
   public int lastColumnId() {

@@ -26,8 +26,8 @@ import dev.skipline.ingest.worker.WriteProtocol;
 import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
+import dev.skipline.planner.database.CopyLoad;
 import dev.skipline.planner.database.QueryContext;
-import dev.skipline.planner.database.TableLoad;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.storage.part.Part;
 import java.io.IOException;
@@ -48,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  * shard pass theirs to stream 0, and the shards to shard 0, which builds the parts and commits
  * them.
  */
-final class DistributedLoad implements TableLoad {
+final class DistributedLoad implements CopyLoad {
   /** The buffers that an input keeps while it waits for its client. */
   private static final long IDLE_INPUT_BYTES = 2 << 20;
 
@@ -284,6 +284,7 @@ final class DistributedLoad implements TableLoad {
   @Override
   public long commit(QueryContext context) {
     beginOperation();
+    checkCommitsAlone();
     return (remainingStep != null ? remainingStep : prepareCommit(false, context))
         .finishCommit(context);
   }
@@ -294,6 +295,7 @@ final class DistributedLoad implements TableLoad {
    * @param needsConfirmation whether the client has yet to send COMMIT
    */
   private CommitStep prepareCommit(boolean needsConfirmation, QueryContext context) {
+    checkCommitsAlone();
     shuffle.awaitSorts(context);
     inputs.finishReports(context);
     LoadExchange exchange = createExchange();
@@ -311,6 +313,16 @@ final class DistributedLoad implements TableLoad {
         return resolveFailure(exchange, SqlException.from(failure));
       }
     };
+  }
+
+  /** Another transaction may commit the rows of this one. */
+  private void checkCommitsAlone() {
+    if (topology.estimateStreamCount() > 1
+        && coordinator.catalog.stagesChanges(job.getSchema().id())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a load with SHARD or STREAM must be the only change of its transaction, which cannot read it, and needs a permanent table");
+    }
   }
 
   private LoadExchange createExchange() {

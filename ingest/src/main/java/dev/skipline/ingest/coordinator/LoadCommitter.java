@@ -1,6 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.files.MissingFile;
@@ -37,12 +37,12 @@ final class LoadCommitter {
   /** Backfills, schema changes and restarts of storage nodes can each cost an attempt. */
   private static final int MAX_ATTEMPTS = 100;
 
-  private final CatalogClient catalog;
+  private final Catalog catalog;
   private final WriteJob job;
   private final QueryContext context;
   private final RewritePlan.BuiltParts builtParts = new RewritePlan.BuiltParts();
 
-  LoadCommitter(CatalogClient catalog, WriteJob job, QueryContext context) {
+  LoadCommitter(Catalog catalog, WriteJob job, QueryContext context) {
     this.catalog = catalog;
     this.job = job;
     this.context = context;

@@ -1,14 +1,17 @@
 package dev.skipline.ingest.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.files.FileProtocol;
 import dev.skipline.catalog.placement.PlacementInput;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.Removal;
 import dev.skipline.catalog.state.StorageNodeInfo;
@@ -23,8 +26,8 @@ import dev.skipline.ingest.rewrite.Retention;
 import dev.skipline.ingest.worker.SplitUploader;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.ingest.worker.WriteProtocol;
-import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
@@ -58,7 +61,7 @@ public final class LoadCoordinator {
   private static final int MAX_LOAD_ID_LENGTH = 1024;
   private static final long BUILD_POLL_MILLIS = 100;
 
-  final CatalogClient catalog;
+  final Catalog catalog;
   final RpcClient client;
   final NodeAddress address;
   final Map<Long, SplitUploader> uploaders;
@@ -71,7 +74,7 @@ public final class LoadCoordinator {
    * @param address the broker's advertised address, at which {@code server} listens
    */
   public LoadCoordinator(
-      CatalogClient catalog,
+      Catalog catalog,
       RpcClient client,
       RpcServer server,
       NodeAddress address,
@@ -99,7 +102,29 @@ public final class LoadCoordinator {
     MoreFiles.deleteDirectoryContents(scratchDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
-  /** See {@link Database#beginLoad}. */
+  private LoadCoordinator(LoadCoordinator shared, Catalog catalog) {
+    this.catalog = catalog;
+    client = shared.client;
+    address = shared.address;
+    uploaders = shared.uploaders;
+    scratchDirectory = shared.scratchDirectory;
+    inputPermits = shared.inputPermits;
+  }
+
+  /**
+   * Returns a coordinator with the same resources, which reads and commits through {@code view}.
+   */
+  public LoadCoordinator withCatalog(Catalog view) {
+    return new LoadCoordinator(this, view);
+  }
+
+  /** Returns a staged commit whose new files are still on their replicas. */
+  public Commit confirmReplicas(Commit commit, QueryContext context) {
+    return WriteJob.confirmReplicas(
+        catalog, client, commit, requireNonNull(commit.confirmedPosition()), context);
+  }
+
+  /** See {@link SessionDatabase#beginLoad}. */
   public TableLoad beginLoad(
       TableSchema table, @Nullable String loadId, List<String> replacedLoadIds) {
     replacedLoadIds.forEach(LoadCoordinator::checkLoadId);
@@ -119,7 +144,7 @@ public final class LoadCoordinator {
       job.close();
       throw failure;
     }
-    return new DistributedLoad(this, job, loadId, replacedLoads);
+    return new BufferedLoad(new DistributedLoad(this, job, loadId, replacedLoads), job.getSchema());
   }
 
   private static void checkLoadId(String loadId) {
@@ -158,7 +183,7 @@ public final class LoadCoordinator {
     return new WriteProtocol.Relocation(uploader.relocateRuns(node, context));
   }
 
-  /** See {@link Database#prepareLoadRemoval}. */
+  /** See {@link SessionDatabase#prepareLoadRemoval}. */
   public Consumer<QueryContext> prepareLoadRemoval(TableSchema table, String loadId) {
     checkLoadId(loadId);
     RemovalTargets targets =
@@ -171,12 +196,12 @@ public final class LoadCoordinator {
     };
   }
 
-  /** See {@link Database#discardLostFiles}. */
+  /** See {@link SessionDatabase#discardLostFiles}. */
   public void discardLostFiles(TableSchema table, QueryContext context) {
     new LossRecovery(catalog, client, table.id()).discardLostFiles(context);
   }
 
-  /** See {@link Database#restoreRemoval}. */
+  /** See {@link SessionDatabase#restoreRemoval}. */
   public void restoreRemoval(long removalId, QueryContext context) {
     Removal removal;
     RemovalTargets successors;
@@ -229,19 +254,24 @@ public final class LoadCoordinator {
    * with STATEMENT_COMPLETION_UNKNOWN.
    */
   public void awaitProjection(long tableId, String projectionName, QueryContext context) {
+    if (catalog.stagesChanges(tableId)) {
+      // The rollback after a failure drops the projection.
+      Backfill.buildProjection(
+          catalog,
+          client,
+          tableId,
+          getProjectionId(catalog.getCachedState(), tableId, projectionName),
+          true,
+          context);
+      return;
+    }
     CatalogState state;
     try (CatalogLease lease = catalog.readState()) {
       state = lease.getState();
     } catch (SqlException failure) {
       throw createUnknownOutcomeError(projectionName, failure);
     }
-    int projectionId =
-        state.getTable(tableId).schema().projections().stream()
-            .filter(projection -> projection.name().equals(projectionName))
-            .findFirst()
-            .orElseThrow(() ->
-                SqlException.of(SqlState.UNDEFINED_OBJECT, "\"%s\" was dropped", projectionName))
-            .id();
+    int projectionId = getProjectionId(state, tableId, projectionName);
     try {
       Backfill.buildProjection(catalog, client, tableId, projectionId, true, context);
     } catch (RuntimeException failure) {
@@ -260,6 +290,15 @@ public final class LoadCoordinator {
     }
   }
 
+  private static int getProjectionId(CatalogState state, long tableId, String projectionName) {
+    return state.getTable(tableId).schema().projections().stream()
+        .filter(projection -> projection.name().equals(projectionName))
+        .findFirst()
+        .orElseThrow(
+            () -> SqlException.of(SqlState.UNDEFINED_OBJECT, "\"%s\" was dropped", projectionName))
+        .id();
+  }
+
   private static SqlException createUnknownOutcomeError(String projectionName, SqlException cause) {
     return new SqlException(
         SqlState.STATEMENT_COMPLETION_UNKNOWN,
@@ -268,7 +307,7 @@ public final class LoadCoordinator {
         cause);
   }
 
-  /** See {@link Database#awaitRelation}. */
+  /** See {@link SessionDatabase#awaitRelation}. */
   public boolean awaitRelation(String name, QueryContext context) {
     while (true) {
       try (CatalogLease lease = catalog.readState()) {

@@ -1,6 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * @param writeId the write of this transaction
  */
 record LoadExchange(
-    CatalogClient catalog,
+    Catalog catalog,
     RpcClient client,
     List<NodeAddress> relays,
     TableSchema schema,

@@ -1,6 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
@@ -45,12 +45,12 @@ final class LoadIsolator {
   /** A merge that began before the reservation can still cost an attempt. */
   private static final int MAX_CONSECUTIVE_CONFLICTS = 10;
 
-  private final CatalogClient catalog;
+  private final Catalog catalog;
   private final RpcClient client;
   private final WriteJob job;
   private final long tableId;
 
-  LoadIsolator(CatalogClient catalog, RpcClient client, WriteJob job) {
+  LoadIsolator(Catalog catalog, RpcClient client, WriteJob job) {
     this.client = client;
     this.catalog = catalog;
     this.job = job;
@@ -66,6 +66,10 @@ final class LoadIsolator {
 
   /** Returns when it is the write's turn, and little is left for its commit to rewrite. */
   void isolateLoads(RemovalTargets targets, QueryContext context) {
+    if (catalog.stagesChanges(tableId)) {
+      // It would keep its turn until COMMIT, so two transactions could deadlock.
+      return;
+    }
     reserveLoads(targets, true);
     List<LoadRecord> loads = targets.loads();
     long pollMillis = MIN_POLL_MILLIS;

@@ -1,6 +1,6 @@
 package dev.skipline.ingest.coordinator;
 
-import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.catalog.files.MissingFile;
@@ -25,7 +25,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Discards the lost files of one table, or prepares the loads that replace them. */
-record LossRecovery(CatalogClient catalog, RpcClient client, long tableId) {
+record LossRecovery(Catalog catalog, RpcClient client, long tableId) {
   /**
    * Marks the load {@code loadId} as incomplete if one of its files is lost, so that resending it
    * loads it again. Throws if a resend could neither confirm nor replace its rows.

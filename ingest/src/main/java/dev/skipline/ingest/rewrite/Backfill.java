@@ -1,6 +1,6 @@
 package dev.skipline.ingest.rewrite;
 
-import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.core.error.SqlException;
@@ -29,7 +29,7 @@ public final class Backfill {
    *     rollup becomes ready with the days that it covers so far
    */
   public static void buildProjection(
-      CatalogClient catalog,
+      Catalog catalog,
       RpcClient client,
       long tableId,
       int projectionId,

@@ -1,6 +1,6 @@
 package dev.skipline.ingest.worker;
 
-import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.Catalog;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
@@ -24,7 +24,7 @@ public final class OutdatedRollups {
    * Replaces each outdated rollup of {@code table} with an empty one, which the catalog leader then
    * builds. Several nodes may call it at once.
    */
-  public static void replaceRollups(CatalogClient catalog, TableSchema table) {
+  public static void replaceRollups(Catalog catalog, TableSchema table) {
 
     for (Projection projection : table.projections()) {
       if (projection instanceof Projection.Rollup rollup
@@ -36,12 +36,12 @@ public final class OutdatedRollups {
   }
 
   /** Until an upgrade is final, an old storage node could repeat the error that it corrects. */
-  private static boolean canRebuild(CatalogClient catalog, Projection.Rollup rollup) {
+  private static boolean canRebuild(Catalog catalog, Projection.Rollup rollup) {
     return !new RollupSemantics(rollup.keys(), rollup.aggregates()).usesCorrectedCall()
         || catalog.getCachedState().featureLevel() >= ProtocolVersion.SUPPORTED.latest();
   }
 
-  private static void replaceRollup(CatalogClient catalog, long tableId, Projection.Rollup rollup) {
+  private static void replaceRollup(Catalog catalog, long tableId, Projection.Rollup rollup) {
     Projection.Rollup replacement =
         Projection.Rollup.create(
             rollup.name(),

@@ -21,6 +21,7 @@ import dev.skipline.formats.ParquetSplit;
 import dev.skipline.formats.RangedRows;
 import dev.skipline.formats.RecordSplit;
 import dev.skipline.formats.SplitBytes;
+import dev.skipline.formats.VectorBuffer;
 import dev.skipline.ingest.worker.WriteProtocol.DayRange;
 import dev.skipline.ingest.worker.WriteProtocol.InputRows;
 import dev.skipline.ingest.worker.WriteProtocol.RunSummary;
@@ -168,7 +169,11 @@ final class SplitSorter {
   /** The load numbers stay NULL, since another connection's write may commit the rows. */
   private void sortNewRows(ColumnSource rows) {
     CachingSource source = new CachingSource(rows);
+    VectorBuffer buffer = new VectorBuffer();
     for (Column column : schema.columns()) {
+      if (column.rejectsNulls()) {
+        schema.checkNotNull(column, rows.readColumn(column, buffer), rows.getRowCount());
+      }
       if (column.fractionDigits() != null) {
         source.putColumn(column, roundTimes(column, column.fractionDigits(), source));
       }

@@ -3,7 +3,7 @@ package dev.skipline.ingest.worker;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.Catalog;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.OpenWrite;
 import dev.skipline.catalog.files.FileClient;
@@ -80,7 +80,7 @@ public final class WriteJob implements AutoCloseable {
     }
   }
 
-  private final CatalogClient catalog;
+  private final Catalog catalog;
   private final RpcClient client;
   private final boolean isBackground;
   private final OpenWrite write;
@@ -109,7 +109,7 @@ public final class WriteJob implements AutoCloseable {
    *
    * @param isBackground whether it leaves half of each node's threads to other writes
    */
-  public WriteJob(CatalogClient catalog, RpcClient client, long tableId, boolean isBackground) {
+  public WriteJob(Catalog catalog, RpcClient client, long tableId, boolean isBackground) {
     this.catalog = catalog;
     this.client = client;
     this.isBackground = isBackground;
@@ -121,7 +121,7 @@ public final class WriteJob implements AutoCloseable {
   }
 
   /** No rollup may mix rows that were computed under different semantics. */
-  private static OpenWrite beginWrite(CatalogClient catalog, long tableId) {
+  private static OpenWrite beginWrite(Catalog catalog, long tableId) {
     Table table = catalog.getCachedState().findTable(tableId);
     if (table != null) {
       OutdatedRollups.replaceRollups(catalog, table.schema());
@@ -450,11 +450,11 @@ public final class WriteJob implements AutoCloseable {
   }
 
   /**
-   * Confirms the replicas of the new files, and then commits; see {@link
-   * CatalogClient#commitWrite}. Nodes that are restarting get a few seconds to return.
+   * Confirms the replicas of the new files, and then commits; see {@link Catalog#commitWrite}.
+   * Nodes that are restarting get a few seconds to return.
    */
   public long commitWrite(Commit commit, QueryContext context) {
-    Commit confirmed = confirmReplicas(commit, context);
+    Commit confirmed = confirmReplicas(catalog, client, commit, uploadPosition, context);
     context.checkCancellation();
     return catalog.commitWrite(confirmed, context.listAuthorizations());
   }
@@ -462,7 +462,8 @@ public final class WriteJob implements AutoCloseable {
   /**
    * Returns {@code commit} with replicas that have the files uploaded since {@code uploadPosition}.
    */
-  private Commit confirmReplicas(Commit commit, QueryContext context) {
+  public static Commit confirmReplicas(
+      Catalog catalog, RpcClient client, Commit commit, long uploadPosition, QueryContext context) {
     for (int attempt = 1; ; attempt++) {
       CatalogLease lease = catalog.readState();
       try (lease) {

@@ -1,0 +1,119 @@
+package dev.skipline.broker;
+
+import dev.skipline.catalog.CatalogLease;
+import dev.skipline.catalog.SessionCatalog;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
+import dev.skipline.core.schema.WorkloadSettings;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.ingest.coordinator.LoadCoordinator;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.SessionDatabase;
+import dev.skipline.planner.database.Snapshot;
+import dev.skipline.planner.database.TableLoad;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of one session on a broker. */
+record BrokerSession(Broker broker, SessionCatalog catalog, LoadCoordinator loads)
+    implements SessionDatabase {
+  @Override
+  public Snapshot openSnapshot(QueryContext context) {
+    return broker.createSnapshot(
+        Cancellation.awaitBlockingRead(catalog::readState, CatalogLease::close));
+  }
+
+  @Override
+  public Snapshot openCachedSnapshot() {
+    return broker.createSnapshot(catalog.leaseCachedState());
+  }
+
+  @Override
+  public WorkloadSettings getWorkloadSettings() {
+    return broker.getWorkloadSettings();
+  }
+
+  @Override
+  public Map<String, User> getCachedUsers() {
+    return broker.getCachedUsers();
+  }
+
+  @Override
+  public SessionDatabase openSession() {
+    return broker.openSession();
+  }
+
+  @Override
+  public boolean supportsStaging() {
+    return catalog.supportsSteps();
+  }
+
+  @Override
+  public void stageChanges(long loadVersion, Runnable action) {
+    catalog.stageChanges(loadVersion, action);
+  }
+
+  @Override
+  public int getStagedCount() {
+    return catalog.getStepCount();
+  }
+
+  @Override
+  public TableSchema getLastCreatedTable() {
+    return catalog.getLastCreatedTable();
+  }
+
+  @Override
+  public long commitStagedChanges(QueryContext context) {
+    return catalog.commitSteps(
+        commit -> loads.confirmReplicas(commit, context), context::checkCancellation);
+  }
+
+  @Override
+  public void rollBackStagedChanges(int stagedCount) {
+    catalog.rollBackSteps(stagedCount);
+  }
+
+  @Override
+  public void dropTemporaryTables() {
+    catalog.dropTemporaryTables();
+  }
+
+  @Override
+  public void changeSchema(SchemaChange change, QueryContext context) {
+    context.checkCancellation();
+    catalog.changeSchema(change, context.listAuthorizations());
+    if (change instanceof SchemaChange.CreateProjection creation) {
+      loads.awaitProjection(creation.tableId(), creation.projection().name(), context);
+    }
+  }
+
+  @Override
+  public TableLoad beginLoad(
+      TableSchema table, @Nullable String loadId, List<String> replacedLoadIds) {
+    return loads.beginLoad(table, loadId, replacedLoadIds);
+  }
+
+  @Override
+  public Consumer<QueryContext> prepareLoadRemoval(TableSchema table, String loadId) {
+    return loads.prepareLoadRemoval(table, loadId);
+  }
+
+  @Override
+  public boolean awaitRelation(String name, QueryContext context) {
+    return loads.awaitRelation(name, context);
+  }
+
+  @Override
+  public void discardLostFiles(TableSchema table, QueryContext context) {
+    loads.discardLostFiles(table, context);
+  }
+
+  @Override
+  public void restoreRemoval(long removalId, QueryContext context) {
+    loads.restoreRemoval(removalId, context);
+  }
+}

@@ -1,0 +1,16 @@
+package dev.skipline.broker.transaction;
+
+/** Decides when a DDL statement runs if it is the first change of its transaction. */
+public enum DefinitionKind {
+  /** Changes only the definitions of relations. It commits with its transaction. */
+  METADATA,
+
+  /** Changes users or settings of the cluster. Outside a block it commits at once. */
+  ADMINISTRATION,
+
+  /**
+   * Writes files, and adapts to concurrent loads only if it commits alone. Outside a block it
+   * commits at once, and in a block it runs with the next statement.
+   */
+  REWRITE
+}

@@ -1,0 +1,247 @@
+package dev.skipline.broker.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import dev.skipline.broker.settings.LoadSettings;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.SessionDatabase;
+import dev.skipline.planner.database.TableLoad;
+import dev.skipline.sql.SqlErrors;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The uncommitted changes of a transaction.
+ *
+ * <p>The first definition, and one load per table, are <i>pending</i> until something needs their
+ * effect. If one of them is the only change, COMMIT submits it directly, and it then adapts to
+ * concurrent commits. Otherwise changes are <i>staged</i> in the {@link SessionDatabase}, where
+ * later statements see them.
+ */
+final class PendingChanges {
+  /**
+   * What a rollback to a savepoint keeps.
+   *
+   * @param inputCount the inputs of the pending loads
+   */
+  record Mark(int stagedCount, int stagedLoadCount, int inputCount) {
+    static final Mark START = new Mark(0, 0, 0);
+  }
+
+  private static final class PendingLoad {
+    final TableLoad load;
+    final TableSchema table;
+    final LoadSettings settings;
+    int inputCount;
+
+    PendingLoad(TableLoad load, TableSchema table, LoadSettings settings) {
+      this.load = load;
+      this.table = table;
+      this.settings = settings;
+    }
+  }
+
+  /**
+   * A load that takes no more inputs.
+   *
+   * @param isRepeated whether an earlier attempt of the transaction has committed it
+   */
+  private record StagedLoad(long tableId, LoadSettings settings, boolean isRepeated) {}
+
+  private record Definition(Consumer<QueryContext> action, long loadVersion) {}
+
+  private final SessionDatabase database;
+  private final Map<Long, PendingLoad> loadsByTable = new LinkedHashMap<>();
+  private final List<StagedLoad> stagedLoads = new ArrayList<>();
+  private @Nullable Definition definition;
+
+  PendingChanges(SessionDatabase database) {
+    this.database = database;
+  }
+
+  boolean isEmpty() {
+    return definition == null
+        && loadsByTable.isEmpty()
+        && stagedLoads.isEmpty()
+        && database.getStagedCount() == 0;
+  }
+
+  boolean hasLoads() {
+    return !loadsByTable.isEmpty();
+  }
+
+  /** Returns the settings of the staged loads, and then of the pending ones. */
+  List<LoadSettings> listLoadSettings() {
+    return Stream.concat(
+            stagedLoads.stream().map(StagedLoad::settings),
+            loadsByTable.values().stream().map(pending -> pending.settings))
+        .toList();
+  }
+
+  /**
+   * Adds a definition that was resolved at {@code loadVersion}, after all other changes were
+   * staged.
+   *
+   * @param isCheckedNow whether its errors must not wait for the next statement
+   */
+  void addDefinition(
+      Consumer<QueryContext> action, long loadVersion, boolean isCheckedNow, QueryContext context) {
+    boolean isFirst = isEmpty();
+    Definition added = new Definition(action, loadVersion);
+    definition = added;
+    if (!isFirst) {
+      stageDefinition(context);
+    } else if (isCheckedNow && database.supportsStaging()) {
+      stageDefinition(context);
+      database.rollBackStagedChanges(0);
+      definition = added;
+    }
+  }
+
+  void stageDefinition(QueryContext context) {
+    Definition staged = definition;
+    definition = null;
+    if (staged != null) {
+      stageChanges(staged.loadVersion, () -> staged.action.accept(context));
+    }
+  }
+
+  private void stageChanges(long loadVersion, Runnable action) {
+    if (!database.supportsStaging()) {
+      throw new SqlException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "until every node is upgraded, a DDL statement must be the only change in its transaction and be followed by COMMIT");
+    }
+    database.stageChanges(loadVersion, action);
+  }
+
+  /** Stages the pending loads of the selected tables. */
+  void stageLoads(Predicate<Long> isSelectedTable, QueryContext context) {
+    for (PendingLoad pending : List.copyOf(loadsByTable.values())) {
+      if (isSelectedTable.test(pending.table.id())) {
+        int stagedCount = database.getStagedCount();
+        stageChanges(Long.MAX_VALUE, () -> pending.load.commit(context));
+        stagedLoads.add(
+            new StagedLoad(
+                pending.table.id(), pending.settings, database.getStagedCount() == stagedCount));
+        loadsByTable.remove(pending.table.id());
+        pending.load.close();
+      }
+    }
+  }
+
+  /** Stages the pending loads that have no load settings, which later inputs would use again. */
+  void stageAnonymousLoads(QueryContext context) {
+    stageLoads(
+        tableId -> requireNonNull(loadsByTable.get(tableId)).settings.values().isEmpty(), context);
+  }
+
+  /** Returns the pending load of {@code table} for an input that fills {@code columns}. */
+  TableLoad joinLoad(TableSchema table, List<Column> columns, LoadSettings settings) {
+    PendingLoad pending = loadsByTable.get(table.id());
+    if (pending == null) {
+      checkNewLoad(table, settings);
+      pending =
+          new PendingLoad(
+              database.beginLoad(
+                  table, settings.loadId(), List.copyOf(settings.getReplacedLoadIds())),
+              table,
+              settings);
+      loadsByTable.put(table.id(), pending);
+    } else if (!pending.settings.hasSameIds(settings)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the rows that a transaction adds to a table form one load and must have the same load ID");
+    } else if (!pending.table.columns().containsAll(columns)) {
+      throw SqlException.of(
+          SqlState.SERIALIZATION_FAILURE,
+          "a column of table \"%s\" was added or changed after this transaction began to add rows; repeat the transaction",
+          table.name());
+    }
+    pending.inputCount++;
+    return pending.load;
+  }
+
+  private void checkNewLoad(TableSchema table, LoadSettings settings) {
+    if (hasLoads()) {
+      Transaction.checkUpgraded(database, "a transaction that loads several tables");
+    }
+    if (!settings.values().isEmpty()
+        && stagedLoads.stream()
+            .anyMatch(load -> load.tableId == table.id() && load.settings.hasSameIds(settings))) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the load of table \"%s\" with this load ID ended at a query of the table or at a DDL statement; SET another skipline.load_id for further rows",
+          table.name());
+    }
+  }
+
+  /** Commits all changes, and returns the load version unless only a definition was pending. */
+  OptionalLong commitChanges(QueryContext context) {
+    OptionalLong loadVersion = OptionalLong.empty();
+    if (definition != null) {
+      definition.action.accept(context);
+    } else if (loadsByTable.size() == 1
+        && stagedLoads.isEmpty()
+        && database.getStagedCount() == 0) {
+      loadVersion =
+          OptionalLong.of(Iterables.getOnlyElement(loadsByTable.values()).load.commit(context));
+    } else {
+      stageLoads(_ -> true, context);
+      checkNotRepeated();
+    }
+    // A change of a temporary table is always staged.
+    return database.getStagedCount() > 0
+        ? OptionalLong.of(database.commitStagedChanges(context))
+        : loadVersion;
+  }
+
+  /** The attempt that committed a load has also committed the other changes, or had none. */
+  private void checkNotRepeated() {
+    for (StagedLoad load : stagedLoads) {
+      if (load.isRepeated && database.getStagedCount() > 0) {
+        throw SqlException.of(
+            SqlState.UNIQUE_VIOLATION,
+            "load \"%s\" is already committed, so the other changes of this transaction are not repeated",
+            load.settings.loadId());
+      }
+    }
+  }
+
+  Mark createMark() {
+    return new Mark(
+        database.getStagedCount(),
+        stagedLoads.size(),
+        loadsByTable.values().stream().mapToInt(pending -> pending.inputCount).sum());
+  }
+
+  /** Discards the changes after {@code mark}, and returns the settings of the discarded loads. */
+  List<LoadSettings> rollBackChanges(Mark mark) {
+    if (mark.inputCount > 0) {
+      if (!mark.equals(createMark())) {
+        throw SqlErrors.createUnsupportedError(
+            "rolling back only some of the changes after the first input of a load with a load ID");
+      }
+      return List.of();
+    }
+    List<LoadSettings> settings = listLoadSettings();
+    loadsByTable.values().forEach(pending -> pending.load.close());
+    loadsByTable.clear();
+    stagedLoads.subList(mark.stagedLoadCount, stagedLoads.size()).clear();
+    definition = null;
+    database.rollBackStagedChanges(mark.stagedCount);
+    return settings.subList(mark.stagedLoadCount, settings.size());
+  }
+}

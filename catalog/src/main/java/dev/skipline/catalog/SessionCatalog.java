@@ -1,0 +1,357 @@
+package dev.skipline.catalog;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.skipline.catalog.state.CatalogCommand;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.CommitSplitter;
+import dev.skipline.catalog.state.TransactionRules;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Authorization;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session's view of the catalog: the committed state, its {@link TemporaryTables}, and the
+ * <i>steps</i> of its transaction. A step is a command that is applied to the broker's copy only,
+ * and whose write stays open. COMMIT submits the steps as one entry, and their preconditions detect
+ * conflicts. See journal/transactions.md.
+ *
+ * <p>A change goes directly to the catalog unless it is {@linkplain #stageChanges staged}, follows
+ * a step or concerns a temporary table. Thread-safe.
+ */
+public final class SessionCatalog implements Catalog {
+  /** Every step is applied again after each commit of the cluster. */
+  private static final int MAX_STEP_COUNT = 1000;
+
+  private record View(CatalogState base, CatalogState state) {}
+
+  private final CatalogClient client;
+
+  // Guarded by this.
+  private final List<TransactionStep> steps = new ArrayList<>();
+  private TemporaryTables temporaryTables = TemporaryTables.EMPTY;
+  private @Nullable View view;
+
+  /** The load version that the statement being staged has read; null between such statements. */
+  private volatile @Nullable Long stagingVersion;
+
+  public SessionCatalog(CatalogClient client) {
+    this.client = client;
+  }
+
+  /** Whether every node knows the commands of a transaction. */
+  public boolean supportsSteps() {
+    return client.getCachedState().featureLevel() >= CatalogCommand.CommitTransaction.FEATURE_LEVEL;
+  }
+
+  /**
+   * Runs {@code action}, whose changes become steps. They discard no load after {@code
+   * loadVersion}.
+   */
+  public void stageChanges(long loadVersion, Runnable action) {
+    stagingVersion = loadVersion;
+    try {
+      action.run();
+    } finally {
+      stagingVersion = null;
+    }
+  }
+
+  private boolean isStaging() {
+    return stagingVersion != null || getStepCount() > 0;
+  }
+
+  @Override
+  public boolean stagesChanges(long tableId) {
+    return isStaging() || isTemporary(tableId);
+  }
+
+  private boolean isTemporary(long tableId) {
+    Table table = getCachedState().findTable(tableId);
+    return table != null && table.schema().isTemporary();
+  }
+
+  public synchronized int getStepCount() {
+    return steps.size();
+  }
+
+  /** Returns the table that the latest step has created. */
+  public synchronized TableSchema getLastCreatedTable() {
+    return getCachedState()
+        .getTable(((CatalogCommand.WithReservedIds) steps.getLast().command()).firstId())
+        .schema();
+  }
+
+  @Override
+  public CatalogLease readState() {
+    return addSteps(client.readState());
+  }
+
+  /** Like {@link #readState}, but it may lack the latest commits. */
+  public CatalogLease leaseCachedState() {
+    return addSteps(client.leaseCachedState());
+  }
+
+  private CatalogLease addSteps(CatalogLease lease) {
+    try {
+      CatalogState state = applySteps(lease.getState());
+      return new CatalogLease(state, lease::close);
+    } catch (RuntimeException failure) {
+      lease.close();
+      throw failure;
+    }
+  }
+
+  @Override
+  public synchronized CatalogState getCachedState() {
+    return applySteps(client.getCachedState());
+  }
+
+  private synchronized CatalogState applySteps(CatalogState base) {
+    if (steps.isEmpty() && temporaryTables.tables().isEmpty()) {
+      return base;
+    }
+    // A base that another thread read before the latest step may lack that step's write.
+    if (view == null || view.base.position() < base.position()) {
+      view = new View(base, replaySteps(base));
+    }
+    return view.state;
+  }
+
+  private CatalogState replaySteps(CatalogState base) {
+    if (temporaryTables.hasExpiredWrite(base)) {
+      dropTemporaryTables();
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the temporary tables of this session were dropped, because its broker lost contact with the catalog");
+    }
+    CatalogState state = temporaryTables.addToState(base);
+    try {
+      for (TransactionStep step : steps) {
+        state = step.applyToState(state);
+      }
+    } catch (SqlException rejection) {
+      throw TransactionRules.convertRejection(rejection);
+    }
+    return state;
+  }
+
+  @Override
+  public void changeSchema(SchemaChange change, List<Authorization> authorizations) {
+    if (!isStaging() && !hasTemporaryTables() && !createsTemporaryTable(change)) {
+      client.changeSchema(change, authorizations);
+      return;
+    }
+    CatalogState before = getCachedState();
+    DefinitionLimits.checkChange(before, change);
+    CatalogCommand command = new CatalogCommand.ChangeSchema(change);
+    long timeMillis = System.currentTimeMillis();
+    TransactionRules.StepResult trial = TransactionRules.applyStep(before, command, timeMillis);
+    boolean isTemporary =
+        createsTemporaryTable(change)
+            || TransactionStep.listChangedTables(before, trial.state()).stream()
+                .anyMatch(TableSchema::isTemporary);
+    if (!isStaging() && !isTemporary) {
+      client.changeSchema(change, authorizations);
+    } else if (isTemporary && change instanceof SchemaChange.ChangeAll(var changes)) {
+      // Some of them may concern permanent tables.
+      stageChanges(
+          requireNonNullElse(stagingVersion, before.loadVersion()),
+          () -> changes.forEach(each -> changeSchema(each, authorizations)));
+    } else {
+      checkRemovalsCommitted(change);
+      addStep(
+          new TransactionStep(
+              TransactionStep.createChecks(
+                  before, trial.state(), requireNonNullElse(stagingVersion, before.loadVersion())),
+              reserveIds(command, trial),
+              authorizations,
+              isTemporary,
+              timeMillis));
+    }
+  }
+
+  private synchronized boolean hasTemporaryTables() {
+    return !temporaryTables.tables().isEmpty();
+  }
+
+  private static boolean createsTemporaryTable(SchemaChange change) {
+    return change instanceof SchemaChange.CreateTable(TableSchema table) && table.isTemporary();
+  }
+
+  /** A removal that a step makes gets its ID only at COMMIT. */
+  private void checkRemovalsCommitted(SchemaChange change) {
+    switch (change) {
+      case SchemaChange.ChangeAll(var changes) -> changes.forEach(this::checkRemovalsCommitted);
+      case SchemaChange.PurgeRemoval(long removalId) -> checkRemovalCommitted(removalId);
+      case SchemaChange.RestoreTable(long removalId) -> checkRemovalCommitted(removalId);
+      default -> {}
+    }
+  }
+
+  private void checkRemovalCommitted(long removalId) {
+    var _ = client.getCachedState().retained().getRemoval(removalId);
+  }
+
+  /** The files and later steps of the transaction name new objects by these IDs. */
+  private CatalogCommand reserveIds(CatalogCommand command, TransactionRules.StepResult trial) {
+    if (trial.idCount() + trial.projectionIdCount() == 0) {
+      return command;
+    }
+    return new CatalogCommand.WithReservedIds(
+        reserveIds(false, trial.idCount()),
+        (int) reserveIds(true, trial.projectionIdCount()),
+        command);
+  }
+
+  private long reserveIds(boolean isProjection, int count) {
+    return count == 0
+        ? 0
+        : client.submitReservation(new CatalogCommand.ReserveIds(isProjection, count));
+  }
+
+  private synchronized void addStep(TransactionStep step) {
+    if (steps.size() == MAX_STEP_COUNT) {
+      throw SqlException.of(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a transaction may have %d loads and DDL statements",
+          MAX_STEP_COUNT);
+    }
+    CatalogState base = client.getCachedState();
+    CatalogState state = step.applyToState(applySteps(base));
+    if (step.isTemporary()) {
+      var _ = TemporaryTables.extractTables(state);
+    }
+    steps.add(step);
+    view = new View(base, state);
+  }
+
+  @Override
+  public OpenWrite beginWrite(long tableId) {
+    return client.openWrite(
+        stagesChanges(tableId)
+            ? new CatalogCommand.BeginStagedWrite(tableId)
+            : new CatalogCommand.BeginWrite(tableId),
+        tableId,
+        this);
+  }
+
+  @Override
+  public long commitWrite(Commit commit, List<Authorization> authorizations) {
+    if (!stagesChanges(commit.tableId())) {
+      return client.commitWrite(commit, authorizations);
+    }
+    if (commit.restoredRemovalId() != null) {
+      checkRemovalCommitted(commit.restoredRemovalId());
+    }
+    addStep(
+        new TransactionStep(
+            List.of(),
+            commit,
+            authorizations,
+            isTemporary(commit.tableId()),
+            System.currentTimeMillis()));
+    return client.getCachedState().loadVersion();
+  }
+
+  @Override
+  public void prepareWrite(CatalogCommand command) {
+    client.prepareWrite(command);
+  }
+
+  @Override
+  public synchronized void abortWrite(long writeId) {
+    if (!collectWriteIds(steps).contains(writeId)
+        && !temporaryTables.writeIds().contains(writeId)) {
+      client.abortWrite(writeId);
+    }
+  }
+
+  @Override
+  public long submitCommand(CatalogCommand command) {
+    return client.submitCommand(command);
+  }
+
+  private static Set<Long> collectWriteIds(List<TransactionStep> selected) {
+    Set<Long> writeIds = new HashSet<>();
+    for (TransactionStep step : selected) {
+      if (step.command() instanceof Commit commit) {
+        writeIds.add(commit.writeId());
+      }
+    }
+    return writeIds;
+  }
+
+  /**
+   * Commits the steps as one entry, and returns the load version after it. After a failure the
+   * caller must roll back.
+   *
+   * @param confirmReplicas returns a commit whose new files are known to be on their replicas
+   */
+  public long commitSteps(UnaryOperator<Commit> confirmReplicas, Runnable checkCancellation) {
+    CatalogState state;
+    try (CatalogLease lease = readState()) {
+      state = lease.getState();
+    }
+    TemporaryTables remainingTables = TemporaryTables.extractTables(state);
+    List<TransactionStep> permanentSteps = listPermanentSteps();
+    Set<Long> writeIds = collectWriteIds(permanentSteps);
+    List<CatalogCommand> commands = new ArrayList<>();
+    for (TransactionStep step : permanentSteps) {
+      List<CatalogCommand> pieces =
+          step.command() instanceof Commit commit
+              ? CommitSplitter.splitCommit(confirmReplicas.apply(commit), writeIds.size())
+              : List.of(step.command());
+      pieces.subList(0, pieces.size() - 1).forEach(client::prepareWrite);
+      commands.addAll(step.listCommands(pieces.getLast()));
+    }
+    checkCancellation.run();
+    long loadVersion =
+        commands.isEmpty()
+            ? state.loadVersion()
+            : client.submitCommand(new CatalogCommand.CommitTransaction(commands));
+    writeIds.forEach(client::forgetWrite);
+    finishTransaction(remainingTables);
+    return loadVersion;
+  }
+
+  private synchronized List<TransactionStep> listPermanentSteps() {
+    return steps.stream().filter(step -> !step.isTemporary()).toList();
+  }
+
+  private synchronized void finishTransaction(TemporaryTables remainingTables) {
+    Set<Long> writeIds = collectWriteIds(steps);
+    writeIds.addAll(temporaryTables.writeIds());
+    steps.clear();
+    temporaryTables = remainingTables;
+    view = null;
+    writeIds.forEach(this::abortWrite);
+  }
+
+  /** Discards all but the first {@code stepCount} steps. */
+  public synchronized void rollBackSteps(int stepCount) {
+    List<TransactionStep> discarded =
+        steps.subList(Math.min(stepCount, steps.size()), steps.size());
+    if (!discarded.isEmpty()) {
+      collectWriteIds(discarded).forEach(client::abortWrite);
+      discarded.clear();
+      view = null;
+    }
+  }
+
+  public synchronized void dropTemporaryTables() {
+    temporaryTables.writeIds().forEach(client::abortWrite);
+    temporaryTables = TemporaryTables.EMPTY;
+    view = null;
+  }
+}

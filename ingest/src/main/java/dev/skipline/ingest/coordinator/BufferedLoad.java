@@ -1,0 +1,119 @@
+package dev.skipline.ingest.coordinator;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.TableLoad;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the rows of INSERT statements to a {@link DistributedLoad}, many of them per input. */
+final class BufferedLoad implements TableLoad {
+  /** A statement uploads its rows whenever they have this size, which fits one split. */
+  private static final int MAX_BUFFERED_BYTES = 7 << 20;
+
+  /** What a statement may leave behind, since no memory budget covers it. */
+  private static final int MAX_IDLE_BYTES = 1 << 20;
+
+  private final DistributedLoad load;
+  private final TableSchema schema;
+  private final RowEncoder encoder;
+
+  /** The rows that INSERT statements have reported, and that {@code load} has yet to report. */
+  private long unsortedRowCount;
+
+  private boolean isUsable = true;
+
+  BufferedLoad(DistributedLoad load, TableSchema schema) {
+    this.load = load;
+    this.schema = schema;
+    encoder = new RowEncoder(schema.columns());
+  }
+
+  @Override
+  public long appendRows(BatchCursor rows, List<Column> columns, QueryContext context) {
+    checkUsable();
+    isUsable = false;
+    load.prepareInput(Map.of(), context);
+    List<Integer> columnIds = columns.stream().map(Column::id).toList();
+    int[] indexes =
+        schema.columns().stream().mapToInt(column -> columnIds.indexOf(column.id())).toArray();
+    @Nullable Vector[] vectors = new Vector[indexes.length];
+    long rowCount = 0;
+    try (MemoryReservation memory = new MemoryReservation(context.getMemory())) {
+      for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
+        context.checkCancellation();
+        for (int index = 0; index < indexes.length; index++) {
+          vectors[index] = indexes[index] < 0 ? null : batch.getColumn(indexes[index]);
+          schema.checkNotNull(schema.columns().get(index), vectors[index], batch.rowCount());
+        }
+        for (int row = 0; row < batch.rowCount(); row++) {
+          encoder.appendRow(vectors, row);
+          unsortedRowCount++;
+          uploadRows(MAX_BUFFERED_BYTES, context);
+        }
+        memory.setBytes(2L * encoder.getByteCount());
+        rowCount += batch.rowCount();
+      }
+      uploadRows(MAX_IDLE_BYTES, context);
+    }
+    isUsable = true;
+    return rowCount;
+  }
+
+  /** Uploads the buffered rows if they have at least {@code minBytes}. */
+  private void uploadRows(int minBytes, QueryContext context) {
+    if (encoder.getByteCount() >= minBytes) {
+      long sortedRowCount =
+          load.appendInput(
+              encoder.takeInput(),
+              encoder.listEncodedColumns(),
+              Map.of("format", "binary", "deferred", "true"),
+              context);
+      unsortedRowCount -= Math.min(unsortedRowCount, sortedRowCount);
+    }
+  }
+
+  private void checkUsable() {
+    if (!isUsable) {
+      throw new SqlException(
+          SqlState.IN_FAILED_SQL_TRANSACTION, "an INSERT of the load has failed");
+    }
+  }
+
+  @Override
+  public void prepareInput(Map<String, String> options, QueryContext context) {
+    checkUsable();
+    uploadRows(1, context);
+    load.prepareInput(options, context);
+  }
+
+  @Override
+  public long appendInput(
+      InputStream input, List<Column> columns, Map<String, String> options, QueryContext context) {
+    long sortedRowCount = load.appendInput(input, columns, options, context);
+    long insertedRowCount = Math.min(unsortedRowCount, sortedRowCount);
+    unsortedRowCount -= insertedRowCount;
+    return sortedRowCount - insertedRowCount;
+  }
+
+  @Override
+  public long commit(QueryContext context) {
+    checkUsable();
+    uploadRows(1, context);
+    return load.commit(context);
+  }
+
+  @Override
+  public void close() {
+    load.close();
+  }
+}

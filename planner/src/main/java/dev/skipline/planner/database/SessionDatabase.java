@@ -1,0 +1,61 @@
+package dev.skipline.planner.database;
+
+import dev.skipline.core.schema.TableSchema;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables as one session sees them, with its temporary tables and staged changes. A change
+ * commits at once, unless it is staged, follows a staged one or concerns a temporary table.
+ */
+public interface SessionDatabase extends Database {
+  /** Like {@link #openSnapshot} without waiting, so it is only as new as the latest snapshot. */
+  Snapshot openCachedSnapshot();
+
+  /** Whether every node supports staged changes, INSERT, TRUNCATE and NOT NULL. */
+  boolean supportsStaging();
+
+  /**
+   * Runs {@code action}, whose changes only this session sees until {@link #commitStagedChanges}.
+   *
+   * @param loadVersion the transaction fails if the changes would discard a later load
+   */
+  void stageChanges(long loadVersion, Runnable action);
+
+  int getStagedCount();
+
+  /** Returns the table that the latest staged change has created. */
+  TableSchema getLastCreatedTable();
+
+  /** Commits the staged changes atomically, and returns the load version after that. */
+  long commitStagedChanges(QueryContext context);
+
+  /** Discards all but the first {@code stagedCount} staged changes. */
+  void rollBackStagedChanges(int stagedCount);
+
+  void dropTemporaryTables();
+
+  /**
+   * Begins an atomic load.
+   *
+   * @param loadId makes the load safe to retry; generated if null
+   * @param replacedLoadIds committed loads whose rows the same commit removes
+   */
+  TableLoad beginLoad(TableSchema table, @Nullable String loadId, List<String> replacedLoadIds);
+
+  /** Returns the action that removes, as a new version, the load that has {@code loadId} now. */
+  Consumer<QueryContext> prepareLoadRemoval(TableSchema table, String loadId);
+
+  /**
+   * Waits while a projection called {@code name} is built, and returns whether a relation has that
+   * name.
+   */
+  boolean awaitRelation(String name, QueryContext context);
+
+  /** Gives up the table's files that have no copy left, and marks their loads as incomplete. */
+  void discardLostFiles(TableSchema table, QueryContext context);
+
+  /** Brings back the rows of a removal as one new version, and removes what replaced them. */
+  void restoreRemoval(long removalId, QueryContext context);
+}
