@@ -104,8 +104,8 @@ public final class SessionCatalog implements Catalog {
 
   private CatalogLease addSteps(CatalogLease lease) {
     try {
-      CatalogState state = applySteps(lease.getState());
-      return new CatalogLease(state, lease::close);
+      // A lease also keeps the files of later states.
+      return new CatalogLease(getCachedState(), lease::close);
     } catch (RuntimeException failure) {
       lease.close();
       throw failure;
@@ -121,8 +121,7 @@ public final class SessionCatalog implements Catalog {
     if (steps.isEmpty() && temporaryTables.tables().isEmpty()) {
       return base;
     }
-    // A base that another thread read before the latest step may lack that step's write.
-    if (view == null || view.base.position() < base.position()) {
+    if (view == null || view.base.position() != base.position()) {
       view = new View(base, replaySteps(base));
     }
     return view.state;

@@ -7,6 +7,7 @@ import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.TransactionRules;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.Table;
@@ -26,7 +27,9 @@ import org.pcollections.PSortedMap;
 public record TemporaryTables(
     List<Table> tables, Map<Long, PSortedMap<String, LoadRecord>> loads, Set<Long> writeIds) {
   /** Limits the size of one replica of a session's temporary tables. */
-  public static final long MAX_BYTES = Long.getLong("skipline.maxTemporaryBytes", 1 << 30);
+  private static final long MAX_BYTES = Long.getLong("skipline.maxTemporaryBytes", 1 << 30);
+
+  private static final int MAX_COMPRESSION_RATIO = 16;
 
   /** Each catalog read of the broker renews every open write. */
   private static final int MAX_WRITE_COUNT = 1000;
@@ -53,7 +56,14 @@ public record TemporaryTables(
         writeIds);
   }
 
-  public static SqlException createQuotaError() {
+  /** Bounds the runs of a load into {@code table}, whose stored size is known only at its end. */
+  public static void checkInputSize(TableSchema table, long byteCount) {
+    if (table.isTemporary() && byteCount > MAX_COMPRESSION_RATIO * MAX_BYTES) {
+      throw createQuotaError();
+    }
+  }
+
+  private static SqlException createQuotaError() {
     return SqlException.of(
         SqlState.CONFIGURATION_LIMIT_EXCEEDED,
         "the temporary tables of a session may have %d MiB in %d loads; drop or truncate one",

@@ -14,7 +14,6 @@ import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.planner.binder.AssignmentBinder;
 import dev.skipline.planner.binder.BindContext;
 import dev.skipline.planner.binder.BoundQuery;
-import dev.skipline.planner.binder.Parameters;
 import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.SqlStatement;
@@ -69,7 +68,7 @@ public record InsertExecutor(
     QueryProcessor.PlannedQuery query = processor.planQuery(binder, parameters);
     List<Column> columns = targets.subList(0, query.columns().size());
     TableLoad load = transaction.joinLoad(table, columns);
-    try (BatchCursor rows = query.openCursor()) {
+    try (BatchCursor rows = query.openForLoad()) {
       long rowCount = load.appendRows(rows, columns, statement.getContext());
       statement.addRows(rowCount);
       return rowCount;
@@ -81,9 +80,7 @@ public record InsertExecutor(
     transaction.checkWritable();
     SessionDatabase database = statement.getDatabase();
     Transaction.checkUpgraded(database, "CREATE TABLE AS");
-    BoundQuery outputs =
-        processor.describeQuery(
-            pass -> pass.bindQuery(create.query()), Parameters.ofLiterals(parameters));
+    BoundQuery outputs = processor.checkQuery(pass -> pass.bindQuery(create.query()), parameters);
     DefinitionExecutor executor = new DefinitionExecutor(statement, processor);
     var _ =
         executor.resolveDefinition(

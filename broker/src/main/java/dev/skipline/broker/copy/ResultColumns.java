@@ -4,8 +4,10 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.WideDecimals;
 import dev.skipline.planner.binder.BoundQuery;
 import dev.skipline.planner.binder.DeclaredNumerics;
+import dev.skipline.planner.binder.NumericScales;
 import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlStatement;
 import dev.skipline.sql.TypeName;
@@ -27,16 +29,27 @@ final class ResultColumns {
       throw SqlErrors.createUnsupportedError("a table without columns");
     }
     List<SqlStatement.ColumnDefinition> columns = new ArrayList<>();
+    NumericScales scales = new NumericScales(query.plan());
     for (Column output : outputs) {
       String name = columns.size() < names.size() ? names.get(columns.size()) : output.name();
-      columns.add(
-          new SqlStatement.ColumnDefinition(
-              name, new TypeName("", chooseType(output.type())), false));
+      DataType type =
+          output.type().equals(DataType.NUMERIC)
+              ? chooseNumericType(
+                  name, scales.computeScale(query.plan().outputs().get(columns.size())))
+              : output.type();
+      columns.add(new SqlStatement.ColumnDefinition(name, new TypeName("", type), false));
     }
     return columns;
   }
 
-  private static DataType chooseType(DataType type) {
-    return type;
+  /** A stored numeric has one scale, which must round no value. */
+  private static DataType chooseNumericType(String columnName, int scale) {
+    if (scale > DataType.MAX_DECIMAL_PRECISION) {
+      throw SqlException.of(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "column \"%s\" is a numeric without a fixed scale; round it, or cast it to numeric(precision, scale) or double precision",
+          columnName);
+    }
+    return DataType.ofWideDecimal(WideDecimals.MAX_PRECISION, scale);
   }
 }

@@ -100,7 +100,7 @@ public record ExplainCommand(boolean analyze, boolean json) {
     return PlanFormatter.formatPlan(
         plan.plan(),
         plan.context(),
-        stage -> scheduler.fragmentPlan(stage, plan.context()),
+        stage -> scheduler.fragmentPlan(stage, false, plan.context()),
         scan -> statement.getSnapshot().explainQuery(scan, statement.getContext()));
   }
 

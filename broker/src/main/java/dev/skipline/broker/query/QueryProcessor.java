@@ -118,6 +118,11 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     public BatchCursor openCursor() {
       return scheduler.openPlan(plan, memory);
     }
+
+    /** Returns the rows in any order, for {@code TableLoad.appendRows}. */
+    public BatchCursor openForLoad() {
+      return scheduler.openPlan(plan, true, memory);
+    }
   }
 
   public PlannedQuery planQuery(Query query, List<Constant> parameters) {
@@ -225,8 +230,19 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   public Set<Long> collectReadTableIds(
       Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
     resolvedTableIds.clear();
-    var _ = binder.apply(new BindContext(this, Parameters.ofLiterals(parameters)));
+    var _ = checkQuery(binder, parameters);
     return Set.copyOf(resolvedTableIds);
+  }
+
+  /** Like {@link #describeQuery}, for a statement whose parameters have values. */
+  public BoundQuery checkQuery(
+      Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
+    return binder.apply(
+        new BindContext(
+            this,
+            parameters.isEmpty()
+                ? Parameters.ofTypes(List.of(), 0)
+                : Parameters.ofLiterals(parameters)));
   }
 
   private @Nullable NamedRelation findInSchema(RelationName name) {

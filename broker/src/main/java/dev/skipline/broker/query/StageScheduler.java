@@ -238,24 +238,35 @@ final class StageScheduler {
 
   /** Every plan of a statement runs through this method. Work begins at the first read. */
   BatchCursor openPlan(ExecutablePlan plan, MemoryBudget memory) {
+    return openPlan(plan, false, memory);
+  }
+
+  /** If the rows are stored, the cursor may be {@code HeldRows}, and has them in any order. */
+  BatchCursor openPlan(ExecutablePlan plan, boolean isStored, MemoryBudget memory) {
     var operators =
         new OperatorContext(
             memory, query.getCancellation(), spillSpace, plan.context.getBrokerFunctions());
-    FragmentedPlan fragmented = fragmentPlan(plan.plan, plan.context);
-    Supplier<BatchCursor> source =
-        () ->
-            new FragmentedExecutor(
-                    fragmented, plan.context, snapshot, query, exchangePolicy, operators)
-                .openCursor();
+    FragmentedPlan fragmented = fragmentPlan(plan.plan, isStored, plan.context);
+    var executor =
+        new FragmentedExecutor(
+            fragmented, plan.context, snapshot, query, exchangePolicy, operators);
+    if (isStored) {
+      // A cached result would have to be in order.
+      return fragmented.findGather(fragmented.plan()) != null
+          ? executor.openLeaf(fragmented.plan())
+          : executor.openCursor();
+    }
+
     return fragmented.gathers().isEmpty()
-        ? source.get()
-        : snapshot.readPlanResult(plan.plan, plan.context::getTable, query, source);
+        ? executor.openCursor()
+        : snapshot.readPlanResult(plan.plan, plan.context::getTable, query, executor::openCursor);
   }
 
-  FragmentedPlan fragmentPlan(Plan plan, PlanContext context) {
+  FragmentedPlan fragmentPlan(Plan plan, boolean isStored, PlanContext context) {
     return snapshot.runsFragments() && !exchangePolicy.equals(ExchangePolicy.NEVER)
         ? Fragmenter.fragmentPlan(
             plan,
+            isStored,
             context::allocateColumn,
             new RowEstimates(context)::estimateRows,
             (scan, key) ->

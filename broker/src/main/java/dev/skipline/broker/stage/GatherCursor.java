@@ -10,9 +10,13 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.exchange.CellReader;
+import dev.skipline.engine.exchange.PageRange;
+import dev.skipline.engine.exchange.Partitioning;
 import dev.skipline.engine.exchange.TaskOutput;
+import dev.skipline.worker.read.HeldRows;
 import dev.skipline.worker.read.SourceLostException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
@@ -26,8 +30,13 @@ import org.jspecify.annotations.Nullable;
  * nodes. The query fails only if a lost output has no copy, and its replacement would change rows
  * that were returned.
  */
-final class GatherCursor implements BatchCursor {
+final class GatherCursor implements HeldRows {
   private static final int MAX_LOSS_COUNT = 12;
+
+  // Small splits put many cores to work, and large ones make the shuffle cheaper.
+  private static final int TARGET_SPLIT_COUNT = 32;
+  private static final long MIN_SPLIT_BYTES = 4 << 20;
+  private static final long MAX_SPLIT_BYTES = 96 << 20;
 
   private final StageContext context;
   private final Stage stage;
@@ -82,6 +91,31 @@ final class GatherCursor implements BatchCursor {
         discardLostOutputs(loss.blamedIds);
       }
     }
+  }
+
+  @Override
+  public List<Split> takeSplits() {
+    if (unreadOutputs != null) {
+      discardLostOutputs(Set.of());
+    }
+    context.permit().runStages(stage::completeOutputs);
+    List<StageOutput> outputs = stage.listOutputs();
+    unreadOutputs = new ArrayDeque<>(outputs);
+    unreadOutputs.removeIf(RemoteResult.class::isInstance);
+    long splitBytes =
+        Math.clamp(
+            StageOutput.sumBytes(outputs) / TARGET_SPLIT_COUNT, MIN_SPLIT_BYTES, MAX_SPLIT_BYTES);
+    List<Split> splits = new ArrayList<>();
+    for (RemoteResult output : StageOutput.selectRemote(outputs)) {
+      int sliceCount = (int) Math.ceilDiv(output.sumBytes(), splitBytes);
+      for (int slice = 0; slice < sliceCount; slice++) {
+        splits.add(
+            new Split(
+                output.toSource(new PageRange(0, 0, Partitioning.BUCKET_COUNT, slice, sliceCount)),
+                output.sumBytes() / sliceCount));
+      }
+    }
+    return splits;
   }
 
   /** Returns the outputs that have not been read. */

@@ -21,6 +21,7 @@ import dev.skipline.planner.database.TableQuery;
 import dev.skipline.planner.fragment.DivisibleWindows;
 import dev.skipline.planner.fragment.FragmentedPlan;
 import dev.skipline.planner.fragment.StagePlan;
+import dev.skipline.worker.read.HeldRows;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Function;
@@ -62,7 +63,12 @@ public final class StageBuilder {
       scannedGroups.values().forEach(BatchCursor::close);
       throw failure;
     }
-    return new BatchCursor() {
+    return new HeldRows() {
+      @Override
+      public List<Split> takeSplits() {
+        return rows instanceof HeldRows held ? held.takeSplits() : List.of();
+      }
+
       @Override
       public @Nullable Batch readBatch() {
         return rows.readBatch();

@@ -10,6 +10,7 @@ import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.TableLoad;
+import dev.skipline.worker.read.HeldRows;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ final class BufferedLoad implements TableLoad {
     int[] indexes =
         schema.columns().stream().mapToInt(column -> columnIds.indexOf(column.id())).toArray();
     @Nullable Vector[] vectors = new Vector[indexes.length];
-    long rowCount = 0;
+    long rowCount = rows instanceof HeldRows held ? appendHeldRows(held, columns, context) : 0;
     try (MemoryReservation memory = new MemoryReservation(context.getMemory())) {
       for (Batch batch = rows.readBatch(); batch != null; batch = rows.readBatch()) {
         context.checkCancellation();
@@ -69,17 +70,31 @@ final class BufferedLoad implements TableLoad {
     return rowCount;
   }
 
+  private long appendHeldRows(HeldRows rows, List<Column> columns, QueryContext context) {
+    long rowCount = load.appendHeldRows(rows, columns, context);
+    if (rowCount > 0) {
+      unsortedRowCount += rowCount;
+      // The load's digest does not cover these rows, so it must equal that of no other load.
+      uploadInput(RowEncoder.createUniqueEmptyInput(), context);
+    }
+    return rowCount;
+  }
+
   /** Uploads the buffered rows if they have at least {@code minBytes}. */
   private void uploadRows(int minBytes, QueryContext context) {
     if (encoder.getByteCount() >= minBytes) {
-      long sortedRowCount =
-          load.appendInput(
-              encoder.takeInput(),
-              encoder.listEncodedColumns(),
-              Map.of("format", "binary", "deferred", "true"),
-              context);
-      unsortedRowCount -= Math.min(unsortedRowCount, sortedRowCount);
+      uploadInput(encoder.takeInput(), context);
     }
+  }
+
+  private void uploadInput(InputStream input, QueryContext context) {
+    long sortedRowCount =
+        load.appendInput(
+            input,
+            encoder.listEncodedColumns(),
+            Map.of("format", "binary", "deferred", "true"),
+            context);
+    unsortedRowCount -= Math.min(unsortedRowCount, sortedRowCount);
   }
 
   private void checkUsable() {

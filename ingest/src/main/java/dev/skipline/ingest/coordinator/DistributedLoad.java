@@ -16,6 +16,7 @@ import dev.skipline.core.schema.TableSchema;
 import dev.skipline.formats.InputOptions;
 import dev.skipline.formats.InputReport;
 import dev.skipline.formats.InputSplitter;
+import dev.skipline.ingest.worker.HeldRowSorter;
 import dev.skipline.ingest.worker.Shuffle;
 import dev.skipline.ingest.worker.SplitUploader;
 import dev.skipline.ingest.worker.ThreadPriority;
@@ -28,6 +29,7 @@ import dev.skipline.planner.database.CopyLoad;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.storage.part.Part;
+import dev.skipline.worker.read.HeldRows;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -78,7 +80,7 @@ final class DistributedLoad implements CopyLoad {
   private long reportedRowCount;
   private boolean isUsable = true;
 
-  /** Whether another transaction whose runs this one has received has a row that is not blank. */
+  /** Whether the runs of a query, or of another transaction, have a row that is not blank. */
   private boolean hasReceivedContent;
 
   /** What is left for COMMIT after AWAIT_SHARDS. */
@@ -149,6 +151,17 @@ final class DistributedLoad implements CopyLoad {
     }
     long rowCount = Math.max(0, shuffle.getRowCount() - reportedRowCount);
     reportedRowCount += rowCount;
+    isUsable = true;
+    return rowCount;
+  }
+
+  /**
+   * Adds the rows that storage nodes hold; the next input reports them too. Returns their count.
+   */
+  long appendHeldRows(HeldRows rows, List<Column> columns, QueryContext context) {
+    beginOperation();
+    long rowCount = new HeldRowSorter(job, shuffle).sortRows(rows, columns, context);
+    hasReceivedContent |= rowCount > 0;
     isUsable = true;
     return rowCount;
   }

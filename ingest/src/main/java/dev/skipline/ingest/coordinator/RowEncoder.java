@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,5 +83,16 @@ final class RowEncoder {
     InputStream input = new ByteArrayInputStream(buffer.array(), 0, buffer.position());
     buffer = ByteBuffer.allocate(1 << 10).put(HEADER);
     return input;
+  }
+
+  /** Returns an input without rows, whose header extension has random bytes. */
+  static InputStream createUniqueEmptyInput() {
+    byte[] extension = UUID.randomUUID().toString().getBytes(StandardCharsets.US_ASCII);
+    return new ByteArrayInputStream(
+        ByteBuffer.allocate(HEADER.length + extension.length)
+            .put(HEADER, 0, HEADER.length - Integer.BYTES)
+            .putInt(extension.length)
+            .put(extension)
+            .array());
   }
 }

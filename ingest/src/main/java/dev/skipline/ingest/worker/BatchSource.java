@@ -1,6 +1,7 @@
 package dev.skipline.ingest.worker;
 
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
@@ -20,10 +21,14 @@ record BatchSource(int day, List<Batch> batches) implements ColumnSource {
     if (column.equals(TimeSlots.COLUMN)) {
       return TimeSlots.fillDay(day, getRowCount());
     }
+    return concatenateColumn(batches, column.id() - 1, column.type());
+  }
+
+  static Vector concatenateColumn(List<Batch> batches, int index, DataType type) {
     List<Batch> splits =
         batches.stream()
-            .map(batch -> new Batch(batch.rowCount(), List.of(batch.getColumn(column.id() - 1))))
+            .map(batch -> new Batch(batch.rowCount(), List.of(batch.getColumn(index))))
             .toList();
-    return Vectors.concatenateBatches(List.of(column.type()), splits).getColumn(0);
+    return Vectors.concatenateBatches(List.of(type), splits).getColumn(0);
   }
 }

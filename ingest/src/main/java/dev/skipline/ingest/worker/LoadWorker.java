@@ -101,11 +101,15 @@ public final class LoadWorker implements AutoCloseable {
         WriteProtocol.SORT,
         request ->
             workers.submitTask(
-                request.source() instanceof WriteProtocol.InputRows ? Duration.ZERO : REWRITE_DELAY,
+                request.source() instanceof WriteProtocol.InputRows
+                        || request.source() instanceof WriteProtocol.QueryRows
+                    ? Duration.ZERO
+                    : REWRITE_DELAY,
                 SplitSorter.estimateMemoryBytes(request),
                 bindTask(
                     request.writeId(),
-                    session -> new SplitSorter(address, session, store, request).sortSplit())));
+                    session ->
+                        new SplitSorter(address, session, store, client, request).sortSplit())));
     server.register(WriteProtocol.BUILD, this::startBuild);
     server.registerBlocking(WriteProtocol.CHECKSUM, this::computeChecksum);
 

@@ -10,7 +10,6 @@ import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.ingest.worker.WriteProtocol.AggregatedRows;
 import dev.skipline.ingest.worker.WriteProtocol.DayRange;
-import dev.skipline.ingest.worker.WriteProtocol.InputRows;
 import dev.skipline.ingest.worker.WriteProtocol.RowSource;
 import dev.skipline.ingest.worker.WriteProtocol.SegmentRows;
 import dev.skipline.ingest.worker.WriteProtocol.SortRequest;
@@ -95,7 +94,7 @@ public final class Shuffle {
    *
    * @param canFailOver whether to give up if the node stalls
    */
-  SortResult sortInput(StorageNodeInfo node, int splitId, InputRows rows, boolean canFailOver) {
+  SortResult sortInput(StorageNodeInfo node, int splitId, RowSource rows, boolean canFailOver) {
     List<Integer> projectionIds =
         Stream.concat(
                 Stream.of(Projection.BASE_ID), schema.projections().stream().map(Projection::id))

@@ -30,6 +30,7 @@ import dev.skipline.ingest.worker.WriteProtocol.SortRequest;
 import dev.skipline.ingest.worker.WriteProtocol.SortResult;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.KeyHash;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.segment.ReadPlan;
@@ -62,6 +63,7 @@ final class SplitSorter {
   private final NodeAddress address;
   private final WorkerSession session;
   private final FileStore store;
+  private final RpcClient client;
   private final SortRequest request;
   private final TableSchema schema;
 
@@ -73,7 +75,13 @@ final class SplitSorter {
   private long rowCount;
   private DecodeFindings findings = DecodeFindings.NONE;
 
-  SplitSorter(NodeAddress address, WorkerSession session, FileStore store, SortRequest request) {
+  SplitSorter(
+      NodeAddress address,
+      WorkerSession session,
+      FileStore store,
+      RpcClient client,
+      SortRequest request) {
+    this.client = client;
     this.address = address;
     this.session = session;
     this.store = store;
@@ -96,6 +104,8 @@ final class SplitSorter {
     return switch (request.source()) {
       case InputRows rows -> rows.split().estimateMemoryBytes(BYTES_PER_ROW);
       case WriteProtocol.AggregatedRows _ -> RollupScan.MEMORY_BYTES;
+      case WriteProtocol.QueryRows _ ->
+          3 * QuerySource.MAX_BYTES + (long) QuerySource.MAX_ROW_COUNT * BYTES_PER_ROW;
       case SegmentRows rows ->
           3 * ColumnLimit.computeReservedBytes(rows.file().byteCount())
               + Math.min(rows.estimatedRowCount(), RangedRows.MAX_RANGE_ROW_COUNT) * BYTES_PER_ROW;
@@ -107,6 +117,8 @@ final class SplitSorter {
       case InputRows rows ->
           sortInput(rows.split(), session.removeUploads(request.splitId(), rows.byteCount()));
       case WriteProtocol.AggregatedRows rows -> sortGroups(rows);
+      case WriteProtocol.QueryRows rows ->
+          QuerySource.pullRows(client, rows, session, this::sortNewRows);
       case SegmentRows rows -> {
         try (Segment segment = store.openSegment(rows.file().id())) {
           var _ =

@@ -2,6 +2,7 @@ package dev.skipline.ingest.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.skipline.catalog.TemporaryTables;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -156,6 +157,7 @@ public final class SplitUploader implements AutoCloseable {
             },
             context);
         totalBytes += splitBytes;
+        TemporaryTables.checkInputSize(job.getSchema(), totalBytes);
         splitBytes = 0;
         transfer = null;
         transferFailure = null;
@@ -203,13 +205,7 @@ public final class SplitUploader implements AutoCloseable {
             job.getWritableNodes().stream()
                 .filter(candidate -> candidate.address().host().equals(preferredHost))
                 .toList());
-    if (node == null) {
-      node = job.acquireNode(job.getWritableNodes());
-    }
-    if (node == null) {
-      throw job.createShortageError("no storage node can take the load");
-    }
-    return node;
+    return node != null ? node : job.acquireAnyNode();
   }
 
   /**

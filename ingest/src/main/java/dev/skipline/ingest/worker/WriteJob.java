@@ -213,6 +213,15 @@ public final class WriteJob implements AutoCloseable {
     return null;
   }
 
+  /** Like {@link #acquireNode} for all writable nodes, but throws if all have failed. */
+  StorageNodeInfo acquireAnyNode() {
+    StorageNodeInfo node = acquireNode(getWritableNodes());
+    if (node == null) {
+      throw createShortageError("no storage node can take the load");
+    }
+    return node;
+  }
+
   /**
    * Returns the result of {@code call}. Cancels it and throws CLUSTER_UNAVAILABLE as soon as one of
    * its {@code dependencies} has stalled; that node is then excluded.

@@ -6,6 +6,7 @@ import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Authorization;
+import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.engine.plan.ScanOutput;
@@ -20,6 +21,7 @@ import dev.skipline.rpc.RpcMethod;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.segment.SegmentSummary;
+import dev.skipline.worker.read.ExchangeProtocol;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
@@ -104,6 +106,13 @@ public final class WriteProtocol {
   /** Uploaded input. */
   @Tag(1)
   public record InputRows(InputSplit split, long byteCount) implements RowSource {}
+
+  /**
+   * Rows of a query, with the types of {@code columns}, which the node pulls from {@code source}.
+   */
+  @Tag(100)
+  public record QueryRows(List<Column> columns, ExchangeProtocol.Source source)
+      implements RowSource {}
 
   /**
    * A segment on the node.

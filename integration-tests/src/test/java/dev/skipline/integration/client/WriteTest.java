@@ -291,4 +291,33 @@ class WriteTest {
                       .isEqualTo(expectedState));
     }
   }
+
+  @Test
+  void largeQueryIsStoredFromItsNodesAndOnlyOnce() throws Exception {
+    executeSql(
+        admin,
+        "SET skipline.distribution = always; CREATE TABLE spread AS SELECT id, label, id * 2 AS doubled FROM numbers WHERE id < 20000");
+    assertThat(
+            queryRows(
+                admin,
+                "SELECT row_count, exchange_bytes > 0 FROM system.queries WHERE query LIKE 'CREATE TABLE spread%'"))
+        .containsExactly("20000|t");
+    String insert =
+        "SET skipline.load_id = 'half'; INSERT INTO spread (id) SELECT id FROM numbers WHERE id < %d";
+    executeSql(admin, insert.formatted(10000));
+    assertFails(admin, "23505", insert.formatted(10000), insert.formatted(9000));
+    executeSql(admin, "SET skipline.replace_load_id = 'half'; " + insert.formatted(5000));
+
+    assertThat(queryRows(admin, "SELECT count(*), count(DISTINCT label), sum(doubled) FROM spread"))
+        .containsExactly("25000|20000|399980000");
+  }
+
+  @Test
+  void computedNumericsKeepTheirScale() throws SQLException {
+    String query =
+        "SELECT sum(id::bigint) a, round(avg(id), 2) b, -sum(id * 0.25) * 1.5 c, coalesce(max(id * 0.5), 0) d, sum(sum(id::bigint)) OVER () e FROM numbers";
+    executeSql(admin, "CREATE TABLE totals AS " + query);
+    assertThat(queryRows(admin, "TABLE totals")).isEqualTo(queryRows(admin, query));
+    assertFails(admin, "0A000", "SELECT sum(id::bigint) / 3 INTO ratios FROM numbers");
+  }
 }

@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -78,6 +79,27 @@ final class DifferentialSession implements AutoCloseable {
   void executeOnBoth(String sql) throws SQLException {
     executeOnPostgres(sql);
     executeOnSkipline(sql);
+  }
+
+  /**
+   * Compares the row count or SQLSTATE of a statement, and returns whether it succeeds on
+   * PostgreSQL. Only Skipline gets the text between braces.
+   */
+  boolean compareStatement(String sql) {
+    String expected = executeUpdate(postgres, sql.replaceAll("\\{.*?}", ""));
+    String actual = executeUpdate(skipline.get(Mode.CACHED), sql.replaceAll("[{}]", ""));
+    assertThat(actual.split(":", 2)[0])
+        .as("%s%n%s", sql, actual)
+        .isEqualTo(expected.split(":", 2)[0]);
+    return expected.startsWith("rows");
+  }
+
+  private static String executeUpdate(Connection connection, String sql) {
+    try (Statement statement = connection.createStatement()) {
+      return "rows " + statement.executeUpdate(sql);
+    } catch (SQLException failure) {
+      return failure.getSQLState() + ": " + failure.getMessage();
+    }
   }
 
   /** Creates the table in both systems; {@code options} are Skipline's and may be empty. */

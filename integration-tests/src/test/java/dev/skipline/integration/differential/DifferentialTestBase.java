@@ -63,4 +63,8 @@ abstract class DifferentialTestBase {
   static DifferentialSession openSession() throws IOException, SQLException {
     return new DifferentialSession(postgres, cluster);
   }
+
+  static void waitUntilResult(String sql, String expected) throws Exception {
+    cluster.waitUntilResult(sql, expected);
+  }
 }

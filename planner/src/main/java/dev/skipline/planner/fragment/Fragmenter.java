@@ -61,17 +61,21 @@ public final class Fragmenter {
   /**
    * Cuts {@code plan} into fragments.
    *
+   * @param isStored whether a load takes the rows, in any order and from the nodes that have them
    * @param rowEstimator gives the rows that a {@link Plan.RemoteScan} returns
    * @param indexFinder tells whether an index on a table column covers a scan
    */
   public static FragmentedPlan fragmentPlan(
       Plan plan,
+      boolean isStored,
       Function<DataType, ColumnReference> columnAllocator,
       ToDoubleFunction<Plan> rowEstimator,
       BiPredicate<Plan.RemoteScan, Expression> indexFinder,
       ExchangePolicy policy) {
     Fragmenter fragmenter = new Fragmenter(columnAllocator, rowEstimator, indexFinder, policy);
-    Plan brokerPlan = fragmenter.gatherRows(fragmenter.placeOperator(plan, true));
+    PlanPlacement root = fragmenter.placeOperator(plan, !isStored);
+    Plan brokerPlan =
+        fragmenter.gatherRows(isStored && root.isLarge() ? root.markProfitable() : root);
     return new FragmentedPlan(
         fragmenter.gathers.isEmpty() ? plan : brokerPlan, List.copyOf(fragmenter.gathers));
   }

@@ -1,0 +1,155 @@
+package dev.skipline.integration.differential;
+
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Runs random transactions of INSERT, COPY, CREATE TABLE AS, TRUNCATE, DDL and savepoints on both
+ * systems. It compares each outcome, what the transaction then reads, and after its end what other
+ * sessions read. Its few queries repeat, so a stale cache, index or rollup shows.
+ */
+class WriteDifferentialTest extends DifferentialTestBase {
+  private static final int TRANSACTION_COUNT = 40 * SCALE;
+  private static final List<String> TABLES = List.of("first", "second");
+  private static final String COLUMNS =
+      "(id int NOT NULL, day date, k int, s varchar(4), amount numeric(8, 2))";
+  private static final String OPTIONS = "{WITH (time_column = 'day', cluster_by = 'k')}";
+  private static final String SOURCE =
+      "SELECT i AS id, date '2027-01-01' + i % 2 AS day, i % 5 AS k, ('s' || i % 3)::varchar(4) AS s, (i / 8.0)::numeric(8, 2) AS amount FROM generate_series(1, $n) i";
+
+  /** $t and $u are tables, $n is a number and $row a row of values. */
+  private static final List<String> STATEMENTS =
+      List.of(
+          "INSERT INTO $t VALUES $row",
+          "INSERT INTO $t VALUES $row, $row, $row",
+          "INSERT INTO $t (k, id) VALUES (DEFAULT, $n), ($n % 5, '$n')",
+          "INSERT INTO $t " + SOURCE,
+          "INSERT INTO $t SELECT * FROM $u WHERE id % 4 = $n % 4 AND k < 3",
+          "INSERT INTO $t (id, k, amount) SELECT count(*), k, avg(amount) FROM $u GROUP BY k",
+          "INSERT INTO $t SELECT DISTINCT a.id, b.day FROM $t a JOIN $u b USING (id) ORDER BY 1",
+          "INSERT INTO $t (id) SELECT 100 / (k - 4) FROM $u WHERE id = $n",
+          "TRUNCATE $t",
+          "DROP TABLE $t; CREATE TABLE $t " + COLUMNS + OPTIONS + "; INSERT INTO $t VALUES $row",
+          "CREATE TABLE copy AS TABLE $u; DROP TABLE $t; CREATE TABLE $t "
+              + OPTIONS
+              + " AS TABLE copy; DROP TABLE copy",
+          "CREATE TABLE IF NOT EXISTS $t AS TABLE $u",
+          "DROP TABLE scratch; SELECT * INTO TEMP scratch FROM $t WHERE k <> 1",
+          "INSERT INTO scratch SELECT * FROM $t WHERE k = $n % 5",
+          "TRUNCATE scratch, $t; INSERT INTO scratch " + SOURCE,
+          "INSERT INTO $t SELECT * FROM scratch WHERE id < $n");
+
+  private static final List<String> QUERIES =
+      List.of(
+          "TABLE $t",
+          "SELECT id, k FROM $t WHERE s = 's1'",
+          "SELECT k, count(*), sum(amount) FROM $t GROUP BY k",
+          "SELECT count(*), max(day) FROM $t");
+
+  private DifferentialSession session;
+  private RandomSource random;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"auto", "always"})
+  void transactionsMatch(String distribution) throws Exception {
+    random = new RandomSource(SEED, distribution.length());
+    try (DifferentialSession opened = openSession()) {
+      session = opened;
+      session.executeOnSkipline("SET skipline.distribution = " + distribution);
+      for (String table : TABLES) {
+        session.compareStatement(
+            "DROP TABLE IF EXISTS %s; CREATE TABLE %1$s %s %s".formatted(table, COLUMNS, OPTIONS));
+      }
+      session.compareStatement("CREATE TEMP TABLE scratch " + COLUMNS);
+      for (int index = 0; index < TRANSACTION_COUNT; index++) {
+        if (index == TRANSACTION_COUNT / 2) {
+          compactTable(random.chooseOne(TABLES));
+        }
+        runTransaction();
+        QUERIES.forEach(query -> session.compareRows(expandTemplate(query)));
+      }
+    }
+  }
+
+  private void runTransaction() throws Exception {
+    if (random.drawBoolean(0.3)) {
+      applyChange();
+      return;
+    }
+    session.executeOnBoth("BEGIN");
+    boolean hasSavepoint = false;
+    for (int count = random.drawInt(1, 6); count > 0; count--) {
+      if (random.drawBoolean(0.25)) {
+        session.executeOnBoth("SAVEPOINT s");
+        hasSavepoint = true;
+      }
+      boolean hasSucceeded = applyChange();
+      if (hasSavepoint && (!hasSucceeded || random.drawBoolean(0.2))) {
+        session.executeOnBoth("ROLLBACK TO s");
+      } else if (!hasSucceeded) {
+        session.executeOnBoth("ROLLBACK");
+        return;
+      }
+      if (random.drawBoolean(0.5)) {
+        String query = random.chooseOne(QUERIES);
+        session.compareOutcomes(
+            expandTemplate(random.drawBoolean(0.25) ? query.replace("$t", "scratch") : query),
+            DifferentialSession.Mode.CACHED);
+      }
+    }
+    session.executeOnBoth(random.drawBoolean(0.8) ? "COMMIT" : "ROLLBACK");
+  }
+
+  /** Returns whether the change succeeds. */
+  private boolean applyChange() throws Exception {
+    switch (random.drawInt(0, 9)) {
+      case 0 ->
+          session.loadCsv(
+              random.chooseOne(TABLES), expandTemplate("$n,2027-01-02,1,s1,$n\n$n,,,,\n"));
+      case 1 ->
+          session.executeOnSkipline(
+              expandTemplate("CREATE INDEX IF NOT EXISTS $t_s ON $t (s) INCLUDE (id)"));
+      case 2 ->
+          session.executeOnSkipline(
+              expandTemplate(
+                  "CREATE MATERIALIZED VIEW IF NOT EXISTS $t_k AS SELECT k, count(*), sum(amount) FROM $t GROUP BY k"));
+      default -> {
+        return session.compareStatement(expandTemplate(random.chooseOne(STATEMENTS)));
+      }
+    }
+    return true;
+  }
+
+  /** Adds enough loads for a merge, and waits for it. */
+  private void compactTable(String table) throws Exception {
+    for (int index = 0; index < 8; index++) {
+      session.compareStatement(
+          "INSERT INTO %s VALUES (%d, '2027-01-01', 1, 's1', 1)".formatted(table, index));
+    }
+    waitUntilResult(
+        "SELECT max(load_count) > 1 FROM system.parts WHERE table_name = '%s' AND projection_name IS NULL"
+            .formatted(table),
+        "t");
+  }
+
+  private String expandTemplate(String template) {
+    String sql =
+        template.replace("$t", random.chooseOne(TABLES)).replace("$u", random.chooseOne(TABLES));
+    return Pattern.compile("\\$(n|row)")
+        .matcher(sql)
+        .replaceAll(match ->
+            match.group(1).equals("n") ? Integer.toString(random.drawInt(1, 60)) : drawRow());
+  }
+
+  private String drawRow() {
+    return "(%s, %s, %s, %s, %s)"
+        .formatted(
+            random.drawBoolean(0.04) ? "NULL" : random.drawInt(1, 60),
+            random.chooseOne("'2027-01-01'", "timestamp '2027-01-02 10:00'", "NULL"),
+            random.chooseOne("1", "2.5", "'4'", "DEFAULT"),
+            random.drawBoolean(0.04) ? "'too long'" : random.chooseOne("'s1'", "''", "12", "NULL"),
+            random.chooseOne("1.005", "-7", "0.125::float8", "NULL"));
+  }
+}
