@@ -66,6 +66,47 @@ class CatalogStateTest {
   }
 
   @Test
+  void truncateRevisesRowsAndSparesLaterLoads() {
+    commitLoad("a", BASE);
+    long tableId = catalog.getTable().schema().id();
+    assertRejected(
+        new CatalogCommand.ChangeSchema(new SchemaChange.TruncateTable(tableId, 0)),
+        "committed after");
+    assertThat(listParts(BASE)).hasSize(1);
+
+    catalog.changeSchema(new SchemaChange.TruncateTable(tableId, 1));
+    assertThat(listParts(BASE)).isEmpty();
+    assertThat(catalog.getState().getRowRevision(tableId, DAY)).isEqualTo(1);
+    assertThat(catalog.getState().retained().listParts(tableId)).hasSize(1);
+    assertRejected(prepareLoad("a", "content", BASE), "was removed");
+  }
+
+  @Test
+  void transactionIsOneVersionOrNothing() {
+    commitLoad("a", BASE);
+    long tableId = catalog.getTable().schema().id();
+    long reservedId = catalog.submitCommand(new CatalogCommand.ReserveIds(false, 1));
+    List<CatalogCommand> steps =
+        List.of(
+            new CatalogCommand.WithReservedIds(
+                reservedId, 0, new CatalogCommand.ChangeSchema(TestCatalog.createTable("other"))),
+            prepareLoad("b", "content", BASE),
+            new CatalogCommand.ChangeSchema(new SchemaChange.TruncateTable(tableId, 1)),
+            prepareLoad("c", "content", BASE));
+    CatalogState before = catalog.getState();
+    assertRejected(
+        new CatalogCommand.CommitTransaction(
+            List.of(steps.get(0), steps.get(1), prepareLoad("a", "content", BASE))),
+        "another transaction");
+    assertThat(catalog.getState().tables()).isEqualTo(before.tables());
+
+    assertThat(catalog.submitCommand(new CatalogCommand.CommitTransaction(steps))).isEqualTo(2);
+    assertThat(catalog.getState().getTable(reservedId).schema().name()).isEqualTo("other");
+    assertThat(listParts(BASE)).hasSize(1);
+    assertThat(catalog.getState().retained().listParts(tableId)).hasSize(2);
+  }
+
+  @Test
   void abortedWriteCannotCommit() {
     Commit late = prepareLoad("a", "content", BASE);
     catalog.submitCommand(new CatalogCommand.AbortWrite(late.writeId()));
