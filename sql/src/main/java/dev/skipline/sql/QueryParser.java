@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,8 @@ final class QueryParser {
   /** Whether the next SELECT of the outermost query may have INTO. */
   private boolean allowsInto;
 
-  private @Nullable RelationName intoTarget;
+  /** Makes the statement of an outermost query that is part of INSERT or SELECT INTO. */
+  private Function<Query, SqlStatement> statementFactory = query -> query;
 
   QueryParser(TokenStream tokens) {
     this.tokens = tokens;
@@ -47,15 +49,21 @@ final class QueryParser {
     return relationCount;
   }
 
-  /** Parses a query or SELECT INTO. */
+  /** Parses a query, SELECT INTO or WITH ... INSERT. */
   SqlStatement parseQueryStatement() {
     allowsInto = true;
-    intoTarget = null;
+    statementFactory = query -> query;
     Query query = parseQuery();
     allowsInto = false;
-    return intoTarget == null
-        ? query
-        : new SqlStatement.CreateTableAs(intoTarget, false, List.of(), Map.of(), query, true);
+    return statementFactory.apply(query);
+  }
+
+  private Query parseInsertSource() {
+    allowsInto = false;
+    SqlStatement.Insert insert = new WriteParser(tokens, this).parseInsert();
+    statementFactory =
+        query -> new SqlStatement.Insert(insert.table(), insert.columnNames(), query, true);
+    return insert.query();
   }
 
   private void parseInto() {
@@ -64,7 +72,9 @@ final class QueryParser {
       if (!isAllowed) {
         throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT ... INTO is not allowed here");
       }
-      intoTarget = new WriteParser(tokens, this).parseIntoTarget();
+      RelationName name = new WriteParser(tokens, this).parseIntoTarget();
+      statementFactory =
+          query -> new SqlStatement.CreateTableAs(name, false, List.of(), Map.of(), query, true);
     }
     allowsInto &= !isAllowed;
   }
@@ -89,7 +99,10 @@ final class QueryParser {
         commonTables = tokens.readList(this::parseCommonTable);
       }
     }
-    Query query = continueQuery(parseTerm());
+    Query query =
+        allowsInto && queryDepth == 1 && tokens.accept("insert")
+            ? parseInsertSource()
+            : continueQuery(parseTerm());
     queryDepth--;
     tokens.exitNesting();
     if (commonTables.isEmpty()) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses the statements that add or remove rows, each after its first keyword. */
 record WriteParser(TokenStream tokens, QueryParser queries) {
-  SqlStatement parseInsert() {
+  SqlStatement.Insert parseInsert() {
     tokens.expect("into");
     RelationName table = tokens.readRelationName();
     if (tokens.accept("as")) {

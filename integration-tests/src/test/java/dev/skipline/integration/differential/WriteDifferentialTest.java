@@ -30,6 +30,7 @@ class WriteDifferentialTest extends DifferentialTestBase {
           "INSERT INTO $t (id, k, amount) SELECT count(*), k, avg(amount) FROM $u GROUP BY k",
           "INSERT INTO $t SELECT DISTINCT a.id, b.day FROM $t a JOIN $u b USING (id) ORDER BY 1",
           "INSERT INTO $t (id) SELECT 100 / (k - 4) FROM $u WHERE id = $n",
+          "WITH w AS (SELECT id, k FROM $u WHERE id < $n) INSERT INTO $t (k, id) SELECT k, min(id) FROM w GROUP BY k",
           "TRUNCATE $t",
           "DROP TABLE $t; CREATE TABLE $t " + COLUMNS + OPTIONS + "; INSERT INTO $t VALUES $row",
           "CREATE TABLE copy AS TABLE $u; DROP TABLE $t; CREATE TABLE $t "
