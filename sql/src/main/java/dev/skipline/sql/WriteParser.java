@@ -112,7 +112,7 @@ record WriteParser(TokenStream tokens, QueryParser queries) {
         return true;
       }
     }
-    return tokens.accept("table") || tokens.accept("unlogged", "table") ? false : null;
+    return (tokens.accept("table") || tokens.accept("unlogged", "table")) ? false : null;
   }
 
   /** Parses the target of SELECT INTO. */

@@ -157,8 +157,9 @@ final class StateEditor {
 
   private long reserveIds(CatalogCommand.ReserveIds command) {
     if (command.isProjection()) {
+      int firstId = nextProjectionId;
       nextProjectionId += command.count();
-      return nextProjectionId - command.count();
+      return firstId;
     }
     nextId += command.count();
     return nextId - command.count();
