@@ -2,7 +2,6 @@ package dev.skipline.broker.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import dev.skipline.broker.settings.LoadSettings;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -196,8 +195,7 @@ final class PendingChanges {
     } else if (loadsByTable.size() == 1
         && stagedLoads.isEmpty()
         && database.getStagedCount() == 0) {
-      loadVersion =
-          OptionalLong.of(Iterables.getOnlyElement(loadsByTable.values()).load.commit(context));
+      loadVersion = OptionalLong.of(loadsByTable.values().iterator().next().load.commit(context));
     } else {
       stageLoads(_ -> true, context);
       checkNotRepeated();
