@@ -154,6 +154,14 @@ public final class CatalogObjects {
     return streamRelations().filter(relation -> relation.kind() == kind);
   }
 
+  /** The temporary schema is listed only while it has a relation. */
+  Stream<String> streamSchemaNames() {
+    return NAMESPACE_OIDS.keySet().stream()
+        .filter(name ->
+            !name.equals(RelationName.TEMPORARY_SCHEMA)
+                || relationsByName.keySet().stream().anyMatch(RelationName::isTemporary));
+  }
+
   public Stream<User> streamUsers() {
     return snapshot.getUsers().values().stream();
   }

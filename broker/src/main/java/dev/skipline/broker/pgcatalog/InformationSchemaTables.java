@@ -26,8 +26,10 @@ public final class InformationSchemaTables {
             SCHEMA,
             "schemata",
             "catalog_name name, schema_name name, schema_owner name",
-            _ ->
-                CatalogObjects.NAMESPACE_OIDS.keySet().stream()
+            session ->
+                session
+                    .getCatalog()
+                    .streamSchemaNames()
                     .map(
                         name -> createRow(RelationName.DATABASE, name, CatalogObjects.OWNER_NAME))),
         ComputedTable.define(

@@ -207,9 +207,10 @@ public final class PgCatalogTables {
         defineTable(
             "pg_namespace",
             "oid oid, nspname name, nspowner oid = 6171, nspacl text[]",
-            _ ->
-                CatalogObjects.NAMESPACE_OIDS.entrySet().stream()
-                    .map(schema -> createRow(schema.getValue(), schema.getKey()))),
+            catalog ->
+                catalog
+                    .streamSchemaNames()
+                    .map(name -> createRow(CatalogObjects.NAMESPACE_OIDS.get(name), name))),
         // Without PostgreSQL's default comment, pg_dump writes a COMMENT that removes it.
         defineTable(
             "pg_description",

@@ -31,6 +31,7 @@ final class BufferedLoad implements TableLoad {
   /** The rows that INSERT statements have reported, and that {@code load} has yet to report. */
   private long unsortedRowCount;
 
+  private boolean hasInput;
   private boolean isUsable = true;
 
   BufferedLoad(DistributedLoad load, TableSchema schema) {
@@ -88,6 +89,7 @@ final class BufferedLoad implements TableLoad {
   }
 
   private void uploadInput(InputStream input, QueryContext context) {
+    hasInput = true;
     long sortedRowCount =
         load.appendInput(
             input,
@@ -114,6 +116,7 @@ final class BufferedLoad implements TableLoad {
   @Override
   public long appendInput(
       InputStream input, List<Column> columns, Map<String, String> options, QueryContext context) {
+    hasInput = true;
     long sortedRowCount = load.appendInput(input, columns, options, context);
     long insertedRowCount = Math.min(unsortedRowCount, sortedRowCount);
     unsortedRowCount -= insertedRowCount;
@@ -123,7 +126,8 @@ final class BufferedLoad implements TableLoad {
   @Override
   public long commit(QueryContext context) {
     checkUsable();
-    uploadRows(1, context);
+    // A load needs an input, even if its statements have added no row.
+    uploadRows(hasInput ? 1 : 0, context);
     return load.commit(context);
   }
 

@@ -135,7 +135,8 @@ class StatementTest extends SqlTestBase {
     TestCluster.copyCsv(admin, "loaded", "3\n");
     TestCluster.copyCsv(admin, "loaded", "4\n");
     cluster.copyCsv("loaded", "5\n");
-    assertThat(queryRows("TABLE loaded ORDER BY n")).containsExactly("1", "2", "5");
+    assertThat(queryRows("TABLE loaded ORDER BY n")).containsExactly("2", "3", "4", "5");
+    assertThat(cluster.queryRows("TABLE loaded ORDER BY n")).containsExactly("1", "2", "5");
     executeSql("COMMIT");
     assertThat(queryRows("TABLE loaded ORDER BY n")).containsExactly("2", "3", "4", "5");
     long version = Long.parseLong(queryRows("SELECT load_version()").getFirst());
