@@ -221,6 +221,11 @@ class LearningTest {
             }));
     sequences.add(() -> verifyChanges(() -> cluster.executeSql("ALTER TABLE events ADD COLUMN note text")));
     sequences.add(() -> verifyChanges(this::deleteLearnedFiles));
+    sequences.add(() -> verifyChanges(() -> cluster.executeSql("TRUNCATE events"), LearningTest::restoreLastRemoval));
+    sequences.add(() -> verifyChanges(
+        () -> executeSql(connection, "BEGIN; INSERT INTO events SELECT * FROM events WHERE account < 4000"),
+        () -> executeSql(connection, "TRUNCATE events; INSERT INTO events (ts, site, account) VALUES (now(), 1, 1001)"),
+        () -> executeSql(connection, "ROLLBACK; INSERT INTO events SELECT * FROM events WHERE account = 1001")));
     //MORE
     Collections.shuffle(sequences, random);
     for (ThrowingCallable sequence : sequences) {

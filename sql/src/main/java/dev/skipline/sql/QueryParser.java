@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,9 +26,57 @@ final class QueryParser {
   private final ExpressionParser expressions;
   private final Map<String, Integer> referenceCounts = new HashMap<>();
 
+  private int relationCount;
+  private int queryDepth;
+
+  /** Whether the next SELECT of the outermost query may have INTO. */
+  private boolean allowsInto;
+
+  /** Makes the statement of an outermost query that is part of INSERT or SELECT INTO. */
+  private Function<Query, SqlStatement> statementFactory = query -> query;
+
   QueryParser(TokenStream tokens) {
     this.tokens = tokens;
     this.expressions = new ExpressionParser(tokens, this);
+  }
+
+  Node parseExpression() {
+    return expressions.parseExpression();
+  }
+
+  /** Returns how many references to relations have been parsed. */
+  int getRelationCount() {
+    return relationCount;
+  }
+
+  /** Parses a query, SELECT INTO or WITH ... INSERT. */
+  SqlStatement parseQueryStatement() {
+    allowsInto = true;
+    statementFactory = query -> query;
+    Query query = parseQuery();
+    allowsInto = false;
+    return statementFactory.apply(query);
+  }
+
+  private Query parseInsertSource() {
+    allowsInto = false;
+    SqlStatement.Insert insert = new WriteParser(tokens, this).parseInsert();
+    statementFactory =
+        query -> new SqlStatement.Insert(insert.table(), insert.columnNames(), query, true);
+    return insert.query();
+  }
+
+  private void parseInto() {
+    boolean isAllowed = allowsInto && queryDepth == 1;
+    if (tokens.accept("into")) {
+      if (!isAllowed) {
+        throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT ... INTO is not allowed here");
+      }
+      RelationName name = new WriteParser(tokens, this).parseIntoTarget();
+      statementFactory =
+          query -> new SqlStatement.CreateTableAs(name, false, List.of(), Map.of(), query, true);
+    }
+    allowsInto &= !isAllowed;
   }
 
   boolean isAtQuery() {
@@ -40,6 +89,7 @@ final class QueryParser {
 
   Query parseQuery() {
     tokens.enterNesting();
+    queryDepth++;
     List<Query.CommonTable> commonTables = List.of();
     if (tokens.accept("with")) {
       if (tokens.accept("recursive")) {
@@ -49,7 +99,11 @@ final class QueryParser {
         commonTables = tokens.readList(this::parseCommonTable);
       }
     }
-    Query query = continueQuery(parseTerm());
+    Query query =
+        allowsInto && queryDepth == 1 && tokens.accept("insert")
+            ? parseInsertSource()
+            : continueQuery(parseTerm());
+    queryDepth--;
     tokens.exitNesting();
     if (commonTables.isEmpty()) {
       return query;
@@ -173,6 +227,7 @@ final class QueryParser {
   }
 
   private RelationName parseTableReference() {
+    relationCount++;
     int offset = tokens.peekToken(0).start();
     RelationName name = tokens.readRelationName();
     if (name.schema() == null) {
@@ -241,7 +296,7 @@ final class QueryParser {
         !distinct && (tokens.isAt("from") || tokens.isAt("where") || tokens.isAt(")"))
             ? List.of()
             : tokens.readList(this::parseSelectItem);
-    tokens.rejectKeywords("into");
+    parseInto();
     FromItem from = tokens.accept("from") ? parseFromList() : null;
     Node where = tokens.accept("where") ? expressions.parseExpression() : null;
     QueryBody.GroupBy groupBy =

@@ -81,7 +81,7 @@ public final class LearningReader {
   /** Makes the execution add the cost of its scans to {@code newLog}, if learning could lower it. */
   public void setLog(WorkloadLog newLog, LearningSettings newSettings) {
     // A warm-up repeats queries from which the cluster has already learned.
-    if (context.isPruningEnabled()
+    if (context.isPruningEnabled() && !query.table().schema().isTemporary()
         && !context.getAccount().getGroup().equals(WorkloadGroup.BACKGROUND)
         && query.table().getParts(Projection.BASE_ID).getRowCount() >= newSettings.getMinTableRows()
         && !isAnsweredBySynopses()) {

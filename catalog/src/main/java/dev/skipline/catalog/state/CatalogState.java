@@ -114,6 +114,9 @@ WorkloadSettings.EMPTY,
       return this;
     }
     try {
+      if (entry.command() instanceof CatalogCommand.CommitTransaction(var steps)) {
+        return TransactionRules.commitSteps(this, entry, steps);
+      }
       StateEditor editor = new StateEditor(this, entry);
       return editor.buildAccepted(editor.applyCommand());
     } catch (RuntimeException rejection) {

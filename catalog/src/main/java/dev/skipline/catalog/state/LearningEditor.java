@@ -45,7 +45,7 @@ final class LearningEditor {
           "the columns of table \"%s\" have changed",
           table.schema().name());
     }
-    int id = editor.nextProjectionId++;
+    int id = editor.allocateProjectionId();
     List<LearnedProjection> projections = new ArrayList<>(table.learnedProjections());
     projections.add(learned.withProjection(learned.projection().copyWith(id, "learned_" + id, true)));
     putTable(table.withLearnedProjections(projections));

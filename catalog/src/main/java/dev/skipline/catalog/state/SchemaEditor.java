@@ -41,6 +41,7 @@ case SchemaChange.PurgeRemoval purge -> PurgeRemovalEditor.applyChange(editor, p
       case SchemaChange.SetGracePeriod set -> SetGracePeriodEditor.applyChange(editor, set);
       case SchemaChange.SetRetention set -> SetRetentionEditor.applyChange(editor, set);
       case SchemaChange.SetWorkloadGroup set -> SetWorkloadGroupEditor.applyChange(editor, set);
+      case SchemaChange.TruncateTable truncate -> TruncateTableEditor.applyChange(editor, truncate);
     }
   }
 

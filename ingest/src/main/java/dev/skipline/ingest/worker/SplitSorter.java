@@ -21,6 +21,7 @@ import dev.skipline.formats.ParquetSplit;
 import dev.skipline.formats.RangedRows;
 import dev.skipline.formats.RecordSplit;
 import dev.skipline.formats.SplitBytes;
+import dev.skipline.formats.VectorBuffer;
 import dev.skipline.ingest.worker.WriteProtocol.DayRange;
 import dev.skipline.ingest.worker.WriteProtocol.InputRows;
 import dev.skipline.ingest.worker.WriteProtocol.RunSummary;
@@ -29,6 +30,7 @@ import dev.skipline.ingest.worker.WriteProtocol.SortRequest;
 import dev.skipline.ingest.worker.WriteProtocol.SortResult;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
+import dev.skipline.rpc.RpcClient;
 import dev.skipline.storage.part.KeyHash;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.segment.ReadPlan;
@@ -61,6 +63,7 @@ final class SplitSorter {
   private final NodeAddress address;
   private final WorkerSession session;
   private final FileStore store;
+  private final RpcClient client;
   private final SortRequest request;
   private final TableSchema schema;
 
@@ -72,7 +75,13 @@ final class SplitSorter {
   private long rowCount;
   private DecodeFindings findings = DecodeFindings.NONE;
 
-  SplitSorter(NodeAddress address, WorkerSession session, FileStore store, SortRequest request) {
+  SplitSorter(
+      NodeAddress address,
+      WorkerSession session,
+      FileStore store,
+      RpcClient client,
+      SortRequest request) {
+    this.client = client;
     this.address = address;
     this.session = session;
     this.store = store;
@@ -95,6 +104,8 @@ final class SplitSorter {
     return switch (request.source()) {
       case InputRows rows -> rows.split().estimateMemoryBytes(BYTES_PER_ROW);
       case WriteProtocol.AggregatedRows _ -> RollupScan.MEMORY_BYTES;
+      case WriteProtocol.QueryRows _ ->
+          3 * QuerySource.MAX_BYTES + (long) QuerySource.MAX_ROW_COUNT * BYTES_PER_ROW;
       case SegmentRows rows ->
           3 * ColumnLimit.computeReservedBytes(rows.file().byteCount())
               + Math.min(rows.estimatedRowCount(), RangedRows.MAX_RANGE_ROW_COUNT) * BYTES_PER_ROW;
@@ -106,6 +117,8 @@ final class SplitSorter {
       case InputRows rows ->
           sortInput(rows.split(), session.removeUploads(request.splitId(), rows.byteCount()));
       case WriteProtocol.AggregatedRows rows -> sortGroups(rows);
+      case WriteProtocol.QueryRows rows ->
+          QuerySource.pullRows(client, rows, session, this::sortNewRows);
       case SegmentRows rows -> {
         try (Segment segment = store.openSegment(rows.file().id())) {
           var _ =
@@ -168,7 +181,11 @@ final class SplitSorter {
   /** The load numbers stay NULL, since another connection's write may commit the rows. */
   private void sortNewRows(ColumnSource rows) {
     CachingSource source = new CachingSource(rows);
+    VectorBuffer buffer = new VectorBuffer();
     for (Column column : schema.columns()) {
+      if (column.rejectsNulls()) {
+        schema.checkNotNull(column, rows.readColumn(column, buffer), rows.getRowCount());
+      }
       if (column.fractionDigits() != null) {
         source.putColumn(column, roundTimes(column, column.fractionDigits(), source));
       }

@@ -78,12 +78,13 @@ class StatementTest extends SqlTestBase {
     assertFails(
         admin,
         "0A000",
-        "INSERT INTO r VALUES (1)",
+        "INSERT INTO r VALUES (1) RETURNING n",
+        "INSERT INTO r VALUES (1) ON CONFLICT DO NOTHING",
         "DELETE FROM r",
         "CREATE VIEW v AS TABLE r",
-        "CREATE TEMP TABLE u (n int)",
-        "CREATE TABLE u AS TABLE r",
-        "CREATE TABLE u (n int NOT NULL)",
+        "CREATE TEMP TABLE u (n int) ON COMMIT DROP",
+        "CREATE TABLE u AS SELECT avg(n) FROM r",
+        "ALTER TABLE r ADD m int NOT NULL",
         "CREATE TABLE u (n int PRIMARY KEY)",
         "CREATE TABLE u (n int DEFAULT 1)",
         "CREATE TABLE u (n int, PRIMARY KEY (n))",
@@ -99,7 +100,6 @@ class StatementTest extends SqlTestBase {
         "CREATE MATERIALIZED VIEW v AS SELECT sum(n + (SELECT 1)) FROM r",
         "CREATE MATERIALIZED VIEW v AS SELECT n FROM r GROUP BY n LIMIT 1",
         "TABLE r FOR UPDATE",
-        "SELECT n INTO u FROM r",
         "SELECT n FROM r TABLESAMPLE system (1)",
         "SELECT current_date, n FROM r GROUP BY ROLLUP (1, n)",
         "CREATE MATERIALIZED VIEW v AS SELECT n, count(*) FROM r GROUP BY ROLLUP (n)",
@@ -135,7 +135,8 @@ class StatementTest extends SqlTestBase {
     TestCluster.copyCsv(admin, "loaded", "3\n");
     TestCluster.copyCsv(admin, "loaded", "4\n");
     cluster.copyCsv("loaded", "5\n");
-    assertThat(queryRows("TABLE loaded ORDER BY n")).containsExactly("1", "2", "5");
+    assertThat(queryRows("TABLE loaded ORDER BY n")).containsExactly("2", "3", "4", "5");
+    assertThat(cluster.queryRows("TABLE loaded ORDER BY n")).containsExactly("1", "2", "5");
     executeSql("COMMIT");
     assertThat(queryRows("TABLE loaded ORDER BY n")).containsExactly("2", "3", "4", "5");
     long version = Long.parseLong(queryRows("SELECT load_version()").getFirst());
