@@ -1,15 +1,12 @@
 package dev.skipline.broker;
 
-import java.util.stream.Stream;
-import dev.skipline.broker.table.SuspendedProjections;
-import dev.skipline.ingest.learning.WorkloadReporter;
-
 import dev.skipline.broker.cache.JoinInputCache;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.RemotePartStorage;
 import dev.skipline.broker.session.BrokerPeers;
 import dev.skipline.broker.stage.GroupExchange;
+import dev.skipline.broker.table.SuspendedProjections;
 import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
@@ -22,6 +19,7 @@ import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.ingest.coordinator.LoadCoordinator;
+import dev.skipline.ingest.learning.WorkloadReporter;
 import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.SessionDatabase;
@@ -33,6 +31,7 @@ import dev.skipline.rpc.RpcServer;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,8 +49,8 @@ public final class Broker implements Database, AutoCloseable {
   private final ResultCache resultCache;
   private final TopGroupsHistory topGroupsHistory = new TopGroupsHistory();
   private final JoinInputCache joinInputs;
-private final WorkloadReporter workload;
-private final SuspendedProjections suspensions = new SuspendedProjections();
+  private final WorkloadReporter workload;
+  private final SuspendedProjections suspensions = new SuspendedProjections();
 
   private Broker(NodeConfig config, SpillSpace spillSpace) throws IOException {
     long heapBytes = Runtime.getRuntime().maxMemory();
@@ -68,7 +67,7 @@ private final SuspendedProjections suspensions = new SuspendedProjections();
     storage = new RemotePartStorage(router, new GroupExchange(router), heapBytes / 6);
     resultCache = new ResultCache(heapBytes / 8);
     joinInputs = new JoinInputCache(heapBytes / 16);
-workload = new WorkloadReporter(catalog);
+    workload = new WorkloadReporter(catalog);
     loads =
         new LoadCoordinator(
             catalog, client, server, config.address(), config.dataDirectory().resolve("temporary"));
@@ -105,7 +104,11 @@ workload = new WorkloadReporter(catalog);
   }
 
   public List<VirtualTable> getSystemTables() {
-    return Stream.of(new SystemTables(catalog, new FileClient(client)).listTables(), new LearningTables(catalog).listTables()).flatMap(List::stream).toList();
+    return Stream.of(
+            new SystemTables(catalog, new FileClient(client)).listTables(),
+            new LearningTables(catalog).listTables())
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override
@@ -114,7 +117,8 @@ workload = new WorkloadReporter(catalog);
   }
 
   Snapshot createSnapshot(CatalogLease lease) {
-    return new BrokerSnapshot(lease, storage, resultCache, joinInputs, topGroupsHistory, workload.getLog(), suspensions);
+    return new BrokerSnapshot(
+        lease, storage, resultCache, joinInputs, topGroupsHistory, workload.getLog(), suspensions);
   }
 
   @Override
@@ -132,7 +136,7 @@ workload = new WorkloadReporter(catalog);
   public void close() {
     server.close();
     workload.close();
-catalog.close();
+    catalog.close();
     client.close();
   }
 }

@@ -1,14 +1,12 @@
 package dev.skipline.broker;
 
-import dev.skipline.broker.table.LearningReader;
-import dev.skipline.broker.table.SuspendedProjections;
-import dev.skipline.planner.access.workload.WorkloadLog;
-
 import dev.skipline.broker.cache.JoinInputCache;
 import dev.skipline.broker.cache.PlanResults;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.scan.RemotePartStorage;
 import dev.skipline.broker.stage.StageBuilder;
+import dev.skipline.broker.table.LearningReader;
+import dev.skipline.broker.table.SuspendedProjections;
 import dev.skipline.broker.table.SynopsisStatistics;
 import dev.skipline.broker.table.TableReader;
 import dev.skipline.broker.topgroups.TopGroupsHistory;
@@ -17,6 +15,7 @@ import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.Plan;
+import dev.skipline.planner.access.workload.WorkloadLog;
 import dev.skipline.planner.database.BrokerPlans;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.planner.database.Snapshot;
@@ -36,7 +35,9 @@ record BrokerSnapshot(
     RemotePartStorage storage,
     ResultCache cache,
     JoinInputCache joinInputs,
-    TopGroupsHistory history, WorkloadLog workload, SuspendedProjections suspensions)
+    TopGroupsHistory history,
+    WorkloadLog workload,
+    SuspendedProjections suspensions)
     implements Snapshot {
   @Override
   public long getLoadVersion() {
@@ -64,7 +65,13 @@ record BrokerSnapshot(
   }
 
   private LearningReader createReader(TableQuery query, QueryContext context) {
-    LearningReader reader = new LearningReader(query, (planned, observer) -> new TableReader(planned, storage, cache, history, context, observer), suspensions, context);
+    LearningReader reader =
+        new LearningReader(
+            query,
+            (planned, observer) ->
+                new TableReader(planned, storage, cache, history, context, observer),
+            suspensions,
+            context);
     if (lease.getState().isLearning()) {
       reader.setLog(workload, lease.getState().learning());
     }

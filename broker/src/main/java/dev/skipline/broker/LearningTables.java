@@ -3,26 +3,27 @@ package dev.skipline.broker;
 import com.google.common.base.Ascii;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.state.CatalogState;
-import dev.skipline.core.type.DataType;
-import dev.skipline.rpc.Empty;
 import dev.skipline.core.schema.LearnedProjection;
-import dev.skipline.ingest.learning.Learner;
-import java.util.List;
-import dev.skipline.planner.access.workload.LookupTemplate;
-import dev.skipline.storage.part.PartSet;
-import java.util.stream.Stream;
-import dev.skipline.storage.part.Table;
 import dev.skipline.core.schema.TableSchema;
-import dev.skipline.planner.access.workload.Template;
 import dev.skipline.core.schema.User;
-import dev.skipline.planner.database.VirtualTable;
+import dev.skipline.core.type.DataType;
+import dev.skipline.ingest.learning.Learner;
+import dev.skipline.planner.access.workload.LookupTemplate;
+import dev.skipline.planner.access.workload.Template;
 import dev.skipline.planner.access.workload.WorkloadLog;
+import dev.skipline.planner.database.VirtualTable;
+import dev.skipline.rpc.Empty;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.Table;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** The tables of schema {@code system} that show what the cluster learns from its traffic. */
 record LearningTables(CatalogClient catalog) {
   private record TemplateRow(TableSchema table, WorkloadLog.TemplateUsage usage) {}
 
-  private record ProjectionRow(Table table, LearnedProjection learned, WorkloadLog.ProjectionUsage usage) {
+  private record ProjectionRow(
+      Table table, LearnedProjection learned, WorkloadLog.ProjectionUsage usage) {
     PartSet getParts() {
       return table.getParts(learned.id());
     }
@@ -33,7 +34,10 @@ record LearningTables(CatalogClient catalog) {
   }
 
   List<VirtualTable> listTables() {
-    return List.of(defineSettings(), restrictToAdministrators(defineTemplates()), restrictToAdministrators(defineProjections()));
+    return List.of(
+        defineSettings(),
+        restrictToAdministrators(defineTemplates()),
+        restrictToAdministrators(defineProjections()));
   }
 
   /** Keys and aggregates can have literals of any user's queries, which only ADMIN may see. */
@@ -52,8 +56,10 @@ record LearningTables(CatalogClient catalog) {
     return new SystemTables.TableBuilder<CatalogState>()
         .addColumn("is_learning", DataType.BOOLEAN, state -> state.isLearning() ? 1L : 0L)
         .addColumn("budget_percent", DataType.BIGINT, state -> state.learning().budgetPercent())
-        .addColumn("threshold_seconds", DataType.DOUBLE, state -> state.learning().thresholdMillis() / 1e3)
-        .addColumn("half_life_seconds", DataType.DOUBLE, state -> state.learning().halfLifeMillis() / 1e3)
+        .addColumn(
+            "threshold_seconds", DataType.DOUBLE, state -> state.learning().thresholdMillis() / 1e3)
+        .addColumn(
+            "half_life_seconds", DataType.DOUBLE, state -> state.learning().halfLifeMillis() / 1e3)
         .buildPublicTable("learning_settings", Stream::of);
   }
 
@@ -70,7 +76,9 @@ record LearningTables(CatalogClient catalog) {
               WorkloadLog.Report report = fetchReport(state);
               return state.tables().values().stream()
                   .map(Table::schema)
-                  .flatMap(schema -> report.listUsages(schema).stream().map(usage -> new TemplateRow(schema, usage)));
+                  .flatMap(schema ->
+                      report.listUsages(schema).stream()
+                          .map(usage -> new TemplateRow(schema, usage)));
             });
   }
 
@@ -80,11 +88,22 @@ record LearningTables(CatalogClient catalog) {
         .addColumn("name", DataType.TEXT, row -> row.learned.projection().name())
         .addColumn("kind", DataType.TEXT, row -> formatKind(row.getTemplate()))
         .addColumn("mode", DataType.TEXT, row -> Ascii.toLowerCase(row.learned.mode().name()))
-        .addColumn("definition", DataType.TEXT, row -> row.getTemplate().formatText(row.table.schema()))
-        .addColumn("max_day_count", DataType.INTEGER, row -> row.learned.dayCount() == LearnedProjection.ALL_DAYS ? null : (long) row.learned.dayCount())
-        .addColumn("day_count", DataType.INTEGER, row -> (long) row.getParts().getCalendarDays().size())
+        .addColumn(
+            "definition", DataType.TEXT, row -> row.getTemplate().formatText(row.table.schema()))
+        .addColumn(
+            "max_day_count",
+            DataType.INTEGER,
+            row ->
+                row.learned.dayCount() == LearnedProjection.ALL_DAYS
+                    ? null
+                    : (long) row.learned.dayCount())
+        .addColumn(
+            "day_count", DataType.INTEGER, row -> (long) row.getParts().getCalendarDays().size())
         .addColumn("row_count", DataType.BIGINT, row -> row.getParts().getRowCount())
-        .addColumn("byte_count", DataType.BIGINT, row -> CatalogState.countBytes(row.getParts().streamParts().toList()))
+        .addColumn(
+            "byte_count",
+            DataType.BIGINT,
+            row -> CatalogState.countBytes(row.getParts().streamParts().toList()))
         .addColumn("query_count", DataType.DOUBLE, row -> row.usage.queryCount())
         .addColumn("saved_cpu_seconds", DataType.DOUBLE, row -> row.usage.savedNanos() / 1e9)
         .addColumn("build_error", DataType.TEXT, row -> row.learned.buildError())
@@ -93,7 +112,10 @@ record LearningTables(CatalogClient catalog) {
             state -> {
               WorkloadLog.Report report = fetchReport(state);
               return state.tables().values().stream()
-                  .flatMap(table -> table.learnedProjections().stream().map(learned -> new ProjectionRow(table, learned, report.getUsage(learned.id()))));
+                  .flatMap(table ->
+                      table.learnedProjections().stream()
+                          .map(learned ->
+                              new ProjectionRow(table, learned, report.getUsage(learned.id()))));
             });
   }
 
@@ -102,6 +124,8 @@ record LearningTables(CatalogClient catalog) {
   }
 
   private WorkloadLog.Report fetchReport(CatalogState state) {
-    return state.isLearning() ? catalog.callLeader(Learner.GET_REPORT, Empty.INSTANCE) : WorkloadLog.Report.EMPTY;
+    return state.isLearning()
+        ? catalog.callLeader(Learner.GET_REPORT, Empty.INSTANCE)
+        : WorkloadLog.Report.EMPTY;
   }
 }

@@ -1,9 +1,8 @@
 package dev.skipline.sql;
 
 import com.google.common.base.Ascii;
-import dev.skipline.core.schema.LearnedProjection;
-
 import com.google.common.primitives.Longs;
+import dev.skipline.core.schema.LearnedProjection;
 import java.util.List;
 import java.util.Map;
 

@@ -1,7 +1,6 @@
 package dev.skipline.sql;
 
 import dev.skipline.core.schema.LearnedProjection;
-
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import java.util.List;
@@ -101,7 +100,7 @@ public sealed interface SqlStatement
 
   record DiscardLostFiles() implements TableAction {}
 
- record AlterLearnedProjection(String name, LearnedProjection.Mode mode) implements TableAction {}
+  record AlterLearnedProjection(String name, LearnedProjection.Mode mode) implements TableAction {}
 
   record RestoreRemoval(long removalId) implements Definition {}
 

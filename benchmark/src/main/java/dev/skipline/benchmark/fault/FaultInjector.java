@@ -1,7 +1,5 @@
 package dev.skipline.benchmark.fault;
 
-import dev.skipline.benchmark.history.HistoryRecorder;
-
 import dev.skipline.benchmark.history.HistoryEntry;
 import dev.skipline.server.node.Role;
 import java.io.IOException;
@@ -36,8 +34,6 @@ final class FaultInjector {
   VirtualCluster getCluster() {
     return cluster;
   }
-
-  
 
   /** The catalog leader at the start of the episode. */
   VirtualHost getLeader() {

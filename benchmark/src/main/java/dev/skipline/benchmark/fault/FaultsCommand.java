@@ -71,7 +71,8 @@ public final class FaultsCommand implements Callable<Integer> {
       startAllHosts(cluster);
       HistoryRecorder recorder =
           new HistoryRecorder(cluster.listUrls(), table, history, options.getRate());
-      recorder.recordDuring(_ -> runRounds(cluster, history), _ -> recorder.cycleLearning(), recorder::runReports);
+      recorder.recordDuring(
+          _ -> runRounds(cluster, history), _ -> recorder.cycleLearning(), recorder::runReports);
 
       try {
         cluster.awaitZoneSpread();

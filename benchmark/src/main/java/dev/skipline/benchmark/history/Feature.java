@@ -9,7 +9,7 @@ public enum Feature {
   INDEX_QUERIES("projections LIKE '%\\_by\\_%'"),
   ROLLUP_QUERIES("projections LIKE '%\\_hourly%' OR projections LIKE '%\\_daily%'"),
   LEARNED_QUERIES("projections LIKE '%learned\\_%'"),
-  
+
   LEARNED_SET_QUERIES("projections LIKE '%learned\\_%' AND query LIKE '%percentile_disc%'"),
   CACHED_QUERIES("cache_hits > 0"),
   SHARED_CACHE_QUERIES("shared_cache_hits > 0"),

@@ -106,7 +106,7 @@ public final class HistoryRecorder {
    */
   public void cycleLearning() throws IOException, InterruptedException {
     WritingClient client = new WritingClient(context, createRandom(-3));
-    
+
     boolean isLearning = false;
     do {
       isLearning = !isLearning;

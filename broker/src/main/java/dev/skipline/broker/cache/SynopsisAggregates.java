@@ -68,7 +68,7 @@ public final class SynopsisAggregates {
   }
 
   /** Whether {@code groups} needs no scan of the parts whose rows all match. */
- public static boolean canAnswer(ScanOutput.Groups groups) {
+  public static boolean canAnswer(ScanOutput.Groups groups) {
     return groups.keys().isEmpty()
         && groups.aggregates().stream().allMatch(SynopsisAggregates::isSupported);
   }

@@ -23,7 +23,7 @@ record AlterTableTask(SqlStatement.AlterTable statement) implements DefinitionTa
     return switch (statement.action()) {
       case SqlStatement.AddColumn add -> new AddColumnTask(add);
       case SqlStatement.AlterLearnedProjection alter -> new AlterLearnedProjectionTask(alter);
-case SqlStatement.DiscardLostFiles _ -> new DiscardLostFilesTask();
+      case SqlStatement.DiscardLostFiles _ -> new DiscardLostFilesTask();
       case SqlStatement.DropLoad drop -> new DropLoadTask(drop);
       case SqlStatement.SetOptions set -> new SetOptionsTask(set);
     };

@@ -90,7 +90,10 @@ public final class DefinitionExecutor {
     return switch (definition) {
       case SqlStatement.AlterDefault alter -> new AlterDefaultTask(alter);
       case SqlStatement.AlterPrivileges alter -> new AlterPrivilegesTask(alter);
-      case SqlStatement.AlterSystem alter -> SetLearningTask.isLearningSetting(alter.name()) ? new SetLearningTask(alter) : new AlterSystemTask(alter);
+      case SqlStatement.AlterSystem alter ->
+          SetLearningTask.isLearningSetting(alter.name())
+              ? new SetLearningTask(alter)
+              : new AlterSystemTask(alter);
       case SqlStatement.AlterTable alter -> new AlterTableTask(alter);
       case SqlStatement.AlterUser alter -> new AlterUserTask(alter);
       case SqlStatement.CreateIndex create -> new CreateIndexTask(create);

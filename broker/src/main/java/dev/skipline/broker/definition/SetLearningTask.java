@@ -1,18 +1,18 @@
 package dev.skipline.broker.definition;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.CharMatcher;
-import java.time.Duration;
-import dev.skipline.core.schema.LearningSettings;
 import com.google.common.primitives.Longs;
-import java.util.Map;
-import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.broker.settings.SettingValues;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.sql.SqlStatement;
-import static java.util.Objects.requireNonNull;
-
+import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.LearningSettings.Field;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.sql.SqlStatement;
+import java.time.Duration;
+import java.util.Map;
 
 /** ALTER SYSTEM SET of one of the {@link LearningSettings}. */
 record SetLearningTask(SqlStatement.AlterSystem statement) implements DefinitionTask {
@@ -39,7 +39,8 @@ record SetLearningTask(SqlStatement.AlterSystem statement) implements Definition
     Field field = requireNonNull(FIELDS.get(statement.name()));
     long value =
         switch (field) {
-          case ENABLED -> SettingValues.parseBooleanOption(statement.name(), statement.value()) ? 1 : 0;
+          case ENABLED ->
+              SettingValues.parseBooleanOption(statement.name(), statement.value()) ? 1 : 0;
           case BUDGET -> parsePercent();
           case THRESHOLD, HALF_LIFE -> parseMillis();
         };
@@ -63,13 +64,21 @@ record SetLearningTask(SqlStatement.AlterSystem statement) implements Definition
   /** A bare number would count milliseconds, which nobody means here. */
   private long parseMillis() {
     long millis = SettingValues.parseMillis(statement.value());
-    if (millis < 1 || millis > MAX_DURATION.toMillis() || CharMatcher.inRange('a', 'z').matchesNoneOf(statement.value())) {
-      throw createValueError("from 1ms to " + MAX_DURATION.toDays() + "d with the unit ms, s, min, h or d");
+    if (millis < 1
+        || millis > MAX_DURATION.toMillis()
+        || CharMatcher.inRange('a', 'z').matchesNoneOf(statement.value())) {
+      throw createValueError(
+          "from 1ms to " + MAX_DURATION.toDays() + "d with the unit ms, s, min, h or d");
     }
     return millis;
   }
 
   private SqlException createValueError(String expected) {
-    return SqlException.of(SqlState.INVALID_PARAMETER_VALUE, "%s must be %s, not \"%s\"", statement.name(), expected, statement.value());
+    return SqlException.of(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "%s must be %s, not \"%s\"",
+        statement.name(),
+        expected,
+        statement.value());
   }
 }

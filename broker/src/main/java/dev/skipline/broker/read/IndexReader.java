@@ -1,7 +1,5 @@
 package dev.skipline.broker.read;
 
-import dev.skipline.planner.access.LoadCoverage;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -19,6 +17,7 @@ import dev.skipline.planner.access.AccessPlan;
 import dev.skipline.planner.access.HashedKeys;
 import dev.skipline.planner.access.IndexPlan;
 import dev.skipline.planner.access.IndexPlan.Probe;
+import dev.skipline.planner.access.LoadCoverage;
 import dev.skipline.planner.access.LookupPolicy;
 import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.access.ScanTask;
@@ -31,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the base reads of one query by reads through indexes. An index that stores every column
- * of the query replaces the base layout, and any other narrows its scan to the hits. The loads that a
- * learned index lacks stay with the base layout.
+ * of the query replaces the base layout, and any other narrows its scan to the hits. The loads that
+ * a learned index lacks stay with the base layout.
  */
 public final class IndexReader {
   private final PartScanner scanner;
@@ -59,7 +58,11 @@ public final class IndexReader {
     IndexReader reader = new IndexReader(scanner, plan.indexFilter(), output);
     LoadCoverage coverage = indexPlan.getCoverage(scanner.table());
     List<PartRead> uncoveredReads = coverage.selectUncoveredReads(plan.remainingReads());
-    List<PartRead> reads = new ArrayList<>(indexPlan.isCovering() ? reader.selectCoveringReads(indexPlan, coverage, !uncoveredReads.isEmpty()) : reader.locateHits(indexPlan, coverage.selectCoveredReads(plan.remainingReads())));
+    List<PartRead> reads =
+        new ArrayList<>(
+            indexPlan.isCovering()
+                ? reader.selectCoveringReads(indexPlan, coverage, !uncoveredReads.isEmpty())
+                : reader.locateHits(indexPlan, coverage.selectCoveredReads(plan.remainingReads())));
     reads.addAll(uncoveredReads);
     return plan.addStrayReads(reads);
   }
@@ -67,7 +70,8 @@ public final class IndexReader {
   /**
    * Each index returns the matching rows that have one of its keys and none of an earlier index.
    */
-  private List<PartRead> selectCoveringReads(IndexPlan plan, LoadCoverage coverage, boolean hasBaseReads) {
+  private List<PartRead> selectCoveringReads(
+      IndexPlan plan, LoadCoverage coverage, boolean hasBaseReads) {
     List<PartRead> reads = new ArrayList<>();
     List<Filter> conjuncts = new ArrayList<>(List.of(filter));
     for (Probe probe : plan.probes()) {
@@ -79,7 +83,8 @@ public final class IndexReader {
               ? filter
               : Filter.allOf(List.of(new Filter.InDomain(key, keys), Filter.allOf(conjuncts)));
       conjuncts.add(new Filter.InDomain(key, keys.complement()));
-      List<PartRead> indexReads = coverage.selectCoveredReads(scanner.pruner().selectParts(probe.index().id(), restricted));
+      List<PartRead> indexReads =
+          coverage.selectCoveredReads(scanner.pruner().selectParts(probe.index().id(), restricted));
       reads.addAll(
           HashedKeys.countKeys(keys) < 0 && plan.probes().size() == 1 && !hasBaseReads
               ? indexReads

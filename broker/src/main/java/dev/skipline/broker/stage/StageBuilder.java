@@ -1,13 +1,11 @@
 package dev.skipline.broker.stage;
 
-import dev.skipline.broker.table.LearningReader;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.read.RemotePartials;
 import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.DistributedScan;
-import dev.skipline.broker.table.TableReader;
+import dev.skipline.broker.table.LearningReader;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;

@@ -53,7 +53,8 @@ record HotKeyReader(
     if (plan == null
         || !plan.isCovering()
         || plan.probes().size() > 1
-        || !plan.probes().getFirst().getKeys().isSingleValue() || !plan.getCoverage(table).selectUncoveredReads(baseReads).isEmpty()) {
+        || !plan.probes().getFirst().getKeys().isSingleValue()
+        || !plan.getCoverage(table).selectUncoveredReads(baseReads).isEmpty()) {
       return null;
     }
     IndexPlan.Probe probe = plan.probes().getFirst();

@@ -1,39 +1,41 @@
 package dev.skipline.broker.table;
 
-import java.util.ArrayList;
-import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.BatchCursor;
-import java.util.function.BiFunction;
-import dev.skipline.core.vector.ChargedCursor;
-import dev.skipline.core.expression.Expression;
-import java.util.function.Function;
-import dev.skipline.core.schema.LearnedProjection;
-import dev.skipline.core.schema.LearningSettings;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import dev.skipline.core.schema.Projection;
-import dev.skipline.planner.database.QueryContext;
-import dev.skipline.planner.database.QueryStatistics;
-import dev.skipline.planner.access.ReadObserver;
-import dev.skipline.planner.access.workload.ReadRecorder;
-import dev.skipline.engine.plan.ScanOutput;
-import dev.skipline.planner.access.ScanTask;
+import dev.skipline.broker.cache.SynopsisAggregates;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.broker.cache.SynopsisAggregates;
-import dev.skipline.storage.part.Table;
-import dev.skipline.planner.database.TableQuery;
-import dev.skipline.planner.access.WindowedPredicate;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.LearningSettings;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.task.WorkloadGroup;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.core.vector.ChargedCursor;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.ReadObserver;
+import dev.skipline.planner.access.ScanTask;
+import dev.skipline.planner.access.WindowedPredicate;
+import dev.skipline.planner.access.workload.ReadRecorder;
 import dev.skipline.planner.access.workload.WorkloadLog;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.database.TableQuery;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link TableReader} and records what its scans cost. If it fails with a learned
  * projection, another one answers without any, so the query raises only its own errors.
  */
 public final class LearningReader {
-  /** The rows of a learned index are held back up to this size, so that its failure can be hidden. */
+  /**
+   * The rows of a learned index are held back up to this size, so that its failure can be hidden.
+   */
   private static final long MAX_BUFFERED_BYTES = 4 << 20;
 
   private final TableQuery query;
@@ -68,20 +70,29 @@ public final class LearningReader {
     return readerFactory.apply(
         projections.size() == table.learnedProjections().size()
             ? query
-            : new TableQuery(table.withLearnedProjections(projections), query.predicate(), query.output(), query.groupSelection()),
+            : new TableQuery(
+                table.withLearnedProjections(projections),
+                query.predicate(),
+                query.output(),
+                query.groupSelection()),
         observer);
   }
 
   private boolean isAnsweredBySynopses() {
     return query.output() instanceof ScanOutput.Groups groups
         && SynopsisAggregates.canAnswer(groups)
-        && WindowedPredicate.of(query.table(), query.predicate()).remainder().equals(Expression.TRUE);
+        && WindowedPredicate.of(query.table(), query.predicate())
+            .remainder()
+            .equals(Expression.TRUE);
   }
 
-  /** Makes the execution add the cost of its scans to {@code newLog}, if learning could lower it. */
+  /**
+   * Makes the execution add the cost of its scans to {@code newLog}, if learning could lower it.
+   */
   public void setLog(WorkloadLog newLog, LearningSettings newSettings) {
     // A warm-up repeats queries from which the cluster has already learned.
-    if (context.isPruningEnabled() && !query.table().schema().isTemporary()
+    if (context.isPruningEnabled()
+        && !query.table().schema().isTemporary()
         && !context.getAccount().getGroup().equals(WorkloadGroup.BACKGROUND)
         && query.table().getParts(Projection.BASE_ID).getRowCount() >= newSettings.getMinTableRows()
         && !isAnsweredBySynopses()) {
@@ -112,12 +123,14 @@ public final class LearningReader {
   }
 
   /** {@code finisher} takes the result with learned projections, and is empty to reject it. */
-  private <T> T callWithFallback(Function<TableReader, T> action, Function<T, Optional<T>> finisher) {
+  private <T> T callWithFallback(
+      Function<TableReader, T> action, Function<T, Optional<T>> finisher) {
     Optional<T> result;
     try {
       result = finisher.apply(action.apply(reader));
     } catch (SqlException failure) {
-      if (failure.getState() == SqlState.INSUFFICIENT_RESOURCES || failure.getState() == SqlState.QUERY_CANCELED) {
+      if (failure.getState() == SqlState.INSUFFICIENT_RESOURCES
+          || failure.getState() == SqlState.QUERY_CANCELED) {
         logScans(true);
         throw failure;
       }
@@ -150,7 +163,9 @@ public final class LearningReader {
   private Optional<BatchCursor> bufferRows(BatchCursor cursor) {
     List<Batch> batches = new ArrayList<>();
     try (cursor) {
-      for (long byteCount = 0; byteCount <= MAX_BUFFERED_BYTES; byteCount += batches.getLast().estimateBytes()) {
+      for (long byteCount = 0;
+          byteCount <= MAX_BUFFERED_BYTES;
+          byteCount += batches.getLast().estimateBytes()) {
         Batch batch = cursor.readBatch();
         if (batch == null) {
           logScans(false);

@@ -1,9 +1,9 @@
 package dev.skipline.broker.table;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Collections;
-import java.time.Duration;
 import dev.skipline.core.schema.LearnedProjection;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
@@ -15,13 +15,16 @@ public final class SuspendedProjections {
   private static final Duration SUSPENSION = Duration.ofSeconds(5);
 
   private final Set<Integer> ids =
-      Collections.newSetFromMap(Caffeine.newBuilder().expireAfterWrite(SUSPENSION).<Integer, Boolean>build().asMap());
+      Collections.newSetFromMap(
+          Caffeine.newBuilder().expireAfterWrite(SUSPENSION).<Integer, Boolean>build().asMap());
 
   void suspendProjections(Set<Integer> projectionIds) {
     ids.addAll(projectionIds);
   }
 
   List<LearnedProjection> selectUsable(List<LearnedProjection> projections) {
-    return ids.isEmpty() ? projections : projections.stream().filter(learned -> !ids.contains(learned.id())).toList();
+    return ids.isEmpty()
+        ? projections
+        : projections.stream().filter(learned -> !ids.contains(learned.id())).toList();
   }
 }

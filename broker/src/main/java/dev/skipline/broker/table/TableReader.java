@@ -1,7 +1,5 @@
 package dev.skipline.broker.table;
 
-import dev.skipline.planner.access.ReadObserver;
-
 import dev.skipline.broker.cache.GroupCollector;
 import dev.skipline.broker.cache.ResultCache;
 import dev.skipline.broker.read.GroupQuery;
@@ -25,6 +23,7 @@ import dev.skipline.planner.access.AccessPlanner;
 import dev.skipline.planner.access.GroupingIndexes;
 import dev.skipline.planner.access.PartPruner;
 import dev.skipline.planner.access.PartRead;
+import dev.skipline.planner.access.ReadObserver;
 import dev.skipline.planner.access.RollupPlan;
 import dev.skipline.planner.access.ScanTask;
 import dev.skipline.planner.database.QueryContext;
@@ -51,15 +50,22 @@ public final class TableReader {
 
   private @Nullable BatchCursor keptPartials;
 
-  public TableReader(TableQuery query, PartStorage storage, ResultCache cache, TopGroupsHistory history, QueryContext context) {
- this(query, storage, cache, history, context, ReadObserver.NONE);
-}
-
-public TableReader(
+  public TableReader(
       TableQuery query,
       PartStorage storage,
       ResultCache cache,
-      TopGroupsHistory history, QueryContext context, ReadObserver observer) {
+      TopGroupsHistory history,
+      QueryContext context) {
+    this(query, storage, cache, history, context, ReadObserver.NONE);
+  }
+
+  public TableReader(
+      TableQuery query,
+      PartStorage storage,
+      ResultCache cache,
+      TopGroupsHistory history,
+      QueryContext context,
+      ReadObserver observer) {
     this.query = query;
     this.context = context;
     this.cache = cache;
@@ -199,7 +205,8 @@ public TableReader(
 
   /** Returns the final batches of an auxiliary query, whatever their size. */
   private List<Batch> collectGroups(TableQuery other, boolean prunesGroups) {
-    TableReader reader = new TableReader(other, scanner.storage(), cache, history, context, scanner.observer());
+    TableReader reader =
+        new TableReader(other, scanner.storage(), cache, history, context, scanner.observer());
     reader.maxCollectedBytes = Long.MAX_VALUE;
     return reader.readGroups(
         reader.planner.planAccess(reader.planner.selectMatchingReads()), prunesGroups);

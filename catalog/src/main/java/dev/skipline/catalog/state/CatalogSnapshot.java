@@ -1,11 +1,10 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.core.schema.LearnedProjection;
-import dev.skipline.core.schema.LearningSettings;
-
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -44,7 +43,8 @@ public record CatalogSnapshot(
     WorkloadSettings workloads,
     RecoveryInfo recovery,
     int featureLevel,
-    @Nullable List<Integer> skippedNodeIds, @Nullable LearningSettings learning) {
+    @Nullable List<Integer> skippedNodeIds,
+    @Nullable LearningSettings learning) {
   public CatalogSnapshot {
     pendingWrites = requireNonNullElse(pendingWrites, Map.of());
     rowRevisions = requireNonNullElse(rowRevisions, Map.of());
@@ -75,7 +75,11 @@ public record CatalogSnapshot(
    *
    * @param learnedProjections null if there are none, so that earlier releases can read it
    */
-  public record TableContents(TableSchema schema, List<Part> parts, List<LoadRecord> loads, @Nullable List<LearnedProjection> learnedProjections) {}
+  public record TableContents(
+      TableSchema schema,
+      List<Part> parts,
+      List<LoadRecord> loads,
+      @Nullable List<LearnedProjection> learnedProjections) {}
 
   public static CatalogSnapshot of(CatalogState state) {
     List<TableContents> tables = new ArrayList<>();
@@ -83,7 +87,10 @@ public record CatalogSnapshot(
       List<Part> parts = PartSets.listParts(table.partsByProjection());
       tables.add(
           new TableContents(
-              table.schema(), parts, List.copyOf(state.getLoads(table.schema().id()).values()), table.learnedProjections().isEmpty() ? null : table.learnedProjections()));
+              table.schema(),
+              parts,
+              List.copyOf(state.getLoads(table.schema().id()).values()),
+              table.learnedProjections().isEmpty() ? null : table.learnedProjections()));
     }
     return new CatalogSnapshot(
         state.position(),
@@ -105,7 +112,8 @@ public record CatalogSnapshot(
         state.workloads(),
         state.recovery(),
         state.featureLevel(),
-        state.skippedNodeIds().isEmpty() ? null : List.copyOf(state.skippedNodeIds()), state.learning().equals(LearningSettings.DEFAULT) ? null : state.learning());
+        state.skippedNodeIds().isEmpty() ? null : List.copyOf(state.skippedNodeIds()),
+        state.learning().equals(LearningSettings.DEFAULT) ? null : state.learning());
   }
 
   public CatalogState toState() {
@@ -115,7 +123,11 @@ public record CatalogSnapshot(
 
       tablesByName =
           tablesByName.plus(
-              table.schema().name(), new Table(table.schema(), groupParts(table.parts()), requireNonNullElse(table.learnedProjections(), List.of())));
+              table.schema().name(),
+              new Table(
+                  table.schema(),
+                  groupParts(table.parts()),
+                  requireNonNullElse(table.learnedProjections(), List.of())));
       loads = loads.plus(table.schema().id(), indexValues(table.loads(), LoadRecord::loadId));
     }
     RecentResults results = RecentResults.EMPTY;
@@ -138,7 +150,9 @@ public record CatalogSnapshot(
         TreePMap.from(openWrites),
         TreePMap.from(pendingWrites),
         retained == null ? RetainedPartSet.EMPTY : retained.toPartSet(),
-        TreePMap.from(Maps.transformValues(rowRevisions, TreePMap::from)), requireNonNullElse(learning, LearningSettings.DEFAULT), workloads,
+        TreePMap.from(Maps.transformValues(rowRevisions, TreePMap::from)),
+        requireNonNullElse(learning, LearningSettings.DEFAULT),
+        workloads,
         recovery,
         results,
         featureLevel,

@@ -1,9 +1,8 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.core.schema.LearningSettings;
-
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -60,7 +59,7 @@ public record CatalogState(
     RetainedPartSet retained,
     PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions,
     LearningSettings learning,
-WorkloadSettings workloads,
+    WorkloadSettings workloads,
     RecoveryInfo recovery,
     RecentResults recentResults,
     int featureLevel,
@@ -99,7 +98,7 @@ WorkloadSettings workloads,
           RetainedPartSet.EMPTY,
           TreePMap.empty(),
           LearningSettings.DEFAULT,
-WorkloadSettings.EMPTY,
+          WorkloadSettings.EMPTY,
           RecoveryInfo.EMPTY,
           RecentResults.EMPTY,
           0,
@@ -175,7 +174,9 @@ WorkloadSettings.EMPTY,
         TreePMap.empty(),
         TreePMap.empty(),
         retained,
-        rowRevisions, learning, workloads,
+        rowRevisions,
+        learning,
+        workloads,
         recovery,
         recentResults,
         featureLevel,

@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  *       projection a subset of them, and no part holds a removed load.
  * </ul>
  *
- * <p>The commit discards the learned parts of each day whose row revision it increments, so a writer
- * that removes or restores rows ignores them.
+ * <p>The commit discards the learned parts of each day whose row revision it increments, so a
+ * writer that removes or restores rows ignores them.
  *
  * @param load the load whose rows {@code addedParts} introduce, under load number {@code writeId}
  * @param removedLoadIds loads whose rows the commit removes

@@ -1,13 +1,12 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.core.schema.LearnedProjection;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.FormatMethod;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.TypeKind;
@@ -291,10 +290,7 @@ final class CommitEditor {
     removed.forEach(part -> part.loadNumbers().forEach(getUntouchedLoads.apply(part)::remove));
     for (Part part : added) {
       int projectionId = part.projectionId();
-      checkPrecondition(
-          acceptsParts(projectionId),
-          "projection %d does not exist",
-          projectionId);
+      checkPrecondition(acceptsParts(projectionId), "projection %d does not exist", projectionId);
       checkPrecondition(
           Collections.disjoint(getUntouchedLoads.apply(part), part.loadNumbers()),
           "projection %d already covers a load of part %s",
@@ -305,15 +301,21 @@ final class CommitEditor {
 
   private boolean acceptsParts(int projectionId) {
     LearnedProjection learned = table.findLearnedProjection(projectionId);
-    return learned == null ? table.schema().collectProjectionIds().contains(projectionId) : new LearningEditor(editor).acceptsParts(learned);
+    return learned == null
+        ? table.schema().collectProjectionIds().contains(projectionId)
+        : new LearningEditor(editor).acceptsParts(learned);
   }
 
   /** Learned parts may cover any loads, but only those that their day has. */
   private void checkLearnedParts(Table changed) {
     for (Part part : commit.addedParts()) {
       checkPrecondition(
-          !table.isLearned(part.projectionId()) || collectLoadNumbers(changed, Projection.BASE_ID, part.day()).containsAll(part.loadNumbers()),
-          "part %s has a load that day %d lacks", part.getId(), part.day());
+          !table.isLearned(part.projectionId())
+              || collectLoadNumbers(changed, Projection.BASE_ID, part.day())
+                  .containsAll(part.loadNumbers()),
+          "part %s has a load that day %d lacks",
+          part.getId(),
+          part.day());
     }
   }
 
@@ -350,7 +352,8 @@ final class CommitEditor {
     Integer readyId = commit.readyProjectionId();
     return new Table(
         readyId == null ? table.schema() : SchemaEditor.markReady(table.schema(), readyId),
-        PartSets.replaceParts(table.partsByProjection(), removed, added), table.learnedProjections());
+        PartSets.replaceParts(table.partsByProjection(), removed, added),
+        table.learnedProjections());
   }
 
   /** Checks that the base rows of {@code day} change only as the commit declares. */

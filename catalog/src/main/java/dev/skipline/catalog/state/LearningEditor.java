@@ -1,22 +1,21 @@
 package dev.skipline.catalog.state;
 
-import java.util.ArrayList;
-import dev.skipline.core.schema.Column;
-import dev.skipline.core.expression.Expressions;
-import dev.skipline.core.schema.LearnedProjection;
-import java.util.List;
-import dev.skipline.storage.part.Part;
-import java.util.function.Predicate;
-import dev.skipline.core.schema.Projection;
-import dev.skipline.core.schema.SchemaChange;
-import java.util.Set;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.storage.part.Table;
-import dev.skipline.core.schema.TableSchema;
-import java.util.function.UnaryOperator;
-
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.LearnedProjection.Mode;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Changes learned projections and their settings, and discards what other changes make invalid. It
@@ -47,7 +46,8 @@ final class LearningEditor {
     }
     int id = editor.allocateProjectionId();
     List<LearnedProjection> projections = new ArrayList<>(table.learnedProjections());
-    projections.add(learned.withProjection(learned.projection().copyWith(id, "learned_" + id, true)));
+    projections.add(
+        learned.withProjection(learned.projection().copyWith(id, "learned_" + id, true)));
     putTable(table.withLearnedProjections(projections));
   }
 
@@ -60,7 +60,9 @@ final class LearningEditor {
 
   void extendProjection(SchemaChange.ExtendLearnedProjection change) {
     updateProjection(
-        change.tableId(), change.projectionId(), learned -> learned.withDayCount(change.dayCount()));
+        change.tableId(),
+        change.projectionId(),
+        learned -> learned.withDayCount(change.dayCount()));
   }
 
   private void updateProjection(
@@ -83,7 +85,8 @@ final class LearningEditor {
     putTable(
         dropProjections(
             editor.getTable(change.tableId()),
-            learned -> learned.id() == change.projectionId() && learned.mode() == change.expectedMode()));
+            learned ->
+                learned.id() == change.projectionId() && learned.mode() == change.expectedMode()));
   }
 
   /** Stores {@code table} without the projections and parts that the modes and settings forbid. */
@@ -104,8 +107,11 @@ final class LearningEditor {
   }
 
   /** Returns {@code table} without the projections whose columns differ from {@code oldSchema}. */
-  Table dropInvalidProjections(Table table, TableSchema oldSchema) { return table.learnedProjections().isEmpty() || table.schema().equals(oldSchema) ? table : dropProjections(
-        table, learned -> !isValid(learned.projection(), oldSchema, table.schema()));
+  Table dropInvalidProjections(Table table, TableSchema oldSchema) {
+    return table.learnedProjections().isEmpty() || table.schema().equals(oldSchema)
+        ? table
+        : dropProjections(
+            table, learned -> !isValid(learned.projection(), oldSchema, table.schema()));
   }
 
   private static boolean isValid(Projection projection, TableSchema oldSchema, TableSchema schema) {

@@ -23,7 +23,8 @@ final class RemovalEditor {
    * Takes over {@code removedParts}, whose replicas are assigned, after the load version has grown.
    * Returns the removal's ID, or 0 without a grace period.
    */
-  long addRemoval(Removal.Kind kind, TableSchema schema, List<LoadRecord> loads, List<Part> removedParts) {
+  long addRemoval(
+      Removal.Kind kind, TableSchema schema, List<LoadRecord> loads, List<Part> removedParts) {
     List<Part> parts = new LearningEditor(editor).releaseLearnedParts(schema.id(), removedParts);
     long removalId = 0;
     if (retainsRows()) {

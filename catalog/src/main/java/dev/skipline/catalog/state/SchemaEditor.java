@@ -32,11 +32,15 @@ final class SchemaEditor {
       case SchemaChange.DropUser drop -> DropUserEditor.applyChange(editor, drop);
       case SchemaChange.DropWorkloadGroup drop -> DropWorkloadGroupEditor.applyChange(editor, drop);
       case SchemaChange.SetLearning set -> new LearningEditor(editor).changeSetting(set);
-case SchemaChange.CreateLearnedProjection create -> new LearningEditor(editor).createProjection(create);
-case SchemaChange.AlterLearnedProjection alter -> new LearningEditor(editor).alterProjection(alter);
-case SchemaChange.ExtendLearnedProjection extend -> new LearningEditor(editor).extendProjection(extend);
-case SchemaChange.DropLearnedProjection drop -> new LearningEditor(editor).dropProjection(drop);
-case SchemaChange.PurgeRemoval purge -> PurgeRemovalEditor.applyChange(editor, purge);
+      case SchemaChange.CreateLearnedProjection create ->
+          new LearningEditor(editor).createProjection(create);
+      case SchemaChange.AlterLearnedProjection alter ->
+          new LearningEditor(editor).alterProjection(alter);
+      case SchemaChange.ExtendLearnedProjection extend ->
+          new LearningEditor(editor).extendProjection(extend);
+      case SchemaChange.DropLearnedProjection drop ->
+          new LearningEditor(editor).dropProjection(drop);
+      case SchemaChange.PurgeRemoval purge -> PurgeRemovalEditor.applyChange(editor, purge);
       case SchemaChange.RestoreTable restore -> RestoreTableEditor.applyChange(editor, restore);
       case SchemaChange.SetGracePeriod set -> SetGracePeriodEditor.applyChange(editor, set);
       case SchemaChange.SetRetention set -> SetRetentionEditor.applyChange(editor, set);

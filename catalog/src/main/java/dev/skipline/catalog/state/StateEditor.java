@@ -1,12 +1,11 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.core.schema.LearningSettings;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -49,7 +48,7 @@ final class StateEditor {
   RetainedPartSet retained;
   PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions;
   LearningSettings learning;
-WorkloadSettings workloads;
+  WorkloadSettings workloads;
   private String clusterId;
   private int replicaCount;
   private int featureLevel;
@@ -92,7 +91,7 @@ WorkloadSettings workloads;
     retained = previous.retained();
     rowRevisions = previous.rowRevisions();
     learning = previous.learning();
-workloads = previous.workloads();
+    workloads = previous.workloads();
   }
 
   /** Returns the value of the command's result, or throws its rejection. */
@@ -222,7 +221,14 @@ workloads = previous.workloads();
   void putTable(Table table) {
     String name = table.schema().name();
     Table old = tables.get(name);
-    tables = tables.minus(name).plus(name, old == null ? table : new LearningEditor(this).dropInvalidProjections(table, old.schema()));
+    tables =
+        tables
+            .minus(name)
+            .plus(
+                name,
+                old == null
+                    ? table
+                    : new LearningEditor(this).dropInvalidProjections(table, old.schema()));
   }
 
   /** Returns the table with the changes of this entry so far, or throws UNDEFINED_TABLE. */
@@ -353,7 +359,9 @@ workloads = previous.workloads();
         openWrites,
         pendingWrites.minusAll(Sets.difference(pendingWrites.keySet(), openWrites.keySet())),
         retained,
-        rowRevisions, learning, workloads,
+        rowRevisions,
+        learning,
+        workloads,
         recovery,
         results,
         featureLevel,

@@ -1,13 +1,12 @@
 package dev.skipline.catalog.state;
 
-import dev.skipline.core.expression.AggregateCall;
-import dev.skipline.core.schema.LearnedProjection;
-import dev.skipline.core.schema.LearningSettings;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.catalog.TestCatalog;
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.storage.part.FileId;
@@ -147,8 +146,13 @@ class CatalogStateTest {
     long first = commitLoad("a", BASE);
     Commit concurrentLoad = prepareLoad("b", "content", BASE);
     long tableId = catalog.getTable().schema().id();
-    Projection.Rollup rollup = Projection.Rollup.create("", List.of(), List.of(AggregateCall.COUNT_ROWS), "", null);
-    catalog.changeSchema(new SchemaChange.CreateLearnedProjection(tableId, new LearnedProjection(rollup, LearnedProjection.ALL_DAYS, 1, LearnedProjection.Mode.AUTOMATIC, null)));
+    Projection.Rollup rollup =
+        Projection.Rollup.create("", List.of(), List.of(AggregateCall.COUNT_ROWS), "", null);
+    catalog.changeSchema(
+        new SchemaChange.CreateLearnedProjection(
+            tableId,
+            new LearnedProjection(
+                rollup, LearnedProjection.ALL_DAYS, 1, LearnedProjection.Mode.AUTOMATIC, null)));
     int learnedId = catalog.getTable().learnedProjections().getFirst().id();
     long second = concurrentLoad.writeId();
     assertRejected(prepareRewrite(List.of(), learnedId, 1, second), "has a load that day");
@@ -158,16 +162,28 @@ class CatalogStateTest {
 
     Commit concurrentBuild = prepareRewrite(List.of(), learnedId, 1, second);
     Part outdated = listParts(learnedId).getFirst();
-    catalog.submitCommand(prepareRemoval(listParts(BASE).subList(0, 1)).withRemovedLoads(List.of("a")));
+    catalog.submitCommand(
+        prepareRemoval(listParts(BASE).subList(0, 1)).withRemovedLoads(List.of("a")));
     assertThat(listParts(learnedId)).isEmpty();
-    assertThat(catalog.getState().getNodeFiles(1).collectTombstonedFiles()).contains(outdated.getId());
+    assertThat(catalog.getState().getNodeFiles(1).collectTombstonedFiles())
+        .contains(outdated.getId());
     assertRejected(concurrentBuild, "were removed or restored");
 
-    catalog.changeSchema(new SchemaChange.AlterLearnedProjection(tableId, learnedId, LearnedProjection.Mode.PINNED, null));
-    catalog.changeSchema(new SchemaChange.DropLearnedProjection(tableId, learnedId, LearnedProjection.Mode.AUTOMATIC));
+    catalog.changeSchema(
+        new SchemaChange.AlterLearnedProjection(
+            tableId, learnedId, LearnedProjection.Mode.PINNED, null));
+    catalog.changeSchema(
+        new SchemaChange.DropLearnedProjection(
+            tableId, learnedId, LearnedProjection.Mode.AUTOMATIC));
     catalog.changeSchema(new SchemaChange.SetLearning(LearningSettings.Field.ENABLED, 0));
-    CatalogState decoded = CatalogCodec.decodeRecord(CatalogSnapshot.class, CatalogCodec.encodeRecord(CatalogSnapshot.of(catalog.getState()))).toState();
-    assertThat(decoded.getTable(tableId).learnedProjections()).hasSize(1).isEqualTo(catalog.getTable().learnedProjections());
+    CatalogState decoded =
+        CatalogCodec.decodeRecord(
+                CatalogSnapshot.class,
+                CatalogCodec.encodeRecord(CatalogSnapshot.of(catalog.getState())))
+            .toState();
+    assertThat(decoded.getTable(tableId).learnedProjections())
+        .hasSize(1)
+        .isEqualTo(catalog.getTable().learnedProjections());
     assertThat(decoded.learning().isEnabled()).isFalse();
     assertRejected(concurrentBuild.withRowRevisions(catalog.getState()), "does not exist");
   }

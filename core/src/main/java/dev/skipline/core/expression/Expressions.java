@@ -37,7 +37,8 @@ public final class Expressions {
   }
 
   /** Returns the columns that a grouping reads. */
-  public static Set<ColumnReference> collectColumns(List<Expression> keys, List<AggregateCall> aggregates) {
+  public static Set<ColumnReference> collectColumns(
+      List<Expression> keys, List<AggregateCall> aggregates) {
     List<Expression> expressions = new ArrayList<>(keys);
     for (AggregateCall call : aggregates) {
       expressions.addAll(call.arguments());

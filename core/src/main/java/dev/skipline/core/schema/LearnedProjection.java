@@ -1,7 +1,7 @@
 package dev.skipline.core.schema;
 
-import org.jspecify.annotations.Nullable;
 import dev.skipline.core.codec.Tag;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A rollup or index that the cluster chose from its traffic. It is no part of the {@link
@@ -13,17 +13,24 @@ import dev.skipline.core.codec.Tag;
  * @param buildError the SQLSTATE for which it was banned; null if an operator set the mode
  */
 public record LearnedProjection(
-    Projection projection, int dayCount, double baseRowNanos, Mode mode, @Nullable String buildError) {
+    Projection projection,
+    int dayCount,
+    double baseRowNanos,
+    Mode mode,
+    @Nullable String buildError) {
   public static final int ALL_DAYS = Integer.MAX_VALUE;
 
   /** Who decides whether the projection exists. */
   public enum Mode {
     /** It is dropped when it is no longer used or its space is needed. */
-    @Tag(200) AUTOMATIC,
+    @Tag(200)
+    AUTOMATIC,
     /** It is never dropped for those reasons. */
-    @Tag(201) PINNED,
+    @Tag(201)
+    PINNED,
     /** It has no parts, and keeps the queries that it would answer from being learned again. */
-    @Tag(202) BANNED
+    @Tag(202)
+    BANNED
   }
 
   public int id() {

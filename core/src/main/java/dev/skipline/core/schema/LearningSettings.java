@@ -18,10 +18,14 @@ public record LearningSettings(
 
   /** Names a component. */
   public enum Field {
-    @Tag(200) ENABLED,
-    @Tag(201) BUDGET,
-    @Tag(202) THRESHOLD,
-    @Tag(203) HALF_LIFE
+    @Tag(200)
+    ENABLED,
+    @Tag(201)
+    BUDGET,
+    @Tag(202)
+    THRESHOLD,
+    @Tag(203)
+    HALF_LIFE
   }
 
   /** For {@link Field#ENABLED}, {@code value} is 0 or 1. */

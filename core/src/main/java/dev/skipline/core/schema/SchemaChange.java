@@ -53,17 +53,28 @@ public sealed interface SchemaChange {
   record DropProjection(long tableId, int projectionId) implements SchemaChange {}
 
   /** Needs {@link LearningSettings#FEATURE_LEVEL}, as do the changes of learned projections. */
-  @Tag(200) record SetLearning(LearningSettings.Field field, long value) implements SchemaChange {}
+  @Tag(200)
+  record SetLearning(LearningSettings.Field field, long value) implements SchemaChange {}
 
   /** Adds a learned projection with no parts. The catalog also names it. */
-  @Tag(201) record CreateLearnedProjection(long tableId, LearnedProjection learned) implements SchemaChange {}
+  @Tag(201)
+  record CreateLearnedProjection(long tableId, LearnedProjection learned) implements SchemaChange {}
 
-  @Tag(202) record AlterLearnedProjection(long tableId, int projectionId, LearnedProjection.Mode mode, @Nullable String buildError) implements SchemaChange {}
+  @Tag(202)
+  record AlterLearnedProjection(
+      long tableId, int projectionId, LearnedProjection.Mode mode, @Nullable String buildError)
+      implements SchemaChange {}
 
-  @Tag(203) record ExtendLearnedProjection(long tableId, int projectionId, int dayCount) implements SchemaChange {}
+  @Tag(203)
+  record ExtendLearnedProjection(long tableId, int projectionId, int dayCount)
+      implements SchemaChange {}
 
-  /** Drops a learned projection, unless it is gone or its mode is no longer {@code expectedMode}. */
-  @Tag(204) record DropLearnedProjection(long tableId, int projectionId, LearnedProjection.Mode expectedMode) implements SchemaChange {}
+  /**
+   * Drops a learned projection, unless it is gone or its mode is no longer {@code expectedMode}.
+   */
+  @Tag(204)
+  record DropLearnedProjection(long tableId, int projectionId, LearnedProjection.Mode expectedMode)
+      implements SchemaChange {}
 
   @Tag(11)
   record CreateUser(User user) implements SchemaChange {}

@@ -1,12 +1,11 @@
 package dev.skipline.core.schema;
 
-import java.util.Collection;
-import dev.skipline.core.expression.Expression;
-
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.vector.Vector;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -111,7 +110,11 @@ public record TableSchema(
 
   /** Whether each of {@code references} has the ID and the type of a visible column. */
   public boolean hasColumns(Collection<Expression.ColumnReference> references) {
-    return references.stream().allMatch(reference -> columns.stream().anyMatch(column -> column.id() == reference.column() && column.type().equals(reference.type())));
+    return references.stream()
+        .allMatch(reference ->
+            columns.stream()
+                .anyMatch(column ->
+                    column.id() == reference.column() && column.type().equals(reference.type())));
   }
 
   public Column getColumn(int columnId) {

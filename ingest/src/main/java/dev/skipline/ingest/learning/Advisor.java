@@ -1,34 +1,34 @@
 package dev.skipline.ingest.learning;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNullElse;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
 import dev.skipline.catalog.state.CatalogState;
-import java.util.Collection;
-import java.time.Duration;
+import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.expression.Expression;
-import java.util.function.Function;
-import dev.skipline.planner.access.workload.GroupTemplate;
 import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.LearnedProjection.Mode;
 import dev.skipline.core.schema.LearningSettings;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import dev.skipline.planner.access.workload.LookupTemplate;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
-import dev.skipline.catalog.state.StorageNodeInfo;
-import dev.skipline.storage.part.Table;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.planner.access.workload.GroupTemplate;
+import dev.skipline.planner.access.workload.LookupTemplate;
 import dev.skipline.planner.access.workload.Template;
 import dev.skipline.planner.access.workload.WorkloadLog;
-import static java.util.Objects.requireNonNullElse;
-
-import dev.skipline.core.schema.LearnedProjection.Mode;
+import dev.skipline.storage.part.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides which learned projections exist, within one budget per table. One thread calls it. */
 final class Advisor {
@@ -61,10 +61,14 @@ final class Advisor {
   private final Benefits benefits;
 
   /** By table ID, when the next search for candidates may start. */
-  private final Cache<Long, Long> searchNanos = Caffeine.newBuilder().expireAfterWrite(MAX_SEARCH_PAUSE).build();
+  private final Cache<Long, Long> searchNanos =
+      Caffeine.newBuilder().expireAfterWrite(MAX_SEARCH_PAUSE).build();
 
-  /** The templates of projections that proved too large or useless, with the budget at that time. */
-  private final Cache<Template, Double> rejections = Caffeine.newBuilder().expireAfterWrite(REJECTION_PERIOD).build();
+  /**
+   * The templates of projections that proved too large or useless, with the budget at that time.
+   */
+  private final Cache<Template, Double> rejections =
+      Caffeine.newBuilder().expireAfterWrite(REJECTION_PERIOD).build();
 
   Advisor(CatalogClient catalog, TableSampler sampler, WorkloadLog log, Benefits benefits) {
     this.catalog = catalog;
@@ -82,11 +86,13 @@ final class Advisor {
     }
     boolean hasChanged = false;
     try {
-      hasChanged = dropProjection(catalog.getCachedState(), cachedTable) || createProjections(cachedTable);
+      hasChanged =
+          dropProjection(catalog.getCachedState(), cachedTable) || createProjections(cachedTable);
       return hasChanged;
     } finally {
       long endNanos = System.nanoTime();
-      searchNanos.put(tableId, endNanos + (hasChanged ? 0 : IDLE_SEARCH_FACTOR * (endNanos - startNanos)));
+      searchNanos.put(
+          tableId, endNanos + (hasChanged ? 0 : IDLE_SEARCH_FACTOR * (endNanos - startNanos)));
     }
   }
 
@@ -96,48 +102,76 @@ final class Advisor {
 
   /** Returns the bytes that one replica of the learned parts of {@code table} may take. */
   private static double computeBudget(CatalogState state, Table table, List<Footprint> footprints) {
-    double budgetBytes = state.learning().budgetPercent() / 100.0 * CatalogState.countBytes(table.getParts(Projection.BASE_ID).streamParts().toList());
+    double budgetBytes =
+        state.learning().budgetPercent()
+            / 100.0
+            * CatalogState.countBytes(table.getParts(Projection.BASE_ID).streamParts().toList());
     double freeBytes = 0;
     for (StorageNodeInfo node : state.nodes().values()) {
       if (node.capacityBytes() == 0) {
         return budgetBytes;
       }
-      freeBytes += (1 - RESERVED_DISK_SHARE) * node.capacityBytes() - state.getNodeFiles(node.id()).storedBytes();
+      freeBytes +=
+          (1 - RESERVED_DISK_SHARE) * node.capacityBytes()
+              - state.getNodeFiles(node.id()).storedBytes();
     }
-    return Math.clamp((freeBytes / state.replicaCount() + sumBytes(footprints)) / 2, 0, budgetBytes);
+    return Math.clamp(
+        (freeBytes / state.replicaCount() + sumBytes(footprints)) / 2, 0, budgetBytes);
   }
 
   private static double sumBytes(List<Footprint> footprints) {
     return footprints.stream().mapToDouble(Footprint::byteCount).sum();
   }
 
-  /** Drops one projection that is outdated, unused, useless or beyond the budget, if there is one. */
+  /**
+   * Drops one projection that is outdated, unused, useless or beyond the budget, if there is one.
+   */
   private boolean dropProjection(CatalogState state, Table table) {
     if (table.learnedProjections().isEmpty()) {
       return false;
     }
     List<Footprint> footprints = listFootprints(table);
     double budgetBytes = computeBudget(state, table, footprints);
-    double excessBytes = Math.min(sumBytes(footprints) - budgetBytes, sumBytes(footprints.stream().filter(footprint -> footprint.learned().mode() == Mode.AUTOMATIC).toList()));
+    double excessBytes =
+        Math.min(
+            sumBytes(footprints) - budgetBytes,
+            sumBytes(
+                footprints.stream()
+                    .filter(footprint -> footprint.learned().mode() == Mode.AUTOMATIC)
+                    .toList()));
     for (Footprint footprint : rankByDensity(footprints, budgetBytes)) {
       LearnedProjection learned = footprint.learned();
-      if (!learned.isBanned() && learned.projection() instanceof Projection.Rollup rollup && rollup.isOutdated()) {
+      if (!learned.isBanned()
+          && learned.projection() instanceof Projection.Rollup rollup
+          && rollup.isOutdated()) {
         Projection current = createProjection(table.schema(), Template.of(table.schema(), rollup));
-        applyChanges(List.of(createDrop(table, learned), new SchemaChange.CreateLearnedProjection(table.schema().id(), learned.withProjection(current))));
+        applyChanges(
+            List.of(
+                createDrop(table, learned),
+                new SchemaChange.CreateLearnedProjection(
+                    table.schema().id(), learned.withProjection(current))));
         return true;
       }
-      boolean isUseless = learned.projection() instanceof Projection.Rollup && footprint.getGroupShare() > USELESS_GROUP_SHARE;
-boolean isTooLarge =
+      boolean isUseless =
+          learned.projection() instanceof Projection.Rollup
+              && footprint.getGroupShare() > USELESS_GROUP_SHARE;
+      boolean isTooLarge =
           learned.mode() == Mode.AUTOMATIC
-              && (freesSpace((double) footprint.byteCount(), excessBytes)
-                  || isUseless);
-      if (isTooLarge || ((learned.mode() == Mode.AUTOMATIC || learned.buildError() != null) && benefits.isUnused(learned))) {
-        // A small one is admitted again only once it fits, but the size of a large one was misjudged.
-if (isTooLarge && (isUseless || footprint.byteCount() > budgetBytes / 16)) {
+              && (freesSpace((double) footprint.byteCount(), excessBytes) || isUseless);
+      if (isTooLarge
+          || ((learned.mode() == Mode.AUTOMATIC || learned.buildError() != null)
+              && benefits.isUnused(learned))) {
+        // A small one is admitted again only once it fits, but the size of a large one was
+        // misjudged.
+        if (isTooLarge && (isUseless || footprint.byteCount() > budgetBytes / 16)) {
           rejections.put(Template.of(table.schema(), learned.projection()), budgetBytes);
         }
         applyChanges(List.of(createDrop(table, learned)));
-        LOGGER.info("Dropped {} of table {}, which was {}", learned.projection().name(), table.schema().name(), isTooLarge ? "too large" : "unused");
+        LOGGER.info(
+            "Dropped {} of table {}, which was {}",
+            learned.projection().name(),
+            table.schema().name(),
+            isTooLarge ? "too large" : "unused");
         return true;
       }
     }
@@ -149,10 +183,16 @@ if (isTooLarge && (isUseless || footprint.byteCount() > budgetBytes / 16)) {
     return excessBytes > 0 && byteCount >= excessBytes / MAX_PROJECTION_COUNT;
   }
 
-  /** Returns the least saving per byte first. Each also takes one of a limited number of entries. */
+  /**
+   * Returns the least saving per byte first. Each also takes one of a limited number of entries.
+   */
   private List<Footprint> rankByDensity(List<Footprint> footprints, double budgetBytes) {
     return footprints.stream()
-        .map(footprint -> Map.entry(footprint, benefits.getSavedNanos(footprint.learned()) / (1 + benefits.predictBytes(footprint) + budgetBytes / MAX_PROJECTION_COUNT)))
+        .map(footprint ->
+            Map.entry(
+                footprint,
+                benefits.getSavedNanos(footprint.learned())
+                    / (1 + benefits.predictBytes(footprint) + budgetBytes / MAX_PROJECTION_COUNT)))
         .sorted(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey)
         .toList();
@@ -161,7 +201,10 @@ if (isTooLarge && (isUseless || footprint.byteCount() > budgetBytes / 16)) {
   private boolean createProjections(Table cachedTable) {
     LearningSettings settings = catalog.getCachedState().learning();
     if (cachedTable.getParts(Projection.BASE_ID).getRowCount() < settings.getMinTableRows()
-        || log.createReport().listUsages(cachedTable.schema()).stream().mapToDouble(WorkloadLog.TemplateUsage::sumNanos).sum() < settings.getThresholdNanos()) {
+        || log.createReport().listUsages(cachedTable.schema()).stream()
+                .mapToDouble(WorkloadLog.TemplateUsage::sumNanos)
+                .sum()
+            < settings.getThresholdNanos()) {
       return false;
     }
     boolean hasCreated = false;
@@ -179,12 +222,28 @@ if (isTooLarge && (isUseless || footprint.byteCount() > budgetBytes / 16)) {
       double budgetBytes = computeBudget(state, table, footprints);
       // No candidate takes the whole budget, so that an error of its estimate displaces few others.
       Appraiser appraiser =
-          new Appraiser(RowCounts.of(table), state.learning().getThresholdNanos(), budgetBytes / 2, template -> isRejected(template, budgetBytes));
-      Function<Collection<Expression>, RowSample> sampleExpressions = expressions -> sampler.sampleExpressions(state, table, expressions);
+          new Appraiser(
+              RowCounts.of(table),
+              state.learning().getThresholdNanos(),
+              budgetBytes / 2,
+              template -> isRejected(template, budgetBytes));
+      Function<Collection<Expression>, RowSample> sampleExpressions =
+          expressions -> sampler.sampleExpressions(state, table, expressions);
       List<WorkloadLog.TemplateUsage> usages = log.createReport().listUsages(table.schema());
-      long unbuiltCount = footprints.stream().filter(footprint -> !footprint.learned().isBanned() && !footprint.isBuilt()).count();
-      List<Candidate> candidates = new ArrayList<>(RollupSelector.selectRollups(table, appraiser, sampleExpressions, usages, MAX_UNBUILT_COUNT - (int) unbuiltCount));
-      candidates.addAll(new IndexSelector(table, appraiser, sampleExpressions).selectIndexes(usages));
+      long unbuiltCount =
+          footprints.stream()
+              .filter(footprint -> !footprint.learned().isBanned() && !footprint.isBuilt())
+              .count();
+      List<Candidate> candidates =
+          new ArrayList<>(
+              RollupSelector.selectRollups(
+                  table,
+                  appraiser,
+                  sampleExpressions,
+                  usages,
+                  MAX_UNBUILT_COUNT - (int) unbuiltCount));
+      candidates.addAll(
+          new IndexSelector(table, appraiser, sampleExpressions).selectIndexes(usages));
       return candidates;
     }
   }
@@ -192,12 +251,19 @@ if (isTooLarge && (isUseless || footprint.byteCount() > budgetBytes / 16)) {
   /** A rollup with more content is larger still. A budget that has doubled ends a rejection. */
   private boolean isRejected(Template template, double budgetBytes) {
     return rejections.asMap().entrySet().stream()
-        .anyMatch(rejection -> budgetBytes <= 2 * rejection.getValue()
-                && (rejection.getKey() instanceof GroupTemplate rejected && template instanceof GroupTemplate rollup
+        .anyMatch(rejection ->
+            budgetBytes <= 2 * rejection.getValue()
+                && (rejection.getKey() instanceof GroupTemplate rejected
+                        && template instanceof GroupTemplate rollup
                     ? rollup.tableId() == rejected.tableId()
                         && rollup.bucketMicros() <= rejected.bucketMicros()
                         && rollup.keys().containsAll(rejected.keys())
-                        && rollup.aggregates().containsAll(rejected.aggregates().stream().filter(LearningCosts::collectsValues).toList())
+                        && rollup
+                            .aggregates()
+                            .containsAll(
+                                rejected.aggregates().stream()
+                                    .filter(LearningCosts::collectsValues)
+                                    .toList())
                     : template.equals(rejection.getKey())));
   }
 
@@ -207,22 +273,33 @@ if (isTooLarge && (isUseless || footprint.byteCount() > budgetBytes / 16)) {
     Table table = state.getTable(candidate.template().tableId());
     List<Footprint> footprints = listFootprints(table);
     LearnedProjection extended = candidate.extended();
-    List<SchemaChange> changes = selectDisplaced(table, footprints, computeBudget(state, table, footprints), candidate);
+    List<SchemaChange> changes =
+        selectDisplaced(table, footprints, computeBudget(state, table, footprints), candidate);
     if (changes == null || (extended != null && !table.isLearned(extended.id()))) {
       return false;
     }
     int displacedCount = changes.size();
     changes.add(
         extended != null
-            ? new SchemaChange.ExtendLearnedProjection(table.schema().id(), extended.id(), candidate.getDayCount())
+            ? new SchemaChange.ExtendLearnedProjection(
+                table.schema().id(), extended.id(), candidate.getDayCount())
             : new SchemaChange.CreateLearnedProjection(
                 table.schema().id(),
-                new LearnedProjection(createProjection(table.schema(), candidate.template()), candidate.getDayCount(), candidate.baseRowNanos(), Mode.AUTOMATIC, null)));
+                new LearnedProjection(
+                    createProjection(table.schema(), candidate.template()),
+                    candidate.getDayCount(),
+                    candidate.baseRowNanos(),
+                    Mode.AUTOMATIC,
+                    null)));
     applyChanges(changes);
-    for (Footprint footprint : listFootprints(catalog.getCachedState().getTable(table.schema().id()))) {
+    for (Footprint footprint :
+        listFootprints(catalog.getCachedState().getTable(table.schema().id()))) {
       LearnedProjection learned = footprint.learned();
       if (extended == null ? !table.isLearned(learned.id()) : learned.id() == extended.id()) {
-        benefits.setCredit(learned.id(), candidate.savedNanos(), candidate.byteCount() + (extended == null ? 0 : footprint.byteCount()));
+        benefits.setCredit(
+            learned.id(),
+            candidate.savedNanos(),
+            candidate.byteCount() + (extended == null ? 0 : footprint.byteCount()));
         // The definition can have literals of a query, so it stays out of the log.
         LOGGER.info(
             "Chose {} of table {} for {} days, in place of {} others: about {} bytes and {} CPU ms, to save {} CPU ms",
@@ -238,24 +315,39 @@ if (isTooLarge && (isUseless || footprint.byteCount() > budgetBytes / 16)) {
     return true;
   }
 
-  /** Returns the drops that make room for {@code candidate}, or null if they would lose too much. */
-  private @Nullable List<SchemaChange> selectDisplaced(Table table, List<Footprint> footprints, double budgetBytes, Candidate candidate) {
+  /**
+   * Returns the drops that make room for {@code candidate}, or null if they would lose too much.
+   */
+  private @Nullable List<SchemaChange> selectDisplaced(
+      Table table, List<Footprint> footprints, double budgetBytes, Candidate candidate) {
     LearnedProjection extended = candidate.extended();
-    double missingBytes = candidate.byteCount() + footprints.stream().mapToDouble(benefits::predictBytes).sum() - budgetBytes;
-    long excessCount = footprints.stream().filter(footprint -> !footprint.learned().isBanned()).count() + (extended == null ? 1 : 0) - MAX_PROJECTION_COUNT;
+    double missingBytes =
+        candidate.byteCount()
+            + footprints.stream().mapToDouble(benefits::predictBytes).sum()
+            - budgetBytes;
+    long excessCount =
+        footprints.stream().filter(footprint -> !footprint.learned().isBanned()).count()
+            + (extended == null ? 1 : 0)
+            - MAX_PROJECTION_COUNT;
     List<SchemaChange> drops = new ArrayList<>();
     double lostNanos = 0;
     for (Footprint footprint : rankByDensity(footprints, budgetBytes)) {
       LearnedProjection learned = footprint.learned();
       double byteCount = benefits.predictBytes(footprint);
       boolean isNeeded = excessCount > drops.size() || freesSpace(byteCount, missingBytes);
-      if (isNeeded && learned.mode() == Mode.AUTOMATIC && (extended == null || learned.id() != extended.id())) {
+      if (isNeeded
+          && learned.mode() == Mode.AUTOMATIC
+          && (extended == null || learned.id() != extended.id())) {
         drops.add(createDrop(table, learned));
         missingBytes -= byteCount;
         lostNanos += benefits.getSavedNanos(learned);
       }
     }
-    return missingBytes > 0 || excessCount > drops.size() || DISPLACEMENT_FACTOR * lostNanos > candidate.savedNanos() ? null : drops;
+    return missingBytes > 0
+            || excessCount > drops.size()
+            || DISPLACEMENT_FACTOR * lostNanos > candidate.savedNanos()
+        ? null
+        : drops;
   }
 
   /** Returns once the cached state has the changes. */
@@ -266,12 +358,16 @@ if (isTooLarge && (isUseless || footprint.byteCount() > budgetBytes / 16)) {
 
   private static Projection createProjection(TableSchema schema, Template template) {
     return switch (template) {
-      case GroupTemplate rollup -> Projection.Rollup.create("", rollup.listRollupKeys(schema), rollup.aggregates(), "", null);
-      case LookupTemplate lookup -> new Projection.Index(0, "", false, List.of(lookup.key().column()), List.of());
+      case GroupTemplate rollup ->
+          Projection.Rollup.create(
+              "", rollup.listRollupKeys(schema), rollup.aggregates(), "", null);
+      case LookupTemplate lookup ->
+          new Projection.Index(0, "", false, List.of(lookup.key().column()), List.of());
     };
   }
 
   private static SchemaChange createDrop(Table table, LearnedProjection learned) {
-    return new SchemaChange.DropLearnedProjection(table.schema().id(), learned.id(), learned.mode());
+    return new SchemaChange.DropLearnedProjection(
+        table.schema().id(), learned.id(), learned.mode());
   }
 }

@@ -1,10 +1,10 @@
 package dev.skipline.ingest.learning;
 
-import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.core.schema.LearnedProjection;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
+import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.planner.access.workload.Template;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a projection pays, and for how many days.
@@ -12,7 +12,8 @@ import dev.skipline.planner.access.workload.Template;
  * @param maxBytes the greatest size of one candidate
  * @param isRejected tells the templates whose projection has proved too large or useless
  */
-record Appraiser(RowCounts rowCounts, double thresholdNanos, double maxBytes, Predicate<Template> isRejected) {
+record Appraiser(
+    RowCounts rowCounts, double thresholdNanos, double maxBytes, Predicate<Template> isRejected) {
   /** What a projection costs and what its queries have cost, per base row. */
   record RowCosts(double byteCount, double buildNanos, double baseNanos) {}
 
@@ -21,7 +22,11 @@ record Appraiser(RowCounts rowCounts, double thresholdNanos, double maxBytes, Pr
    *
    * @param savedNanos by age class
    */
-  @Nullable Candidate appraiseTemplate(Template template, @Nullable LearnedProjection extended, double[] savedNanos, RowCosts costs) {
+  @Nullable Candidate appraiseTemplate(
+      Template template,
+      @Nullable LearnedProjection extended,
+      double[] savedNanos,
+      RowCosts costs) {
     int firstClass = extended == null ? 0 : AgeClasses.countClasses(extended);
     Candidate best = null;
     double sumNanos = 0;
@@ -29,7 +34,14 @@ record Appraiser(RowCounts rowCounts, double thresholdNanos, double maxBytes, Pr
       sumNanos += savedNanos[ageClass];
       long rowCount = rowCounts.countRows(firstClass, ageClass + 1);
       Candidate candidate =
-          new Candidate(template, extended, ageClass + 1, rowCount * costs.byteCount, rowCount * costs.buildNanos, sumNanos, costs.baseNanos);
+          new Candidate(
+              template,
+              extended,
+              ageClass + 1,
+              rowCount * costs.byteCount,
+              rowCount * costs.buildNanos,
+              sumNanos,
+              costs.baseNanos);
       if (rowCount > 0
           && sumNanos >= thresholdNanos
           && candidate.byteCount() <= maxBytes

@@ -1,10 +1,10 @@
 package dev.skipline.ingest.learning;
 
 import dev.skipline.catalog.state.CatalogState;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.skipline.core.schema.LearnedProjection;
-import java.util.Map;
 import dev.skipline.planner.access.workload.WorkloadLog;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * What each learned projection is worth: the CPU time that queries report as saved, and a credit
@@ -33,12 +33,18 @@ final class Benefits {
   /** Ages the log and the credits by the time since the last call. One thread calls it. */
   void applyDecay(CatalogState state) {
     long nowNanos = System.nanoTime();
-    double factor = state.isLearning() ? Math.pow(0.5, (nowNanos - decayNanos) / (1e6 * state.learning().halfLifeMillis())) : 0;
+    double factor =
+        state.isLearning()
+            ? Math.pow(0.5, (nowNanos - decayNanos) / (1e6 * state.learning().halfLifeMillis()))
+            : 0;
     decayNanos = nowNanos;
     thresholdNanos = state.learning().getThresholdNanos();
     log.decayUsage(factor);
-    credits.replaceAll((_, credit) -> new Credit(credit.savedNanos, credit.byteCount, factor * credit.weight));
-    credits.keySet().removeIf(id -> state.tables().values().stream().noneMatch(table -> table.isLearned(id)));
+    credits.replaceAll(
+        (_, credit) -> new Credit(credit.savedNanos, credit.byteCount, factor * credit.weight));
+    credits
+        .keySet()
+        .removeIf(id -> state.tables().values().stream().noneMatch(table -> table.isLearned(id)));
   }
 
   void setCredit(int projectionId, double savedNanos, double byteCount) {
@@ -63,6 +69,7 @@ final class Benefits {
   }
 
   boolean isUnused(LearnedProjection learned) {
-    return log.getUsage(learned.id()).queryCount() + getCredit(learned).weight < Math.scalb(1.0, -UNUSED_HALF_LIFE_COUNT);
+    return log.getUsage(learned.id()).queryCount() + getCredit(learned).weight
+        < Math.scalb(1.0, -UNUSED_HALF_LIFE_COUNT);
   }
 }

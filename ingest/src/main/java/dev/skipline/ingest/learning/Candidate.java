@@ -1,9 +1,9 @@
 package dev.skipline.ingest.learning;
 
-import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.core.schema.LearnedProjection;
-import org.jspecify.annotations.Nullable;
+import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.planner.access.workload.Template;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A projection that is worth building, or more days of one that exists. The figures are then those

@@ -1,14 +1,14 @@
 package dev.skipline.ingest.learning;
 
-import dev.skipline.planner.access.workload.AgeClasses;
-import java.util.Arrays;
-import dev.skipline.planner.access.Coarsening;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.planner.access.Coarsening;
+import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.planner.access.workload.GroupTemplate;
+import dev.skipline.planner.access.workload.WorkloadLog;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import dev.skipline.planner.access.workload.WorkloadLog;
 
 /** The logged queries of one {@link GroupTemplate}, and what they cost with the rollups so far. */
 final class Demand {
@@ -36,10 +36,14 @@ final class Demand {
     return bucketMicros <= Coarsening.HOUR_MICROS;
   }
 
-  /** Returns what a rollup would save in one age class, if it left {@code readShare} of the cost. */
+  /**
+   * Returns what a rollup would save in one age class, if it left {@code readShare} of the cost.
+   */
   double computeSaving(int ageClass, long bucketMicros, double readShare) {
     return computeSaving(usage.dayNanos()[ageClass], dayShares[ageClass], readShare)
-        + (hasHours(bucketMicros) ? computeSaving(usage.hourNanos()[ageClass], hourShares[ageClass], readShare) : 0);
+        + (hasHours(bucketMicros)
+            ? computeSaving(usage.hourNanos()[ageClass], hourShares[ageClass], readShare)
+            : 0);
   }
 
   private static double computeSaving(double nanos, double presentShare, double readShare) {

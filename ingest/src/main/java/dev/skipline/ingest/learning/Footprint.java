@@ -1,14 +1,14 @@
 package dev.skipline.ingest.learning;
 
-import dev.skipline.planner.access.workload.AgeClasses;
-import java.util.ArrayList;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.schema.LearnedProjection;
-import java.util.List;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.planner.access.workload.AgeClasses;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
-import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The stored parts of a learned projection, in figures.
@@ -16,7 +16,12 @@ import dev.skipline.storage.part.Table;
  * @param coveredRowCount the base rows of the calendar days for which it has parts
  * @param expectedRowCount those of the days that it is to cover
  */
-record Footprint(LearnedProjection learned, long rowCount, long byteCount, long coveredRowCount, long expectedRowCount) {
+record Footprint(
+    LearnedProjection learned,
+    long rowCount,
+    long byteCount,
+    long coveredRowCount,
+    long expectedRowCount) {
   static List<Footprint> listFootprints(Table table, RowCounts rowCounts) {
     PartSet base = table.getParts(Projection.BASE_ID);
     List<Footprint> footprints = new ArrayList<>();
@@ -27,7 +32,10 @@ record Footprint(LearnedProjection learned, long rowCount, long byteCount, long 
               learned,
               parts.getRowCount(),
               CatalogState.countBytes(parts.streamParts().toList()),
-              parts.getPartsByDay().keySet().stream().filter(day -> !Part.isStrayDay(day)).mapToLong(base::countDayRows).sum(),
+              parts.getPartsByDay().keySet().stream()
+                  .filter(day -> !Part.isStrayDay(day))
+                  .mapToLong(base::countDayRows)
+                  .sum(),
               rowCounts.countRows(0, AgeClasses.countClasses(learned))));
     }
     return footprints;
@@ -38,7 +46,10 @@ record Footprint(LearnedProjection learned, long rowCount, long byteCount, long 
     return 10 * coveredRowCount >= 9 * expectedRowCount;
   }
 
-  /** Returns its rows per base row. The newest day alone is often too short to tell, so 0 until built. */
+  /**
+   * Returns its rows per base row. The newest day alone is often too short to tell, so 0 until
+   * built.
+   */
   double getGroupShare() {
     return isBuilt() ? (double) rowCount / Math.max(1, coveredRowCount) : 0;
   }

@@ -1,20 +1,21 @@
 package dev.skipline.ingest.learning;
 
-import java.util.ArrayList;
-import java.util.Collection;
 import dev.skipline.core.expression.Expression;
-import java.util.function.Function;
 import dev.skipline.core.schema.LearnedProjection;
-import java.util.List;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.planner.access.LookupPolicy;
 import dev.skipline.planner.access.workload.LookupTemplate;
-import org.jspecify.annotations.Nullable;
-import dev.skipline.core.schema.Projection;
-import dev.skipline.storage.part.Table;
 import dev.skipline.planner.access.workload.WorkloadLog;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Proposes an index for each column whose lookups have cost enough and find few rows. */
-record IndexSelector(Table table, Appraiser appraiser, Function<Collection<Expression>, RowSample> sampler) {
+record IndexSelector(
+    Table table, Appraiser appraiser, Function<Collection<Expression>, RowSample> sampler) {
   private static final int MIN_QUERY_COUNT = 4;
 
   /** With fewer values in a day, a key has a hit in nearly every page. */
@@ -33,13 +34,18 @@ record IndexSelector(Table table, Appraiser appraiser, Function<Collection<Expre
     return candidates;
   }
 
-  private @Nullable Candidate appraiseIndex(LookupTemplate template, WorkloadLog.TemplateUsage usage) {
+  private @Nullable Candidate appraiseIndex(
+      LookupTemplate template, WorkloadLog.TemplateUsage usage) {
     Projection existing =
-        table.streamProjections()
-            .filter(projection -> projection instanceof Projection.Index index && index.keyColumnIds().getFirst() == template.key().column())
+        table
+            .streamProjections()
+            .filter(projection ->
+                projection instanceof Projection.Index index
+                    && index.keyColumnIds().getFirst() == template.key().column())
             .findFirst()
             .orElse(null);
-    LearnedProjection learned = existing == null ? null : table.findLearnedProjection(existing.id());
+    LearnedProjection learned =
+        existing == null ? null : table.findLearnedProjection(existing.id());
     if (existing != null && (learned == null || learned.isBanned())) {
       return null;
     }
@@ -47,7 +53,10 @@ record IndexSelector(Table table, Appraiser appraiser, Function<Collection<Expre
         template,
         learned,
         usage.dayNanos(),
-        new Appraiser.RowCosts(LearningCosts.estimateBytes(template), LearningCosts.INDEX_BUILD_NANOS, usage.getRowNanos()));
+        new Appraiser.RowCosts(
+            LearningCosts.estimateBytes(template),
+            LearningCosts.INDEX_BUILD_NANOS,
+            usage.getRowNanos()));
   }
 
   private boolean hasManyValues(Expression key) {

@@ -1,22 +1,21 @@
 package dev.skipline.ingest.learning;
 
-import java.util.ArrayList;
-import dev.skipline.planner.access.Coarsening;
-import java.util.Collection;
-import dev.skipline.core.type.DataType;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.function.FunctionProperties;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Representation;
+import dev.skipline.planner.access.Coarsening;
 import dev.skipline.planner.access.workload.GroupTemplate;
+import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import dev.skipline.core.type.Representation;
 import java.util.Set;
-
-import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
 
 /**
  * Replaces each derived key by the most general one that has few values, so that a rollup also
@@ -39,7 +38,9 @@ final class KeyGeneralizer {
     this.usages = usages;
     Map<Expression, Double> queryCounts = new HashMap<>();
     for (TemplateUsage usage : usages) {
-      getTemplate(usage).keys().forEach(key -> queryCounts.merge(key, usage.queryCount(), Double::sum));
+      getTemplate(usage)
+          .keys()
+          .forEach(key -> queryCounts.merge(key, usage.queryCount(), Double::sum));
     }
     queryCounts.forEach((key, queryCount) -> {
       if (key instanceof Expression.Call) {
@@ -54,8 +55,11 @@ final class KeyGeneralizer {
 
   private static List<Expression> listAlternatives(Expression key, double queryCount) {
     List<Expression> keys = new ArrayList<>();
-    Coarsening coarsening = Expressions.collectColumns(key).size() == 1 ? Coarsening.findCoarsest(key) : null;
-    if (coarsening != null && coarsening.isPrefix() && coarsening.toExpression() instanceof Expression prefix) {
+    Coarsening coarsening =
+        Expressions.collectColumns(key).size() == 1 ? Coarsening.findCoarsest(key) : null;
+    if (coarsening != null
+        && coarsening.isPrefix()
+        && coarsening.toExpression() instanceof Expression prefix) {
       keys.add(prefix);
     }
     if (queryCount > (key.type().equals(DataType.BOOLEAN) ? MIN_PREDICATE_QUERY_COUNT : 1)) {
@@ -78,7 +82,10 @@ final class KeyGeneralizer {
   }
 
   private static List<Expression> listCollectedValues(GroupTemplate template) {
-    return template.aggregates().stream().filter(LearningCosts::collectsValues).map(LearningCosts::getCollectedValue).toList();
+    return template.aggregates().stream()
+        .filter(LearningCosts::collectsValues)
+        .map(LearningCosts::getCollectedValue)
+        .toList();
   }
 
   /** Returns the usages with their keys replaced, leaving out those that {@code sample} lacks. */
@@ -104,7 +111,10 @@ final class KeyGeneralizer {
     List<Expression> best = List.copyOf(Expressions.collectColumns(key));
     boolean allowsColumns =
         !FunctionProperties.distinguishesEqualValues(key)
-            && best.stream().allMatch(column -> sample.hasValues(column) && column.type().getRepresentation() != Representation.OBJECT);
+            && best.stream()
+                .allMatch(column ->
+                    sample.hasValues(column)
+                        && column.type().getRepresentation() != Representation.OBJECT);
     double bestCount = allowsColumns ? sample.estimateGroupCount(best) : Double.POSITIVE_INFINITY;
     best = allowsColumns ? best : List.of(key);
     for (Expression alternative : alternatives.getOrDefault(key, List.of())) {

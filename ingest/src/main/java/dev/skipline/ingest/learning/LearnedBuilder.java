@@ -1,43 +1,43 @@
 package dev.skipline.ingest.learning;
 
-import dev.skipline.planner.access.workload.AgeClasses;
-import java.util.ArrayList;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
-import dev.skipline.catalog.state.CatalogState;
-import java.util.Collections;
-import dev.skipline.catalog.state.Commit;
-import dev.skipline.ingest.rewrite.Compactor;
-import java.util.Comparator;
-import java.time.Duration;
 import dev.skipline.catalog.files.FileClient;
-import dev.skipline.planner.access.workload.GroupTemplate;
-import dev.skipline.core.schema.LearnedProjection;
-import dev.skipline.core.schema.LearningSettings;
-import java.util.LinkedHashSet;
-import java.util.List;
-import dev.skipline.planner.access.LoadCoverage;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
 import dev.skipline.catalog.files.MissingFile;
-import dev.skipline.storage.part.Part;
-import java.util.function.Predicate;
-import dev.skipline.core.schema.Projection;
-import dev.skipline.planner.database.QueryContext;
-import dev.skipline.ingest.rewrite.RewritePlan;
-import dev.skipline.rpc.RpcClient;
-import dev.skipline.core.schema.SchemaChange;
-import java.util.Set;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.catalog.state.StorageNodeInfo;
-import dev.skipline.storage.part.Table;
-import dev.skipline.planner.access.workload.Template;
-import java.util.concurrent.TimeUnit;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.LearningSettings;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.ingest.rewrite.Compactor;
+import dev.skipline.ingest.rewrite.RewritePlan;
 import dev.skipline.ingest.worker.WriteJob;
+import dev.skipline.planner.access.LoadCoverage;
+import dev.skipline.planner.access.workload.AgeClasses;
+import dev.skipline.planner.access.workload.GroupTemplate;
+import dev.skipline.planner.access.workload.Template;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Brings the parts of learned projections up to date, in commits of a few seconds of work. The
@@ -62,7 +62,8 @@ final class LearnedBuilder {
   private record Target(int projectionId, int day) {}
 
   /** The loads that one projection lacks in one day, and the base parts that hold them. */
-  private record Task(Target target, List<Part> sources, Set<Long> loadNumbers, long rowCount, double cpuNanos) {}
+  private record Task(
+      Target target, List<Part> sources, Set<Long> loadNumbers, long rowCount, double cpuNanos) {}
 
   private record Failure(int count, long retryNanos) {}
 
@@ -72,12 +73,15 @@ final class LearnedBuilder {
   private final Benefits benefits;
 
   /** A target that has failed is retried alone, so that it cannot fail others again. */
-  private final Cache<Target, Failure> failures = Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).build();
+  private final Cache<Target, Failure> failures =
+      Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(10)).build();
 
   /** The IDs of the tables for which this was done within its interval. */
-  private final Cache<Long, Boolean> recentBuilds = Caffeine.newBuilder().expireAfterWrite(SMALL_BUILD_INTERVAL).build();
+  private final Cache<Long, Boolean> recentBuilds =
+      Caffeine.newBuilder().expireAfterWrite(SMALL_BUILD_INTERVAL).build();
 
-  private final Cache<Long, Boolean> recentFileChecks = Caffeine.newBuilder().expireAfterWrite(LOST_FILE_CHECK_INTERVAL).build();
+  private final Cache<Long, Boolean> recentFileChecks =
+      Caffeine.newBuilder().expireAfterWrite(LOST_FILE_CHECK_INTERVAL).build();
 
   LearnedBuilder(CatalogClient catalog, RpcClient client, QueryContext context, Benefits benefits) {
     this.catalog = catalog;
@@ -95,7 +99,9 @@ final class LearnedBuilder {
     boolean checksFiles =
         recentFileChecks.asMap().putIfAbsent(tableId, true) == null
             && catalog.fetchClusterHealth().replication().unavailableFileCount() > 0;
-    if (!checksFiles && listExpiredParts(cachedTable).isEmpty() && planStep(catalog.getCachedState(), cachedTable).isEmpty()) {
+    if (!checksFiles
+        && listExpiredParts(cachedTable).isEmpty()
+        && planStep(catalog.getCachedState(), cachedTable).isEmpty()) {
       return false;
     }
     try (CatalogLease lease = catalog.readState()) {
@@ -121,15 +127,27 @@ final class LearnedBuilder {
   private static List<Part> listExpiredParts(Table table) {
     AgeClasses ages = new AgeClasses(table);
     return table.learnedProjections().stream()
-        .flatMap(learned -> table.getParts(learned.id()).streamParts().filter(part -> !isExpected(learned, ages, part.day())))
+        .flatMap(learned ->
+            table
+                .getParts(learned.id())
+                .streamParts()
+                .filter(part -> !isExpected(learned, ages, part.day())))
         .toList();
   }
 
-  /** Returns the learned parts that have lost a file. One whose replicas are merely down is kept. */
+  /**
+   * Returns the learned parts that have lost a file. One whose replicas are merely down is kept.
+   */
   private List<Part> listLostParts(CatalogState state, Table table) {
-    List<Part> parts = table.learnedProjections().stream().flatMap(learned -> table.getParts(learned.id()).streamParts()).toList();
+    List<Part> parts =
+        table.learnedProjections().stream()
+            .flatMap(learned -> table.getParts(learned.id()).streamParts())
+            .toList();
     return MissingFile.findMissingFiles(new FileClient(client), state, parts).stream()
-        .filter(missing -> missing.file().replicas().stream().map(state::getNode).allMatch(node -> node.isLive() || node.draining()))
+        .filter(missing ->
+            missing.file().replicas().stream()
+                .map(state::getNode)
+                .allMatch(node -> node.isLive() || node.draining()))
         .map(MissingFile::part)
         .toList();
   }
@@ -139,21 +157,30 @@ final class LearnedBuilder {
    * first and a backfill runs to its end.
    */
   private List<Task> planStep(CatalogState state, Table table) {
-    if (!state.isLearning() || state.nodes().values().stream().filter(StorageNodeInfo::isWritable).count() < state.replicaCount()) {
+    if (!state.isLearning()
+        || state.nodes().values().stream().filter(StorageNodeInfo::isWritable).count()
+            < state.replicaCount()) {
       return List.of();
     }
     List<Map.Entry<List<Task>, Double>> ranked = new ArrayList<>();
     long maxRowCount = 0;
     for (Footprint footprint : Footprint.listFootprints(table, RowCounts.of(table))) {
       List<Task> tasks = listTasks(state, table, footprint);
-      ranked.add(Map.entry(tasks, benefits.getSavedNanos(footprint.learned()) / (1 + tasks.stream().mapToDouble(Task::cpuNanos).sum())));
+      ranked.add(
+          Map.entry(
+              tasks,
+              benefits.getSavedNanos(footprint.learned())
+                  / (1 + tasks.stream().mapToDouble(Task::cpuNanos).sum())));
       maxRowCount = Math.max(maxRowCount, tasks.stream().mapToLong(Task::rowCount).sum());
     }
-    if (maxRowCount < SMALL_LOAD_SHARE * state.learning().getMinTableRows() && recentBuilds.getIfPresent(table.schema().id()) != null) {
+    if (maxRowCount < SMALL_LOAD_SHARE * state.learning().getMinTableRows()
+        && recentBuilds.getIfPresent(table.schema().id()) != null) {
       return List.of();
     }
     ranked.sort(Map.Entry.<List<Task>, Double>comparingByValue().reversed());
-    return fillStep(ranked.stream().flatMap(entry -> entry.getKey().stream()).toList(), STEP_NANOS_PER_NODE * state.nodes().size());
+    return fillStep(
+        ranked.stream().flatMap(entry -> entry.getKey().stream()).toList(),
+        STEP_NANOS_PER_NODE * state.nodes().size());
   }
 
   private List<Task> fillStep(List<Task> tasks, double maxNanos) {
@@ -177,12 +204,16 @@ final class LearnedBuilder {
   /** Returns what one projection lacks, newest day first. */
   private static List<Task> listTasks(CatalogState state, Table table, Footprint footprint) {
     LearnedProjection learned = footprint.learned();
-    if (learned.isBanned() || (learned.projection() instanceof Projection.Rollup rollup && rollup.isOutdated())) {
+    if (learned.isBanned()
+        || (learned.projection() instanceof Projection.Rollup rollup && rollup.isOutdated())) {
       return List.of();
     }
     double rowNanos =
         Template.of(table.schema(), learned.projection()) instanceof GroupTemplate template
-            ? LearningCosts.estimateBuildNanos(template, (double) footprint.rowCount() / Math.max(1, footprint.coveredRowCount()), _ -> 1)
+            ? LearningCosts.estimateBuildNanos(
+                template,
+                (double) footprint.rowCount() / Math.max(1, footprint.coveredRowCount()),
+                _ -> 1)
             : LearningCosts.INDEX_BUILD_NANOS;
     AgeClasses ages = new AgeClasses(table);
     Set<Long> reservedLoads = state.collectReservedLoads();
@@ -192,10 +223,19 @@ final class LearnedBuilder {
         .forEach((day, loadNumbers) -> {
           // The removal of a reserved load would discard the new part.
           if (isExpected(learned, ages, day) && Collections.disjoint(loadNumbers, reservedLoads)) {
-            List<Part> sources = table.getParts(Projection.BASE_ID).getDayParts(day).stream().filter(part -> !Collections.disjoint(loadNumbers, part.loadNumbers())).toList();
+            List<Part> sources =
+                table.getParts(Projection.BASE_ID).getDayParts(day).stream()
+                    .filter(part -> !Collections.disjoint(loadNumbers, part.loadNumbers()))
+                    .toList();
             long rowCount = sources.stream().mapToLong(Part::rowCount).sum();
             if (Compactor.areReadable(sources, state)) {
-              tasks.add(new Task(new Target(learned.id(), day), sources, loadNumbers, rowCount, rowNanos * rowCount));
+              tasks.add(
+                  new Task(
+                      new Target(learned.id(), day),
+                      sources,
+                      loadNumbers,
+                      rowCount,
+                      rowNanos * rowCount));
             }
           }
         });
@@ -203,18 +243,29 @@ final class LearnedBuilder {
     return tasks;
   }
 
-  private void commitStep(CatalogState state, Table table, List<Part> removedParts, List<Task> tasks) {
+  private void commitStep(
+      CatalogState state, Table table, List<Part> removedParts, List<Task> tasks) {
     long startNanos = System.nanoTime();
     long tableId = table.schema().id();
     RewritePlan plan = new RewritePlan();
-    tasks.forEach(task -> plan.derivePart(task.target.projectionId, task.sources, task.loadNumbers));
+    tasks.forEach(
+        task -> plan.derivePart(task.target.projectionId, task.sources, task.loadNumbers));
     try (WriteJob job = new WriteJob(catalog, client, tableId, true)) {
       List<Part> parts = plan.buildParts(job, state, context);
       // A projection that was dropped or banned meanwhile must not fail the others.
       Table current = catalog.getCachedState().getTable(tableId);
-      Predicate<Part> isAccepted = part -> current.findLearnedProjection(part.projectionId()) instanceof LearnedProjection learned && !learned.isBanned();
+      Predicate<Part> isAccepted =
+          part ->
+              current.findLearnedProjection(part.projectionId())
+                      instanceof LearnedProjection learned
+                  && !learned.isBanned();
       job.commitWrite(
-          Commit.of(job.getWriteId(), table.schema(), removedParts.stream().filter(isAccepted).toList(), parts.stream().filter(isAccepted).toList()).withRowRevisions(state),
+          Commit.of(
+                  job.getWriteId(),
+                  table.schema(),
+                  removedParts.stream().filter(isAccepted).toList(),
+                  parts.stream().filter(isAccepted).toList())
+              .withRowRevisions(state),
           context);
       LOGGER.info(
           "Removed {} learned parts of table {} and built {}, with {} rows from {}, in {} ms",
@@ -233,12 +284,20 @@ final class LearnedBuilder {
     tasks.forEach(task -> failures.invalidate(task.target));
     recentBuilds.put(tableId, true);
     // The message can have a value of a row, so the catalog keeps only the SQLSTATE.
-    plan.getRollupErrors().forEach((projectionId, error) -> catalog.changeSchema(new SchemaChange.AlterLearnedProjection(tableId, projectionId, LearnedProjection.Mode.BANNED, error.state().getCode())));
+    plan.getRollupErrors()
+        .forEach((projectionId, error) ->
+            catalog.changeSchema(
+                new SchemaChange.AlterLearnedProjection(
+                    tableId,
+                    projectionId,
+                    LearnedProjection.Mode.BANNED,
+                    error.state().getCode())));
   }
 
   private void recordFailure(Target target) {
     Failure previous = failures.getIfPresent(target);
     int count = previous == null ? 0 : Math.min(previous.count + 1, MAX_RETRY_DOUBLINGS);
-    failures.put(target, new Failure(count, System.nanoTime() + (MIN_RETRY_DELAY.toNanos() << count)));
+    failures.put(
+        target, new Failure(count, System.nanoTime() + (MIN_RETRY_DELAY.toNanos() << count)));
   }
 }

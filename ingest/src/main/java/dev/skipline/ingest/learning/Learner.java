@@ -2,22 +2,22 @@ package dev.skipline.ingest.learning;
 
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.state.CatalogState;
-import java.util.function.Consumer;
-import java.time.Duration;
-import dev.skipline.rpc.Empty;
 import dev.skipline.core.error.FatalErrors;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import dev.skipline.core.memory.MemoryBudget;
-import java.util.function.Predicate;
-import dev.skipline.planner.database.QueryContext;
-import dev.skipline.rpc.RpcClient;
-import dev.skipline.rpc.RpcMethod;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.storage.part.Table;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.planner.access.workload.WorkloadLog;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.rpc.Empty;
+import dev.skipline.rpc.RpcClient;
+import dev.skipline.rpc.RpcMethod;
+import dev.skipline.storage.part.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs the {@link Advisor} and the {@link LearnedBuilder} on the catalog leader. The projections
@@ -36,7 +36,8 @@ public final class Learner implements AutoCloseable {
 
   private final CatalogClient catalog;
   private final WorkloadLog log = new WorkloadLog();
-  private final QueryContext context = new QueryContext(false, false, new MemoryBudget("learning", 0, null));
+  private final QueryContext context =
+      new QueryContext(false, false, new MemoryBudget("learning", 0, null));
   private final List<Thread> threads;
   private volatile boolean isClosed;
 
@@ -89,7 +90,10 @@ public final class Learner implements AutoCloseable {
     } catch (RuntimeException | OutOfMemoryError failure) {
       FatalErrors.exitIfFatal(failure);
       if (!isClosed) {
-        LOGGER.warn("Learning for table {} failed and will be retried: {}", table.schema().name(), failure.toString());
+        LOGGER.warn(
+            "Learning for table {} failed and will be retried: {}",
+            table.schema().name(),
+            failure.toString());
       }
       return false;
     }
@@ -98,7 +102,8 @@ public final class Learner implements AutoCloseable {
   @Override
   public void close() {
     isClosed = true;
-    context.cancel(new SqlException(SqlState.QUERY_CANCELED, "this member is no longer the leader"));
+    context.cancel(
+        new SqlException(SqlState.QUERY_CANCELED, "this member is no longer the leader"));
     threads.forEach(Thread::interrupt);
   }
 }

@@ -1,14 +1,14 @@
 package dev.skipline.ingest.learning;
 
 import dev.skipline.core.expression.AggregateCall;
-import dev.skipline.engine.aggregate.AggregateStates;
-import dev.skipline.planner.access.Coarsening;
-import dev.skipline.core.type.DataType;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.function.FunctionProperties;
+import dev.skipline.core.type.DataType;
+import dev.skipline.engine.aggregate.AggregateStates;
+import dev.skipline.planner.access.Coarsening;
 import dev.skipline.planner.access.workload.GroupTemplate;
-import java.util.List;
 import dev.skipline.planner.access.workload.LookupTemplate;
+import java.util.List;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -61,29 +61,42 @@ final class LearningCosts {
 
   /** Whether a key or aggregate can raise an error for some row. */
   static boolean canFail(GroupTemplate template) {
-    return template.keys().stream().anyMatch(key -> FunctionProperties.canFail(key) && Coarsening.parseKey(key) == null)
+    return template.keys().stream()
+            .anyMatch(key -> FunctionProperties.canFail(key) && Coarsening.parseKey(key) == null)
         || template.aggregates().stream()
-            .anyMatch(call -> FunctionProperties.canFail(call.filter()) || call.arguments().stream().anyMatch(FunctionProperties::canFail));
+            .anyMatch(call ->
+                FunctionProperties.canFail(call.filter())
+                    || call.arguments().stream().anyMatch(FunctionProperties::canFail));
   }
 
-  static double estimateBuildNanos(GroupTemplate template, double groupShare, ToDoubleFunction<AggregateCall> getEntryShare) {
+  static double estimateBuildNanos(
+      GroupTemplate template, double groupShare, ToDoubleFunction<AggregateCall> getEntryShare) {
     double nanos = SCAN_NANOS + KEY_NANOS * template.keys().size() + GROUP_BUILD_NANOS * groupShare;
     for (AggregateCall call : template.aggregates()) {
       if (collectsValues(call)) {
         nanos += COLLECTION_NANOS + ENTRY_BUILD_NANOS * getEntryShare.applyAsDouble(call);
       } else {
-        nanos += isSketch(call) ? COLLECTION_NANOS + 10 * GROUP_BUILD_NANOS * groupShare : AGGREGATE_NANOS;
+        nanos +=
+            isSketch(call)
+                ? COLLECTION_NANOS + 10 * GROUP_BUILD_NANOS * groupShare
+                : AGGREGATE_NANOS;
       }
     }
     return nanos;
   }
 
   /** Returns the share of a query's cost on the base layout that remains with a rollup. */
-  static double estimateReadShare(GroupTemplate query, double baseRowNanos, double groupShare, ToDoubleFunction<AggregateCall> getEntryShare) {
+  static double estimateReadShare(
+      GroupTemplate query,
+      double baseRowNanos,
+      double groupShare,
+      ToDoubleFunction<AggregateCall> getEntryShare) {
     double share = groupShare * (GROUP_READ_FACTOR + GROUP_READ_NANOS / baseRowNanos);
     for (AggregateCall call : query.aggregates()) {
       if (collectsValues(call)) {
-        share += groupShare * COLLECTION_READ_NANOS / baseRowNanos + ENTRY_READ_FACTOR * getEntryShare.applyAsDouble(call);
+        share +=
+            groupShare * COLLECTION_READ_NANOS / baseRowNanos
+                + ENTRY_READ_FACTOR * getEntryShare.applyAsDouble(call);
       } else if (isSketch(call)) {
         share += groupShare * SKETCH_READ_NANOS / baseRowNanos;
       }
@@ -91,13 +104,21 @@ final class LearningCosts {
     return share;
   }
 
-  static double estimateBytes(GroupTemplate template, double groupShare, ToDoubleFunction<AggregateCall> getEntryShare) {
+  static double estimateBytes(
+      GroupTemplate template, double groupShare, ToDoubleFunction<AggregateCall> getEntryShare) {
     double byteCount = groupShare * KEY_BYTES * (1 + template.keys().size());
     for (AggregateCall call : template.aggregates()) {
       if (collectsValues(call)) {
-        byteCount += getEntryShare.applyAsDouble(call) * estimateValueBytes(getCollectedValue(call).type());
+        byteCount +=
+            getEntryShare.applyAsDouble(call) * estimateValueBytes(getCollectedValue(call).type());
       } else {
-        byteCount += groupShare * (isSketch(call) ? SKETCH_BYTES : AggregateStates.getStateTypes(call).stream().mapToDouble(LearningCosts::estimateValueBytes).sum());
+        byteCount +=
+            groupShare
+                * (isSketch(call)
+                    ? SKETCH_BYTES
+                    : AggregateStates.getStateTypes(call).stream()
+                        .mapToDouble(LearningCosts::estimateValueBytes)
+                        .sum());
       }
     }
     return byteCount;

@@ -1,19 +1,19 @@
 package dev.skipline.ingest.learning;
 
+import com.google.common.base.Suppliers;
 import dev.skipline.core.expression.AggregateCall;
-import java.util.ArrayList;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.RollupMatcher;
 import dev.skipline.planner.access.workload.GroupTemplate;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.skipline.planner.access.RollupMatcher;
-import dev.skipline.engine.plan.ScanOutput;
 import java.util.Set;
 import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
-import dev.skipline.storage.part.Table;
 
 /** An existing or possible rollup, with its predicted costs per base row. */
 final class RollupDesign {
@@ -40,12 +40,19 @@ final class RollupDesign {
         && keyColumns.containsAll(demand.keyColumns)
         && servedDemands.computeIfAbsent(
             demand,
-            _ -> matcher.get().rewriteGroups(new ScanOutput.Groups(demand.template.keys(), demand.template.aggregates())) != null);
+            _ ->
+                matcher
+                        .get()
+                        .rewriteGroups(
+                            new ScanOutput.Groups(
+                                demand.template.keys(), demand.template.aggregates()))
+                    != null);
   }
 
   /** Returns the share of the base cost of {@code demand} that remains with this rollup. */
   double estimateReadShare(Demand demand) {
-    return LearningCosts.estimateReadShare(demand.template, demand.usage.getRowNanos(), groupShare, this::estimateEntryShare);
+    return LearningCosts.estimateReadShare(
+        demand.template, demand.usage.getRowNanos(), groupShare, this::estimateEntryShare);
   }
 
   double estimateBuildNanos() {

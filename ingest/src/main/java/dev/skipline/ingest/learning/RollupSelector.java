@@ -1,27 +1,27 @@
 package dev.skipline.ingest.learning;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.planner.access.Coarsening;
 import dev.skipline.planner.access.workload.AgeClasses;
+import dev.skipline.planner.access.workload.GroupTemplate;
+import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
+import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
-import dev.skipline.planner.access.Coarsening;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import dev.skipline.core.expression.Expression;
-import java.util.function.Function;
-import dev.skipline.planner.access.workload.GroupTemplate;
 import java.util.HashMap;
-import dev.skipline.core.schema.LearnedProjection;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.skipline.core.schema.Projection;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import dev.skipline.storage.part.Table;
-import dev.skipline.core.type.TypeKind;
-import static java.util.Objects.requireNonNull;
-
-import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes narrow rollups for the templates that have cost the most CPU time. One takes in other
@@ -39,6 +39,7 @@ final class RollupSelector {
 
   /** Bounds of one search. */
   private static final int MAX_DEMAND_COUNT = 1024;
+
   private static final int MAX_SEED_COUNT = 24;
   private static final int MAX_MERGED_DEMAND_COUNT = 128;
   static final int MAX_SAMPLED_EXPRESSIONS = 128;
@@ -59,18 +60,26 @@ final class RollupSelector {
 
   /** Returns up to {@code count} candidates, each with its saving beyond the earlier ones. */
   static List<Candidate> selectRollups(
-      Table table, Appraiser appraiser, Function<Collection<Expression>, RowSample> sampler, List<TemplateUsage> usages, int count) {
+      Table table,
+      Appraiser appraiser,
+      Function<Collection<Expression>, RowSample> sampler,
+      List<TemplateUsage> usages,
+      int count) {
     List<TemplateUsage> costliest =
         usages.stream()
             .filter(usage -> usage.template() instanceof GroupTemplate)
             .sorted(Comparator.comparingDouble(TemplateUsage::sumNanos).reversed())
             .limit(MAX_DEMAND_COUNT)
             .toList();
-    if (count <= 0 || costliest.stream().mapToDouble(TemplateUsage::sumNanos).sum() < appraiser.thresholdNanos()) {
+    if (count <= 0
+        || costliest.stream().mapToDouble(TemplateUsage::sumNanos).sum()
+            < appraiser.thresholdNanos()) {
       return List.of();
     }
     KeyGeneralizer generalizer = new KeyGeneralizer(costliest);
-    RowSample sample = sampler.apply(generalizer.listExpressions().stream().limit(MAX_SAMPLED_EXPRESSIONS).toList());
+    RowSample sample =
+        sampler.apply(
+            generalizer.listExpressions().stream().limit(MAX_SAMPLED_EXPRESSIONS).toList());
     RollupSelector selector = new RollupSelector(table, appraiser, sample);
     generalizer.generalizeUsages(sample).forEach(usage -> selector.demands.add(new Demand(usage)));
     selector.addExistingRollups();
@@ -81,12 +90,18 @@ final class RollupSelector {
     for (Footprint footprint : Footprint.listFootprints(table, appraiser.rowCounts())) {
       LearnedProjection learned = footprint.learned();
       if (learned.projection() instanceof Projection.Rollup rollup) {
-        RollupDesign design = new RollupDesign(GroupTemplate.of(table.schema(), rollup), footprint.getGroupShare(), table, sample);
+        RollupDesign design =
+            new RollupDesign(
+                GroupTemplate.of(table.schema(), rollup), footprint.getGroupShare(), table, sample);
         if (learned.isBanned()) {
           // Otherwise the queries would get a rollup with another bucket.
-          RollupDesign finest = new RollupDesign(design.template.withBucket(GroupTemplate.MIN_BUCKET_MICROS), 0, table, sample);
-          boolean hasFailed = learned.buildError() != null && LearningCosts.canFail(design.template);
-          demands.removeIf(demand -> finest.canServe(demand) && (!hasFailed || LearningCosts.canFail(demand.template)));
+          RollupDesign finest =
+              new RollupDesign(
+                  design.template.withBucket(GroupTemplate.MIN_BUCKET_MICROS), 0, table, sample);
+          boolean hasFailed =
+              learned.buildError() != null && LearningCosts.canFail(design.template);
+          demands.removeIf(demand ->
+              finest.canServe(demand) && (!hasFailed || LearningCosts.canFail(demand.template)));
         } else {
           addRollup(design, AgeClasses.countClasses(learned));
           if (footprint.isBuilt()) {
@@ -100,7 +115,8 @@ final class RollupSelector {
   private void addRollup(RollupDesign design, int classCount) {
     for (Demand demand : demands) {
       if (design.canServe(demand)) {
-        demand.addRollup(classCount, design.template.bucketMicros(), design.estimateReadShare(demand));
+        demand.addRollup(
+            classCount, design.template.bucketMicros(), design.estimateReadShare(demand));
       }
     }
   }
@@ -110,7 +126,9 @@ final class RollupSelector {
     demands.sort(Comparator.comparingDouble(Demand::sumRemainingNanos).reversed());
     List<Option> options = new ArrayList<>(existingRollups);
     // Costly queries that ran once must not use up the seeds.
-    Stream.concat(demands.stream().limit(MAX_SEED_COUNT / 3), demands.stream().filter(demand -> demand.usage.queryCount() > 1))
+    Stream.concat(
+            demands.stream().limit(MAX_SEED_COUNT / 3),
+            demands.stream().filter(demand -> demand.usage.queryCount() > 1))
         .distinct()
         .limit(MAX_SEED_COUNT)
         .flatMap(seed -> listTemplates(seed).stream())
@@ -129,7 +147,9 @@ final class RollupSelector {
       if (options.isEmpty()) {
         break;
       }
-      Candidate best = Collections.max(optionsByCandidate.keySet(), Comparator.comparingDouble(Candidate::getSurplusNanos));
+      Candidate best =
+          Collections.max(
+              optionsByCandidate.keySet(), Comparator.comparingDouble(Candidate::getSurplusNanos));
       Option option = requireNonNull(optionsByCandidate.get(best));
       options.remove(option);
       addRollup(option.design, best.classCount());
@@ -141,7 +161,9 @@ final class RollupSelector {
   private boolean isServable(Demand demand) {
     RollupDesign design = createDesign(demand.template);
     return design.groupShare <= MAX_GROUP_SHARE
-        && demand.sumSaving(AgeClasses.COUNT, Coarsening.HOUR_MICROS, design.estimateReadShare(demand)) > 0;
+        && demand.sumSaving(
+                AgeClasses.COUNT, Coarsening.HOUR_MICROS, design.estimateReadShare(demand))
+            > 0;
   }
 
   /** A built rollup with some of the keys corrects a sample that predicts too few rows. */
@@ -149,7 +171,8 @@ final class RollupSelector {
     double groupShare = sample.estimateGroupShare(template.keys(), template.bucketMicros());
     for (Option existing : existingRollups) {
       GroupTemplate built = existing.design.template;
-      if (built.bucketMicros() >= template.bucketMicros() && template.keys().containsAll(built.keys())) {
+      if (built.bucketMicros() >= template.bucketMicros()
+          && template.keys().containsAll(built.keys())) {
         groupShare = Math.max(groupShare, existing.design.groupShare);
       }
     }
@@ -159,12 +182,15 @@ final class RollupSelector {
   /** Returns the rollups to try for {@code seed}. */
   private List<GroupTemplate> listTemplates(Demand seed) {
     List<GroupTemplate> templates = new ArrayList<>();
-    for (GroupTemplate narrow : Stream.of(seed.template, divideIntoHours(seed.template)).distinct().toList()) {
+    for (GroupTemplate narrow :
+        Stream.of(seed.template, divideIntoHours(seed.template)).distinct().toList()) {
       for (GroupTemplate template : List.of(narrow, growTemplate(narrow, seed.countClasses()))) {
         // Hours also serve the edges of any time range, and cost little while they stay tiny.
         GroupTemplate hourly = divideIntoHours(template);
-        boolean isCheap = createDesign(hourly).groupShare <= TINY_GROUP_SHARE && !LearningCosts.collectsValues(template);
- templates.add(sortKeys(isCheap ? hourly : template));
+        boolean isCheap =
+            createDesign(hourly).groupShare <= TINY_GROUP_SHARE
+                && !LearningCosts.collectsValues(template);
+        templates.add(sortKeys(isCheap ? hourly : template));
       }
     }
     return templates;
@@ -172,7 +198,8 @@ final class RollupSelector {
 
   private GroupTemplate divideIntoHours(GroupTemplate template) {
     Integer timeColumnId = table.schema().timeColumnId();
-    return timeColumnId == null || table.schema().getColumn(timeColumnId).type().kind() == TypeKind.DATE
+    return timeColumnId == null
+            || table.schema().getColumn(timeColumnId).type().kind() == TypeKind.DATE
         ? template
         : template.withBucket(Math.min(template.bucketMicros(), Coarsening.HOUR_MICROS));
   }
@@ -182,24 +209,31 @@ final class RollupSelector {
     if (LearningCosts.canFail(seed)) {
       return seed;
     }
-    double pricedRowCount = LearningCosts.MIN_REPAID_SHARE * appraiser.rowCounts().countRows(0, classCount);
+    double pricedRowCount =
+        LearningCosts.MIN_REPAID_SHARE * appraiser.rowCounts().countRows(0, classCount);
     RollupDesign design = createDesign(seed);
     for (Demand other : demands.subList(0, Math.min(demands.size(), MAX_MERGED_DEMAND_COUNT))) {
-      if (other.template.bucketMicros() < seed.bucketMicros() || design.canServe(other) || LearningCosts.canFail(other.template)) {
+      if (other.template.bucketMicros() < seed.bucketMicros()
+          || design.canServe(other)
+          || LearningCosts.canFail(other.template)) {
         continue;
       }
       GroupTemplate merged = design.template.mergeTemplate(other.template);
       double buildNanos = design.estimateBuildNanos();
       // The lower bound saves most of the estimates from the sample.
-      double minAddedNanos = LearningCosts.estimateBuildNanos(merged, 0, _ -> 0) - LearningCosts.estimateBuildNanos(design.template, 0, _ -> 0);
+      double minAddedNanos =
+          LearningCosts.estimateBuildNanos(merged, 0, _ -> 0)
+              - LearningCosts.estimateBuildNanos(design.template, 0, _ -> 0);
       if (merged.keys().size() > GroupTemplate.MAX_KEYS
           || merged.aggregates().size() > GroupTemplate.MAX_AGGREGATES
-          || other.sumSaving(classCount, seed.bucketMicros(), 0) <= pricedRowCount * minAddedNanos) {
+          || other.sumSaving(classCount, seed.bucketMicros(), 0)
+              <= pricedRowCount * minAddedNanos) {
         continue;
       }
       RollupDesign grown = createDesign(merged);
       if (grown.groupShare <= findMaxGroupShare(design, other)
-          && other.sumSaving(classCount, seed.bucketMicros(), grown.estimateReadShare(other)) > pricedRowCount * (grown.estimateBuildNanos() - buildNanos)) {
+          && other.sumSaving(classCount, seed.bucketMicros(), grown.estimateReadShare(other))
+              > pricedRowCount * (grown.estimateBuildNanos() - buildNanos)) {
         design = grown;
       }
     }
@@ -210,19 +244,29 @@ final class RollupSelector {
   private double findMaxGroupShare(RollupDesign design, Demand other) {
     double freeShare = (1 + MAX_FREE_GROWTH) * design.groupShare;
     if (LearningCosts.collectsValues(other.template)) {
-      return Math.min(freeShare, (1 + MAX_FREE_GROWTH) * createDesign(other.template.withBucket(design.template.bucketMicros())).groupShare);
+      return Math.min(
+          freeShare,
+          (1 + MAX_FREE_GROWTH)
+              * createDesign(other.template.withBucket(design.template.bucketMicros())).groupShare);
     }
-    return LearningCosts.collectsValues(design.template) ? freeShare : Math.max(freeShare, TINY_GROUP_SHARE);
+    return LearningCosts.collectsValues(design.template)
+        ? freeShare
+        : Math.max(freeShare, TINY_GROUP_SHARE);
   }
 
-  /** The cluster key comes first, so that it prunes as in the base layout; then the longest runs. */
+  /**
+   * The cluster key comes first, so that it prunes as in the base layout; then the longest runs.
+   */
   private GroupTemplate sortKeys(GroupTemplate template) {
     List<Integer> clusterIds = table.schema().clusterColumnIds();
     List<Expression> keys = new ArrayList<>(template.keys());
     keys.sort(
-        Comparator.<Expression, Boolean>comparing(key -> !(key instanceof Expression.ColumnReference column && clusterIds.indexOf(column.column()) == 0))
+        Comparator.<Expression, Boolean>comparing(key ->
+                !(key instanceof Expression.ColumnReference column
+                    && clusterIds.indexOf(column.column()) == 0))
             .thenComparingDouble(key -> sample.estimateGroupCount(List.of(key))));
-    return new GroupTemplate(template.tableId(), keys, template.aggregates(), template.bucketMicros());
+    return new GroupTemplate(
+        template.tableId(), keys, template.aggregates(), template.bucketMicros());
   }
 
   private @Nullable Candidate appraiseOption(Option option) {
@@ -233,7 +277,11 @@ final class RollupSelector {
     for (Demand demand : selectRecurring(demands.stream().filter(design::canServe).toList())) {
       double readShare = design.estimateReadShare(demand);
       if (demand.sumSaving(AgeClasses.COUNT, design.template.bucketMicros(), readShare) > 0) {
-        Arrays.setAll(savedNanos, ageClass -> savedNanos[ageClass] + demand.computeSaving(ageClass, design.template.bucketMicros(), readShare));
+        Arrays.setAll(
+            savedNanos,
+            ageClass ->
+                savedNanos[ageClass]
+                    + demand.computeSaving(ageClass, design.template.bucketMicros(), readShare));
         baseNanos += demand.usage.sumNanos();
         rowCount += demand.usage.rowCount();
       }
@@ -244,7 +292,8 @@ final class RollupSelector {
             design.template,
             option.extended,
             savedNanos,
-            new Appraiser.RowCosts(design.estimateBytes(), design.estimateBuildNanos(), baseNanos / rowCount));
+            new Appraiser.RowCosts(
+                design.estimateBytes(), design.estimateBuildNanos(), baseNanos / rowCount));
   }
 
   /**
@@ -254,9 +303,13 @@ final class RollupSelector {
   private static List<Demand> selectRecurring(List<Demand> served) {
     Map<Object, Double> queryCounts = new HashMap<>();
     for (Demand demand : served) {
-      streamContent(demand).forEach(item -> queryCounts.merge(item, demand.usage.queryCount(), Double::sum));
+      streamContent(demand)
+          .forEach(item -> queryCounts.merge(item, demand.usage.queryCount(), Double::sum));
     }
-    return served.stream().filter(demand -> streamContent(demand).allMatch(item -> queryCounts.getOrDefault(item, 0.0) > 1)).toList();
+    return served.stream()
+        .filter(demand ->
+            streamContent(demand).allMatch(item -> queryCounts.getOrDefault(item, 0.0) > 1))
+        .toList();
   }
 
   private static Stream<Object> streamContent(Demand demand) {

@@ -1,11 +1,11 @@
 package dev.skipline.ingest.learning;
 
+import dev.skipline.core.schema.Projection;
 import dev.skipline.planner.access.workload.AgeClasses;
-import java.util.Arrays;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
-import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.Table;
+import java.util.Arrays;
 
 /** The base rows of a table outside stray parts, by {@linkplain AgeClasses age class}. */
 final class RowCounts {

@@ -36,7 +36,10 @@ final class TableSampler {
 
   private final RpcClient client;
   private final Cache<Long, Entry> entries =
-      Caffeine.newBuilder().maximumSize(MAX_TABLE_COUNT).expireAfterWrite(Duration.ofMinutes(30)).build();
+      Caffeine.newBuilder()
+          .maximumSize(MAX_TABLE_COUNT)
+          .expireAfterWrite(Duration.ofMinutes(30))
+          .build();
 
   TableSampler(RpcClient client) {
     this.client = client;

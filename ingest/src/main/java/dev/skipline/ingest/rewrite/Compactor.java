@@ -130,9 +130,12 @@ public final class Compactor {
     }
   }
 
-  /** A learned projection may be dropped at any time, which must not fail the merge of other parts. */
+  /**
+   * A learned projection may be dropped at any time, which must not fail the merge of other parts.
+   */
   private boolean canShareJob(Table table, DayKey first, DayKey second) {
-    return first.tableId == second.tableId && table.isLearned(first.projectionId) == table.isLearned(second.projectionId)
+    return first.tableId == second.tableId
+        && table.isLearned(first.projectionId) == table.isLearned(second.projectionId)
         && !failureCounts.containsKey(first)
         && !failureCounts.containsKey(second);
   }
@@ -200,7 +203,7 @@ public final class Compactor {
   }
 
   /** Returns whether each segment of {@code parts} has a live replica. */
- public static boolean areReadable(List<Part> parts, CatalogState state) {
+  public static boolean areReadable(List<Part> parts, CatalogState state) {
     return parts.stream()
         .flatMap(part -> part.segments().stream())
         .allMatch(segment ->
@@ -249,7 +252,8 @@ public final class Compactor {
   }
 
   private static String findName(Table table, int projectionId) {
-    return table.streamProjections()
+    return table
+        .streamProjections()
         .filter(projection -> projection.id() == projectionId)
         .map(Projection::name)
         .findFirst()

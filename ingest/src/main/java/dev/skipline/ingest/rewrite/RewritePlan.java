@@ -301,8 +301,10 @@ public final class RewritePlan {
       WriteJob job, CatalogState state, BuiltParts built, QueryContext context) {
     List<Part> parts = new ArrayList<>();
 
-    Set<Integer> projectionIds = newParts.keySet().stream().map(Target::projectionId).collect(Collectors.toSet());
-    TableSchema schema = state.getTable(job.getSchema().id()).createBuildSchema(projectionIds::contains);
+    Set<Integer> projectionIds =
+        newParts.keySet().stream().map(Target::projectionId).collect(Collectors.toSet());
+    TableSchema schema =
+        state.getTable(job.getSchema().id()).createBuildSchema(projectionIds::contains);
     Shuffle shuffle = new Shuffle(job, schema);
     newParts.forEach((target, content) -> {
       List<Part> reused = built.partsByDerivation.get(new Derivation(target, content));

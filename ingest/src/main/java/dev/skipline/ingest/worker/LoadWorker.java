@@ -112,7 +112,13 @@ public final class LoadWorker implements AutoCloseable {
                         new SplitSorter(address, session, store, client, request).sortSplit())));
     server.register(WriteProtocol.BUILD, this::startBuild);
     server.registerBlocking(WriteProtocol.CHECKSUM, this::computeChecksum);
-    server.register(SegmentSampler.SAMPLE, request -> workers.submitTask(REWRITE_DELAY, SegmentSampler.MEMORY_BYTES, () -> SegmentSampler.sampleSegment(store, request)));
+    server.register(
+        SegmentSampler.SAMPLE,
+        request ->
+            workers.submitTask(
+                REWRITE_DELAY,
+                SegmentSampler.MEMORY_BYTES,
+                () -> SegmentSampler.sampleSegment(store, request)));
 
     server.register(WriteProtocol.FETCH, this::startFetch);
     new InputGatherer().registerHandlers(server);

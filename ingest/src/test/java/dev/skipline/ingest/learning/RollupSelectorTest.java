@@ -1,39 +1,39 @@
 package dev.skipline.ingest.learning;
 
-import dev.skipline.planner.access.workload.AgeClasses;
-import dev.skipline.core.expression.AggregateCall;
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.skipline.planner.access.Coarsening;
-import java.util.Collection;
-import dev.skipline.core.schema.Column;
-import dev.skipline.core.type.DataType;
-import org.junit.jupiter.params.provider.EnumSource;
-import dev.skipline.core.expression.Expression;
-import dev.skipline.core.expression.ExpressionFactory;
-import dev.skipline.storage.part.FileId;
-import dev.skipline.planner.access.workload.GroupTemplate;
-import java.util.stream.IntStream;
-import dev.skipline.core.schema.LearnedProjection;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.skipline.storage.part.Part;
-import dev.skipline.storage.part.PartSet;
-import dev.skipline.core.schema.Projection;
-import java.util.Random;
-import java.util.Set;
-import dev.skipline.storage.part.StoredFile;
-import dev.skipline.storage.part.Table;
-import dev.skipline.core.schema.TableSchema;
-import org.junit.jupiter.api.Test;
-import dev.skipline.core.type.Timestamps;
-import java.time.ZoneOffset;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.ExpressionFactory;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.planner.access.Coarsening;
+import dev.skipline.planner.access.workload.AgeClasses;
+import dev.skipline.planner.access.workload.GroupTemplate;
 import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
+import dev.skipline.storage.part.FileId;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.PartSet;
+import dev.skipline.storage.part.StoredFile;
+import dev.skipline.storage.part.Table;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RollupSelectorTest {
   private static final long DAY_ROW_COUNT = 10_000_000;
@@ -55,14 +55,27 @@ class RollupSelectorTest {
     columns.add(new Column(1, "ts", DataType.TIMESTAMP));
     columns.add(new Column(2, "tower", DataType.INTEGER));
     columns.add(new Column(3, "phone", DataType.TEXT));
-    IntStream.range(0, SMALL_COLUMN_COUNT).forEach(index -> columns.add(new Column(4 + index, "c" + index, DataType.INTEGER)));
+    IntStream.range(0, SMALL_COLUMN_COUNT)
+        .forEach(index -> columns.add(new Column(4 + index, "c" + index, DataType.INTEGER)));
     List<Part> parts = new ArrayList<>();
     for (int day = 0; day < DAY_COUNT; day++) {
       StoredFile file = new StoredFile(new FileId(1, day), 1, 0, List.of(1));
       long start = day * Timestamps.MICROS_PER_DAY;
-      parts.add(new Part(Projection.BASE_ID, day, start, start + Timestamps.MICROS_PER_DAY - 1, DAY_ROW_COUNT, 1, List.of(1L), file, List.of(file)));
+      parts.add(
+          new Part(
+              Projection.BASE_ID,
+              day,
+              start,
+              start + Timestamps.MICROS_PER_DAY - 1,
+              DAY_ROW_COUNT,
+              1,
+              List.of(1L),
+              file,
+              List.of(file)));
     }
-    return new Table(new TableSchema(1, "calls", 0, columns, 1, List.of(2), List.of(), 0), Map.of(Projection.BASE_ID, PartSet.EMPTY.replaceParts(List.of(), parts)));
+    return new Table(
+        new TableSchema(1, "calls", 0, columns, 1, List.of(2), List.of(), 0),
+        Map.of(Projection.BASE_ID, PartSet.EMPTY.replaceParts(List.of(), parts)));
   }
 
   /** Every expression is independent of the others. A small column has 10 values. */
@@ -70,8 +83,16 @@ class RollupSelectorTest {
     RowSample sample = new RowSample(DAY_ROW_COUNT);
     for (Expression expression : expressions) {
       int valueCount =
-          expression.equals(PHONE) ? Integer.MAX_VALUE : expression.equals(TOWER) ? 20_000 : expression.type().equals(DataType.BOOLEAN) ? 2 : 10;
-      sample.addValues(expression, new Random(expression.toString().hashCode()).ints(RowSample.MAX_ROW_COUNT, 0, valueCount).toArray());
+          expression.equals(PHONE)
+              ? Integer.MAX_VALUE
+              : expression.equals(TOWER)
+                  ? 20_000
+                  : expression.type().equals(DataType.BOOLEAN) ? 2 : 10;
+      sample.addValues(
+          expression,
+          new Random(expression.toString().hashCode())
+              .ints(RowSample.MAX_ROW_COUNT, 0, valueCount)
+              .toArray());
     }
     return sample;
   }
@@ -80,10 +101,16 @@ class RollupSelectorTest {
   private void addQueries(int queryCount, int classCount, Expression... keys) {
     RowCounts rowCounts = RowCounts.of(table);
     double[] nanos = new double[AgeClasses.COUNT];
-    Arrays.setAll(nanos, ageClass -> ageClass < classCount ? 5.0 * queryCount * rowCounts.countRows(ageClass, ageClass + 1) : 0);
+    Arrays.setAll(
+        nanos,
+        ageClass ->
+            ageClass < classCount
+                ? 5.0 * queryCount * rowCounts.countRows(ageClass, ageClass + 1)
+                : 0);
     usages.add(
         new TemplateUsage(
-            new GroupTemplate(1, List.of(keys), List.of(AggregateCall.COUNT_ROWS), Timestamps.MICROS_PER_DAY),
+            new GroupTemplate(
+                1, List.of(keys), List.of(AggregateCall.COUNT_ROWS), Timestamps.MICROS_PER_DAY),
             queryCount,
             (double) queryCount * rowCounts.countRows(0, classCount),
             nanos,
@@ -91,11 +118,18 @@ class RollupSelectorTest {
   }
 
   private List<Candidate> selectRollups() {
-    return RollupSelector.selectRollups(table, new Appraiser(RowCounts.of(table), 1e9, 1e10, _ -> false), RollupSelectorTest::createSample, usages, 8);
+    return RollupSelector.selectRollups(
+        table,
+        new Appraiser(RowCounts.of(table), 1e9, 1e10, _ -> false),
+        RollupSelectorTest::createSample,
+        usages,
+        8);
   }
 
   private List<Set<Expression>> selectKeys() {
-    return selectRollups().stream().map(candidate -> Set.copyOf(((GroupTemplate) candidate.template()).keys())).toList();
+    return selectRollups().stream()
+        .map(candidate -> Set.copyOf(((GroupTemplate) candidate.template()).keys()))
+        .toList();
   }
 
   @Test
@@ -112,7 +146,9 @@ class RollupSelectorTest {
     addQueries(20, AgeClasses.COUNT, getSmallColumn(1));
     addQueries(25, AgeClasses.COUNT, TOWER, getSmallColumn(2));
     addQueries(1000, AgeClasses.COUNT, PHONE);
-    assertThat(selectKeys()).containsExactly(Set.of(getSmallColumn(0), getSmallColumn(1)), Set.of(TOWER, getSmallColumn(2)));
+    assertThat(selectKeys())
+        .containsExactly(
+            Set.of(getSmallColumn(0), getSmallColumn(1)), Set.of(TOWER, getSmallColumn(2)));
   }
 
   @Test
@@ -124,14 +160,19 @@ class RollupSelectorTest {
   @Test
   void prefixServesPatternsWithAnyLiteral() {
     for (String pattern : List.of("353%", "441%", "331%", "491%")) {
-      addQueries(1, AgeClasses.COUNT, FACTORY.createCall("like", PHONE, new Expression.Constant(pattern, DataType.TEXT)));
+      addQueries(
+          1,
+          AgeClasses.COUNT,
+          FACTORY.createCall("like", PHONE, new Expression.Constant(pattern, DataType.TEXT)));
     }
-    assertThat(selectKeys()).containsExactly(Set.of(requireNonNull(new Coarsening(PHONE, 3).toExpression())));
+    assertThat(selectKeys())
+        .containsExactly(Set.of(requireNonNull(new Coarsening(PHONE, 3).toExpression())));
   }
 
   @Test
   void predicateBecomesAKeyOnlyOnceItOutlivesASession() {
-    Expression predicate = FACTORY.createCall(">", PHONE, new Expression.Constant("5", DataType.TEXT));
+    Expression predicate =
+        FACTORY.createCall(">", PHONE, new Expression.Constant("5", DataType.TEXT));
     addQueries(8, AgeClasses.COUNT, predicate);
     assertThat(selectKeys()).isEmpty();
     addQueries(12, AgeClasses.COUNT, predicate);
@@ -143,8 +184,13 @@ class RollupSelectorTest {
   void existingOrBannedRollupIsNotChosenAgain(LearnedProjection.Mode mode) {
     addQueries(50, AgeClasses.COUNT, getSmallColumn(0));
     GroupTemplate template = (GroupTemplate) selectRollups().getFirst().template();
-    Projection rollup = Projection.Rollup.create("", template.listRollupKeys(table.schema()), template.aggregates(), "", null).copyWith(1, "learned_1", true);
-    table = table.withLearnedProjections(List.of(new LearnedProjection(rollup, LearnedProjection.ALL_DAYS, 5, mode, null)));
+    Projection rollup =
+        Projection.Rollup.create(
+                "", template.listRollupKeys(table.schema()), template.aggregates(), "", null)
+            .copyWith(1, "learned_1", true);
+    table =
+        table.withLearnedProjections(
+            List.of(new LearnedProjection(rollup, LearnedProjection.ALL_DAYS, 5, mode, null)));
     assertThat(selectRollups()).isEmpty();
   }
 }

@@ -89,9 +89,10 @@ public final class AccessPlanner {
                       remainingReads,
                       collectColumnIds(remainingFilter, query.output()))
                   .choosePlan(indexFilter);
-      AccessPlan plan = new AccessPlan(matchingReads, rollups, remainingReads, indexFilter, indexPlan);
- pruner.observer().recordPlan(plan);
- return plan;
+      AccessPlan plan =
+          new AccessPlan(matchingReads, rollups, remainingReads, indexFilter, indexPlan);
+      pruner.observer().recordPlan(plan);
+      return plan;
     });
   }
 
@@ -105,7 +106,10 @@ public final class AccessPlanner {
     List<PartRead> baseReads = plan.remainingReads();
     if (indexPlan != null) {
       boolean isCovered = indexPlan.isCovering();
-      baseReads = isCovered ? indexPlan.getCoverage(query.table()).selectUncoveredReads(baseReads) : baseReads;
+      baseReads =
+          isCovered
+              ? indexPlan.getCoverage(query.table()).selectUncoveredReads(baseReads)
+              : baseReads;
       for (IndexPlan.Probe probe : indexPlan.probes()) {
         lines.add(
             describeScan(

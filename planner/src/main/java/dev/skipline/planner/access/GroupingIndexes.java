@@ -26,7 +26,8 @@ public final class GroupingIndexes {
       TableQuery query, List<? extends Expression> keys) {
     Table table = query.table();
     for (Projection.Index index : table.listIndexes()) {
-      if (!table.isLearned(index.id()) && keys.contains(table.schema().getColumn(index.keyColumnIds().getFirst()).toReference())
+      if (!table.isLearned(index.id())
+          && keys.contains(table.schema().getColumn(index.keyColumnIds().getFirst()).toReference())
           && table
               .schema()
               .collectStoredColumnIds(index)

@@ -1,12 +1,11 @@
 package dev.skipline.planner.access;
 
-import dev.skipline.storage.part.Table;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.storage.part.Table;
 import java.util.List;
 
 /**

@@ -44,7 +44,12 @@ final class IndexPlanner {
   /** Returns null if the base layout is the better path. */
   @Nullable IndexPlan choosePlan(Filter filter) {
     IndexPlan plan = baseReads.isEmpty() ? null : findPlan(filter, List.of());
-    return plan == null || plan.probes().isEmpty() || plan.getCoverage(table).selectCoveredReads(baseReads).isEmpty() || prefersBase(filter, plan) ? null : plan;
+    return plan == null
+            || plan.probes().isEmpty()
+            || plan.getCoverage(table).selectCoveredReads(baseReads).isEmpty()
+            || prefersBase(filter, plan)
+        ? null
+        : plan;
   }
 
   private boolean prefersBase(Filter filter, IndexPlan plan) {
@@ -102,19 +107,20 @@ final class IndexPlanner {
         }
       }
     }
-    return candidates.stream().min(Comparator.comparingLong(this::estimateRows).thenComparing(plan -> !plan.isCovering()))
+    return candidates.stream()
+        .min(Comparator.comparingLong(this::estimateRows).thenComparing(plan -> !plan.isCovering()))
         .orElse(null);
   }
 
   /**
-   * Returns the best index for each list of keys that begins with a column: a covering one, then
-   * a declared one, then the narrowest, then the newest.
+   * Returns the best index for each list of keys that begins with a column: a covering one, then a
+   * declared one, then the narrowest, then the newest.
    */
   private Collection<Projection.Index> selectIndexes(int keyColumnId) {
     Comparator<Projection.Index> order =
         Comparator.<Projection.Index, Boolean>comparing(index -> !coversQuery(index))
             .thenComparing(index -> table.isLearned(index.id()))
-.thenComparingInt(index -> index.includedColumnIds().size())
+            .thenComparingInt(index -> index.includedColumnIds().size())
             .thenComparingInt(index -> -index.id());
     Map<List<Integer>, Projection.Index> best = new LinkedHashMap<>();
     for (Projection.Index index : indexes) {
@@ -169,6 +175,8 @@ final class IndexPlanner {
   }
 
   private long estimateRows(IndexPlan plan) {
-    return pruner.estimateRows(selectParts(plan)) + PartRead.sumRows(plan.getCoverage(table).selectUncoveredReads(baseReads)) / LookupPolicy.PROBED_ROWS_PER_COST;
+    return pruner.estimateRows(selectParts(plan))
+        + PartRead.sumRows(plan.getCoverage(table).selectUncoveredReads(baseReads))
+            / LookupPolicy.PROBED_ROWS_PER_COST;
   }
 }

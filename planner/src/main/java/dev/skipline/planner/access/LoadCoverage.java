@@ -1,20 +1,20 @@
 package dev.skipline.planner.access;
 
-import java.util.ArrayList;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.skipline.core.schema.Column;
+import com.google.common.collect.Sets;
 import dev.skipline.core.filter.Filter;
-import java.util.HashMap;
-import java.util.List;
 import dev.skipline.core.filter.LongDomain;
-import java.util.Map;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
-import dev.skipline.core.schema.Projection;
-import java.util.Set;
-import com.google.common.collect.Sets;
 import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * The (day, load) pairs that some projections lack.

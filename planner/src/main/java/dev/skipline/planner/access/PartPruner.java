@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Rules out parts by the catalog's time bounds, then parts, segments and chunks by their manifests.
  */
-public record PartPruner(Table table, SynopsisSource synopsisSource, QueryContext context, ReadObserver observer) {
+public record PartPruner(
+    Table table, SynopsisSource synopsisSource, QueryContext context, ReadObserver observer) {
   /** Pruning a part is mostly cache misses, so long ranges are pruned on several cores. */
   private static final int PARTS_PER_SLICE = 1024;
 
@@ -152,7 +153,7 @@ public record PartPruner(Table table, SynopsisSource synopsisSource, QueryContex
   public List<ScanTask> pruneParts(
       List<PartRead> reads, IntUnaryOperator resultGroups, QueryStatistics statistics) {
     long startNanos = System.nanoTime();
- observer.recordPruning(reads);
+    observer.recordPruning(reads);
     Set<Integer> columnIds = new HashSet<>();
     List<Part> parts = new ArrayList<>(reads.size());
     ResidualResolver resolver = new ResidualResolver(context.isPruningEnabled());

@@ -53,8 +53,7 @@ public record RollupPlan(List<Step> steps, Filter remainingFilter) {
 
     WindowedPredicate window = WindowedPredicate.of(table, predicate);
     UnansweredRows unanswered =
-        new UnansweredRows(
-            table, window.timeColumn(), window.extendOverGaps(table));
+        new UnansweredRows(table, window.timeColumn(), window.extendOverGaps(table));
     Set<Expression.ColumnReference> keyColumns = Expressions.collectColumns(window.remainder());
     groups.keys().forEach(key -> keyColumns.addAll(Expressions.collectColumns(key)));
     for (int i = 0; i < rollups.size() && !unanswered.getTimes().isEmpty(); i++) {

@@ -1,6 +1,5 @@
 package dev.skipline.server.node;
 
-import dev.skipline.ingest.learning.Learner;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ticker;
@@ -30,6 +29,7 @@ import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.User;
+import dev.skipline.ingest.learning.Learner;
 import dev.skipline.ingest.rewrite.RewriteScheduler;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
@@ -64,7 +64,7 @@ public final class CatalogNode implements AutoCloseable {
   private final List<NodeAddress> catalogMembers;
   private volatile @Nullable CatalogLeader leader;
   private @Nullable RewriteScheduler rewrites;
-private @Nullable Learner learner;
+  private @Nullable Learner learner;
 
   private CatalogNode(NodeConfig config, User administrator, int replicaCount) throws IOException {
     this.administrator = administrator;
@@ -106,8 +106,8 @@ private @Nullable Learner learner;
     server.registerBlocking(CatalogProtocol.GET_HEALTH, _ -> getLeader().getClusterHealth());
 
     server.registerBlocking(Learner.ADD_REPORT, report -> getLearner().addReport(report));
-server.registerBlocking(Learner.GET_REPORT, _ -> getLearner().createReport());
-MetricsSampler sampler = new MetricsSampler();
+    server.registerBlocking(Learner.GET_REPORT, _ -> getLearner().createReport());
+    MetricsSampler sampler = new MetricsSampler();
     server.registerBlocking(
         CatalogProtocol.GET_MEMBER_REPORT,
         _ ->
@@ -228,11 +228,11 @@ MetricsSampler sampler = new MetricsSampler();
   }
 
   private synchronized Learner getLearner() {
-var _ = getLeader();
-return requireNonNull(learner);
-}
+    var _ = getLeader();
+    return requireNonNull(learner);
+  }
 
-private @Nullable CatalogLeader findLeader() {
+  private @Nullable CatalogLeader findLeader() {
     CatalogLeader current = leader;
     return current != null && current.getTerm().isCurrent() ? current : updateLeader();
   }
@@ -257,10 +257,10 @@ private @Nullable CatalogLeader findLeader() {
                   catalogMembers);
       leader = current;
       if (learner != null) {
-learner.close();
-}
-learner = null;
-if (rewrites != null) {
+        learner.close();
+      }
+      learner = null;
+      if (rewrites != null) {
         rewrites.close();
       }
 
@@ -269,7 +269,7 @@ if (rewrites != null) {
         CatalogClient catalog =
             new CatalogClient(rpc, catalogMembers, term.member().getAppliedLog().state());
         rewrites = new RewriteScheduler(rpc, catalog);
-learner = new Learner(rpc, catalog);
+        learner = new Learner(rpc, catalog);
       }
     }
     return current;

@@ -1,33 +1,33 @@
 package dev.skipline.storage.part;
 
-import java.util.ArrayList;
-import java.util.function.IntPredicate;
-import dev.skipline.core.schema.LearnedProjection;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
-
 import static java.util.Objects.requireNonNullElse;
 
+import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's definition and live parts at one catalog position.
  *
  * @param partsByProjection includes the parts of {@code learnedProjections}
  */
-public record Table(TableSchema schema, Map<Integer, PartSet> partsByProjection, List<LearnedProjection> learnedProjections) {
+public record Table(
+    TableSchema schema,
+    Map<Integer, PartSet> partsByProjection,
+    List<LearnedProjection> learnedProjections) {
   /** Creates a table without learned projections. */
   public Table(TableSchema schema, Map<Integer, PartSet> partsByProjection) {
     this(schema, partsByProjection, List.of());
   }
-
-
 
   public PartSet getParts(int projectionId) {
     return partsByProjection.getOrDefault(projectionId, PartSet.EMPTY);
@@ -40,12 +40,19 @@ public record Table(TableSchema schema, Map<Integer, PartSet> partsByProjection,
 
   /** Returns the declared projections, and then the learned ones. */
   public Stream<Projection> streamProjections() {
-    return Stream.concat(schema.projections().stream(), learnedProjections.stream().map(LearnedProjection::projection));
+    return Stream.concat(
+        schema.projections().stream(),
+        learnedProjections.stream().map(LearnedProjection::projection));
   }
 
   /** Returns null for the base layout and for an ID that the table does not have. */
   public @Nullable Projection findProjection(int projectionId) {
-    return projectionId == Projection.BASE_ID ? null : streamProjections().filter(projection -> projection.id() == projectionId).findFirst().orElse(null);
+    return projectionId == Projection.BASE_ID
+        ? null
+        : streamProjections()
+            .filter(projection -> projection.id() == projectionId)
+            .findFirst()
+            .orElse(null);
   }
 
   public @Nullable LearnedProjection findLearnedProjection(int projectionId) {
@@ -70,7 +77,8 @@ public record Table(TableSchema schema, Map<Integer, PartSet> partsByProjection,
       }
     }
     for (LearnedProjection learned : learnedProjections) {
-      if (learned.projection() instanceof Projection.Index index && getParts(index.id()).getRowCount() > 0) {
+      if (learned.projection() instanceof Projection.Index index
+          && getParts(index.id()).getRowCount() > 0) {
         indexes.add(index);
       }
     }
@@ -104,8 +112,13 @@ public record Table(TableSchema schema, Map<Integer, PartSet> partsByProjection,
     return new Table(schema, partsByProjection, List.copyOf(changed));
   }
 
-  /** Returns the schema under which storage nodes can also build the selected learned projections. */
+  /**
+   * Returns the schema under which storage nodes can also build the selected learned projections.
+   */
   public TableSchema createBuildSchema(IntPredicate isSelected) {
-    return schema.copyWith(copy -> learnedProjections.stream().filter(learned -> isSelected.test(learned.id())).forEach(learned -> copy.projections.add(learned.projection())));
+    return schema.copyWith(copy ->
+        learnedProjections.stream()
+            .filter(learned -> isSelected.test(learned.id()))
+            .forEach(learned -> copy.projections.add(learned.projection())));
   }
 }

@@ -1,9 +1,9 @@
 package dev.skipline.planner.access.workload;
 
 import dev.skipline.core.schema.LearnedProjection;
-import java.util.List;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
+import java.util.List;
 
 /**
  * Divides the days of a table by their age. A learned projection covers the first classes. Rows
@@ -11,7 +11,8 @@ import dev.skipline.storage.part.Table;
  */
 public final class AgeClasses {
   /** Class {@code i} has the newest {@code DAY_COUNTS.get(i)} days that no earlier class has. */
-  public static final List<Integer> DAY_COUNTS = List.of(4, 8, 16, 32, 100, LearnedProjection.ALL_DAYS);
+  public static final List<Integer> DAY_COUNTS =
+      List.of(4, 8, 16, 32, 100, LearnedProjection.ALL_DAYS);
 
   public static final int COUNT = DAY_COUNTS.size();
 

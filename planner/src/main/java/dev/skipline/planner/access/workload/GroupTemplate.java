@@ -1,30 +1,30 @@
 package dev.skipline.planner.access.workload;
 
-import dev.skipline.core.expression.AggregateCall;
-import java.util.ArrayList;
-import dev.skipline.planner.access.Coarsening;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import dev.skipline.core.expression.Expression;
-import dev.skipline.core.expression.Expressions;
-import java.util.function.IntFunction;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-import dev.skipline.planner.plan.PlanFormatter;
-import dev.skipline.core.schema.Projection;
-import dev.skipline.planner.access.RollupMatcher;
-import dev.skipline.engine.plan.ScanOutput;
-import java.util.stream.Stream;
-import dev.skipline.storage.part.Table;
-import dev.skipline.core.schema.TableSchema;
-import dev.skipline.core.codec.Tag;
-import java.util.concurrent.TimeUnit;
-import dev.skipline.core.type.Timestamps;
-import dev.skipline.planner.access.WindowedPredicate;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.skipline.core.codec.Tag;
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.Coarsening;
+import dev.skipline.planner.access.RollupMatcher;
+import dev.skipline.planner.access.WindowedPredicate;
+import dev.skipline.planner.plan.PlanFormatter;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a rollup must store to answer an aggregate query, whatever its time range and the values
@@ -48,7 +48,7 @@ public record GroupTemplate(
 
   public static final long MIN_BUCKET_MICROS = BUCKET_WIDTHS.getLast();
 
-/** Returns null if no learned rollup can answer the query. */
+  /** Returns null if no learned rollup can answer the query. */
   static @Nullable GroupTemplate matchQuery(
       Table table, WindowedPredicate window, ScanOutput.Groups groups) {
     TemplateCollector collector = new TemplateCollector(table.schema());
@@ -71,7 +71,9 @@ public record GroupTemplate(
     return null;
   }
 
-  /** Returns the template that {@link #listRollupKeys} and its aggregates made {@code rollup} of. */
+  /**
+   * Returns the template that {@link #listRollupKeys} and its aggregates made {@code rollup} of.
+   */
   public static GroupTemplate of(TableSchema schema, Projection.Rollup rollup) {
     List<Expression> keys = rollup.keys();
     boolean hasTime = schema.timeColumnId() != null;
@@ -100,7 +102,8 @@ public record GroupTemplate(
 
   /** Returns the template with {@code newKeys}, less those that its plain columns imply. */
   public GroupTemplate withKeys(Collection<Expression> newKeys) {
-    return new GroupTemplate(tableId, TemplateCollector.normalizeKeys(newKeys), aggregates, bucketMicros);
+    return new GroupTemplate(
+        tableId, TemplateCollector.normalizeKeys(newKeys), aggregates, bucketMicros);
   }
 
   public GroupTemplate withBucket(long newBucketMicros) {

@@ -1,19 +1,19 @@
 package dev.skipline.planner.access.workload;
 
-import dev.skipline.core.schema.Column;
+import dev.skipline.core.codec.Tag;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.Filter;
+import dev.skipline.core.join.KeySet;
+import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.TypeKind;
 import dev.skipline.planner.access.Filters;
-import java.util.HashSet;
 import dev.skipline.planner.access.HashedKeys;
 import dev.skipline.sql.Identifiers;
-import dev.skipline.core.join.KeySet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import dev.skipline.core.schema.TableSchema;
-import dev.skipline.core.codec.Tag;
-import dev.skipline.core.type.TypeKind;
 
 /** Searches for a few values of one column. */
 @Tag(200)
@@ -38,7 +38,9 @@ public record LookupTemplate(long tableId, Expression.ColumnReference key) imple
       return List.of();
     }
     return collectKeys(filter).stream()
-        .filter(key -> !Objects.equals(key.column(), schema.timeColumnId()) && key.column() != Column.LOAD_NUMBER.id())
+        .filter(key ->
+            !Objects.equals(key.column(), schema.timeColumnId())
+                && key.column() != Column.LOAD_NUMBER.id())
         .map(key -> new LookupTemplate(schema.id(), key))
         .toList();
   }

@@ -1,35 +1,35 @@
 package dev.skipline.planner.access.workload;
 
-import dev.skipline.planner.access.AccessPlan;
-import java.util.ArrayList;
-import dev.skipline.planner.access.Coarsening;
-import dev.skipline.storage.encoding.ColumnChunk;
-import dev.skipline.core.filter.Domain;
-import dev.skipline.planner.access.Filters;
-import java.util.HashMap;
-import java.util.HashSet;
-import dev.skipline.planner.access.IndexPlan;
-import dev.skipline.core.schema.LearnedProjection;
-import dev.skipline.core.schema.LearningSettings;
-import java.util.List;
-import dev.skipline.planner.access.LoadCoverage;
-import dev.skipline.core.filter.LongDomain;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.skipline.storage.part.Part;
-import dev.skipline.planner.access.PartRead;
-import dev.skipline.core.schema.Projection;
-import dev.skipline.engine.plan.ScanOutput;
-import java.util.Set;
-import dev.skipline.storage.part.Table;
-import dev.skipline.planner.database.TableQuery;
-import dev.skipline.core.type.Timestamps;
-import dev.skipline.core.type.TypeKind;
-import dev.skipline.planner.access.WindowedPredicate;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.skipline.core.filter.Domain;
+import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.LearningSettings;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.type.Timestamps;
+import dev.skipline.core.type.TypeKind;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.planner.access.AccessPlan;
+import dev.skipline.planner.access.Coarsening;
+import dev.skipline.planner.access.Filters;
+import dev.skipline.planner.access.IndexPlan;
+import dev.skipline.planner.access.LoadCoverage;
+import dev.skipline.planner.access.PartRead;
+import dev.skipline.planner.access.WindowedPredicate;
 import dev.skipline.planner.access.workload.WorkloadLog.ProjectionUsage;
 import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
+import dev.skipline.planner.database.TableQuery;
+import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the measured CPU time of one table query among the days and projections that it scanned,
@@ -38,6 +38,7 @@ import dev.skipline.planner.access.workload.WorkloadLog.TemplateUsage;
 final class ReadCosts {
   /** The cost of a row of a rollup, and of a base row that an index represents, in base rows. */
   private static final double ROLLUP_ROW_WEIGHT = 3;
+
   private static final double INDEX_ROW_WEIGHT = 0.25;
 
   /** Code that is not compiled yet costs more than this, and the requests of small scans too. */
@@ -104,7 +105,8 @@ final class ReadCosts {
     LongDomain times = LongDomain.EMPTY;
     double rowCount = (double) part.rowCount();
     if (part.day() != Part.NO_DAY && window.timeColumn() != null) {
-      Domain filtered = isRollup ? null : Filters.findDomain(read.filter(), window.timeColumn().column());
+      Domain filtered =
+          isRollup ? null : Filters.findDomain(read.filter(), window.timeColumn().column());
       LongDomain partTimes = LongDomain.ofRange(part.minTime(), part.maxTime());
       times = partTimes.intersect(requireNonNullElse(filtered, window.times()));
       rowCount *= measureLength(times) / measureLength(partTimes);
@@ -141,16 +143,21 @@ final class ReadCosts {
 
   /** Returns the CPU time per unit of {@link Scan#weight}. */
   private static double computeWeightNanos(List<Scan> selected, double cpuNanos) {
-    return Math.min(MAX_ROW_NANOS, cpuNanos / (1 + selected.stream().mapToDouble(Scan::weight).sum()));
+    return Math.min(
+        MAX_ROW_NANOS, cpuNanos / (1 + selected.stream().mapToDouble(Scan::weight).sum()));
   }
 
   /** Credits the learned projections of {@code kind} with what the base layout would have cost. */
-  private void addSavings(List<Scan> selected, double weightNanos, Class<? extends Projection> kind) {
+  private void addSavings(
+      List<Scan> selected, double weightNanos, Class<? extends Projection> kind) {
     Map<Integer, Double> savings = new HashMap<>();
     for (Scan scan : selected) {
       LearnedProjection learned = table.findLearnedProjection(scan.getPart().projectionId());
       if (learned != null && kind.isInstance(learned.projection())) {
-        savings.merge(learned.id(), scan.rowCount * learned.baseRowNanos() - scan.weight * weightNanos, Double::sum);
+        savings.merge(
+            learned.id(),
+            scan.rowCount * learned.baseRowNanos() - scan.weight * weightNanos,
+            Double::sum);
       }
     }
     savings.forEach((id, nanos) -> projections.put(id, new ProjectionUsage(1, Math.max(0, nanos))));
@@ -161,12 +168,14 @@ final class ReadCosts {
     LoadCoverage coverage = indexPlan == null ? null : indexPlan.getCoverage(table);
     List<Scan> searches =
         scans.stream()
-            .filter(scan -> coverage == null
+            .filter(scan ->
+                coverage == null
                     || !isBase(scan.getPart())
                     || !coverage.selectUncoveredReads(List.of(scan.read)).isEmpty())
             .toList();
     double cpuNanos = totals.cpuNanos;
-    if (totals.readRowCount <= MAX_HIT_ROW_SHARE * searches.stream().mapToDouble(Scan::rowCount).sum()) {
+    if (totals.readRowCount
+        <= MAX_HIT_ROW_SHARE * searches.stream().mapToDouble(Scan::rowCount).sum()) {
       double fetchNanos = HIT_PAGE_NANOS * totals.readRowCount / ColumnChunk.PAGE_ROWS;
       cpuNanos = Math.max(cpuNanos / 8, cpuNanos - fetchNanos);
     }
@@ -189,12 +198,15 @@ final class ReadCosts {
     return usages;
   }
 
-  private @Nullable TemplateUsage findGroupUsage(ScanOutput.Groups groups, LearningSettings settings) {
+  private @Nullable TemplateUsage findGroupUsage(
+      ScanOutput.Groups groups, LearningSettings settings) {
     double cpuNanos = Math.max(totals.cpuNanos, ABORTED_ROW_NANOS * totals.abortedRowCount);
     double weightNanos = computeWeightNanos(scans, cpuNanos);
     addSavings(scans, weightNanos, Projection.Rollup.class);
     GroupTemplate template =
-        cpuNanos < settings.getMinReadNanos() ? null : GroupTemplate.matchQuery(table, window, groups);
+        cpuNanos < settings.getMinReadNanos()
+            ? null
+            : GroupTemplate.matchQuery(table, window, groups);
     TemplateUsage usage = template == null ? null : divideNanos(template, weightNanos);
     return usage == null || usage.sumNanos() < settings.getMinReadNanos() ? null : usage;
   }
@@ -202,10 +214,13 @@ final class ReadCosts {
   /** Leaves out the rows in partial buckets, which any rollup would leave to the base layout. */
   private TemplateUsage divideNanos(GroupTemplate template, double weightNanos) {
     LongDomain times = window.extendOverGaps(table);
-    boolean hasHours = window.timeColumn() != null && window.timeColumn().type().kind() != TypeKind.DATE;
+    boolean hasHours =
+        window.timeColumn() != null && window.timeColumn().type().kind() != TypeKind.DATE;
     LongDomain wholeDays = hasHours ? times.retainWholeUnits(Timestamps.MICROS_PER_DAY) : times;
     LongDomain wholeBuckets =
-        hasHours ? times.retainWholeUnits(Math.min(template.bucketMicros(), Coarsening.HOUR_MICROS)) : times;
+        hasHours
+            ? times.retainWholeUnits(Math.min(template.bucketMicros(), Coarsening.HOUR_MICROS))
+            : times;
     double[] dayNanos = new double[AgeClasses.COUNT];
     double[] hourNanos = new double[AgeClasses.COUNT];
     double rowCount = 0;
@@ -214,8 +229,12 @@ final class ReadCosts {
       double rowNanos = findBaseRowNanos(scan, weightNanos);
       if (rowNanos > 0 && scan.rowCount > 0) {
         boolean isWholeDay = part.day() == Part.NO_DAY || wholeDays.contains(part.minTime());
-        double share = isWholeDay ? 1 : measureLength(scan.times.intersect(wholeBuckets)) / measureLength(scan.times);
-        (isWholeDay ? dayNanos : hourNanos)[ages.findClass(part.day())] += share * scan.rowCount * rowNanos;
+        double share =
+            isWholeDay
+                ? 1
+                : measureLength(scan.times.intersect(wholeBuckets)) / measureLength(scan.times);
+        (isWholeDay ? dayNanos : hourNanos)[ages.findClass(part.day())] +=
+            share * scan.rowCount * rowNanos;
         rowCount += share * scan.rowCount;
       }
     }
@@ -232,6 +251,8 @@ final class ReadCosts {
       return part.isStray() || scan.read.isLookup() ? 0 : weightNanos;
     }
     LearnedProjection learned = table.findLearnedProjection(part.projectionId());
-    return learned != null && learned.projection() instanceof Projection.Rollup ? learned.baseRowNanos() : 0;
+    return learned != null && learned.projection() instanceof Projection.Rollup
+        ? learned.baseRowNanos()
+        : 0;
   }
 }

@@ -1,20 +1,21 @@
 package dev.skipline.planner.access.workload;
 
-import dev.skipline.planner.access.AccessPlan;
-import java.util.ArrayList;
-import java.util.HashSet;
-import dev.skipline.planner.access.IndexPlan;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skipline.core.schema.LearningSettings;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.skipline.planner.access.PartRead;
 import dev.skipline.core.schema.Projection;
-import dev.skipline.planner.database.QueryStatistics;
+import dev.skipline.planner.access.AccessPlan;
+import dev.skipline.planner.access.IndexPlan;
+import dev.skipline.planner.access.PartRead;
 import dev.skipline.planner.access.ReadObserver;
 import dev.skipline.planner.access.ScanTask;
-import java.util.Set;
+import dev.skipline.planner.database.QueryStatistics;
 import dev.skipline.planner.database.TableQuery;
-import static java.util.Objects.requireNonNullElse;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the plans and scans of one table query. A cache hit has none. */
 public final class ReadRecorder implements ReadObserver {
@@ -76,7 +77,8 @@ public final class ReadRecorder implements ReadObserver {
    * @param isAborted whether the query was refused or cancelled before they ended
    */
   public void logScans(WorkloadLog log, LearningSettings settings, boolean isAborted) {
-    double cpuNanos = statistics.getCount(QueryStatistics.Counter.STORAGE_CPU_NANOS) - earlierCpuNanos;
+    double cpuNanos =
+        statistics.getCount(QueryStatistics.Counter.STORAGE_CPU_NANOS) - earlierCpuNanos;
     if (firstPlan == null
         || scannedReads.isEmpty()
         || (learnedIds.isEmpty() && !isAborted && cpuNanos < settings.getMinReadNanos())) {

@@ -1,26 +1,25 @@
 package dev.skipline.planner.access.workload;
 
 import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expression.Call;
+import dev.skipline.core.expression.Expression.ColumnReference;
+import dev.skipline.core.expression.Expression.Constant;
+import dev.skipline.core.expression.Expressions;
+import dev.skipline.core.function.FunctionProperties;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.type.Representation;
 import dev.skipline.engine.aggregate.AggregateInput;
 import dev.skipline.engine.aggregate.AggregateStates;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import dev.skipline.core.type.DataType;
-import dev.skipline.core.expression.Expression;
-import dev.skipline.core.expression.Expressions;
-import dev.skipline.core.function.FunctionProperties;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import dev.skipline.core.type.Representation;
 import java.util.Set;
-import dev.skipline.core.schema.TableSchema;
-
-import dev.skipline.core.expression.Expression.Call;
-import dev.skipline.core.expression.Expression.ColumnReference;
-import dev.skipline.core.expression.Expression.Constant;
+import org.jspecify.annotations.Nullable;
 
 /** Divides the expressions of a query into the keys and aggregates of a {@link GroupTemplate}. */
 final class TemplateCollector {
@@ -88,7 +87,8 @@ final class TemplateCollector {
         ? call.arguments().stream().anyMatch(TemplateCollector::seeksValue)
         : EQUALITIES.contains(call.function())
             && call.arguments().stream()
-                .anyMatch(argument -> argument instanceof Constant(var value, _) && !isZeroOrEmpty(value));
+                .anyMatch(argument ->
+                    argument instanceof Constant(var value, _) && !isZeroOrEmpty(value));
   }
 
   private static boolean isZeroOrEmpty(@Nullable Object value) {
@@ -119,7 +119,8 @@ final class TemplateCollector {
       addKeys(input.filter());
       call = replaceInput(original, input.values());
     }
-    if (!AggregateStates.isStorable(call) || call.arguments().stream().anyMatch(TemplateCollector::isLarge)) {
+    if (!AggregateStates.isStorable(call)
+        || call.arguments().stream().anyMatch(TemplateCollector::isLarge)) {
       call.arguments().forEach(this::addKeys);
       addKeys(call.filter());
     } else if (!addBranches(call)) {
@@ -127,19 +128,23 @@ final class TemplateCollector {
     }
   }
 
-  /** Divides an aggregate of a CASE whose conditions require columns, and returns whether it did. */
+  /**
+   * Divides an aggregate of a CASE whose conditions require columns, and returns whether it did.
+   */
   private boolean addBranches(AggregateCall call) {
     if (call.arguments().size() != 1
         || !call.filter().equals(Expression.TRUE)
         || !AggregateStates.isCompact(call)
-        || !(call.arguments().getFirst() instanceof Call(String function, List<Expression> arguments, _))
+        || !(call.arguments().getFirst()
+            instanceof Call(String function, List<Expression> arguments, _))
         || !function.equals("case")) {
       return false;
     }
     List<Expression> conditions = new ArrayList<>();
     List<Expression> values = new ArrayList<>();
     for (int index = 0; index < arguments.size(); index++) {
-      (index % 2 == 0 && index + 1 < arguments.size() ? conditions : values).add(arguments.get(index));
+      (index % 2 == 0 && index + 1 < arguments.size() ? conditions : values)
+          .add(arguments.get(index));
     }
     if (conditions.stream().noneMatch(this::requiresColumns)) {
       return false;
@@ -157,7 +162,8 @@ final class TemplateCollector {
     if (!values.isEmpty()) {
       arguments.addAll(call.arguments().subList(values.size(), call.arguments().size()));
     }
-    return new AggregateCall(call.function(), arguments, call.distinct(), Expression.TRUE, call.type());
+    return new AggregateCall(
+        call.function(), arguments, call.distinct(), Expression.TRUE, call.type());
   }
 
   static void addMissingState(AggregateCall call, List<AggregateCall> stored) {
@@ -166,14 +172,19 @@ final class TemplateCollector {
     }
   }
 
-  /** Returns {@code keys} by column, without those that follow from the plain columns among them. */
+  /**
+   * Returns {@code keys} by column, without those that follow from the plain columns among them.
+   */
   static List<Expression> normalizeKeys(Collection<Expression> keys) {
     return keys.stream()
         .distinct()
-        .filter(key -> key instanceof ColumnReference
+        .filter(key ->
+            key instanceof ColumnReference
                 || FunctionProperties.distinguishesEqualValues(key)
                 || !keys.containsAll(Expressions.collectColumns(key)))
-        .sorted(Comparator.comparingInt(key -> Expressions.collectColumns(key).iterator().next().column()))
+        .sorted(
+            Comparator.comparingInt(
+                key -> Expressions.collectColumns(key).iterator().next().column()))
         .toList();
   }
 

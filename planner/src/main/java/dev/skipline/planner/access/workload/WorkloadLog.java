@@ -1,12 +1,12 @@
 package dev.skipline.planner.access.workload;
 
+import dev.skipline.core.schema.TableSchema;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import dev.skipline.core.schema.TableSchema;
+import java.util.stream.IntStream;
 
 /**
  * Sums the CPU time of reads per {@link Template}, and what learned projections saved. Thread-safe.
@@ -26,7 +26,11 @@ public final class WorkloadLog {
    * @param hourNanos that for the other rows that a rollup with shorter buckets can answer
    */
   public record TemplateUsage(
-      Template template, double queryCount, double rowCount, double[] dayNanos, double[] hourNanos) {
+      Template template,
+      double queryCount,
+      double rowCount,
+      double[] dayNanos,
+      double[] hourNanos) {
     /** Returns the sum of both usages, with this one's template. */
     public TemplateUsage addUsage(TemplateUsage other) {
       return new TemplateUsage(
@@ -38,7 +42,9 @@ public final class WorkloadLog {
     }
 
     private static double[] addArrays(double[] first, double[] second) {
-      return IntStream.range(0, first.length).mapToDouble(index -> first[index] + second[index]).toArray();
+      return IntStream.range(0, first.length)
+          .mapToDouble(index -> first[index] + second[index])
+          .toArray();
     }
 
     public TemplateUsage withTemplate(Template changed) {
@@ -88,7 +94,8 @@ public final class WorkloadLog {
     /** Returns the usages of the table's templates that fit {@code schema}. */
     public List<TemplateUsage> listUsages(TableSchema schema) {
       return templates.stream()
-          .filter(usage -> usage.template.tableId() == schema.id() && usage.template.fitsSchema(schema))
+          .filter(
+              usage -> usage.template.tableId() == schema.id() && usage.template.fitsSchema(schema))
           .toList();
     }
   }
@@ -98,8 +105,10 @@ public final class WorkloadLog {
 
   /** Adds {@code report}. A full log then forgets the cheapest quarter of its templates. */
   public synchronized void addReport(Report report) {
-    report.templates.forEach(usage -> templates.merge(usage.template, usage, TemplateUsage::addUsage));
-    report.projections.forEach((id, usage) -> projections.merge(id, usage, ProjectionUsage::addUsage));
+    report.templates.forEach(
+        usage -> templates.merge(usage.template, usage, TemplateUsage::addUsage));
+    report.projections.forEach(
+        (id, usage) -> projections.merge(id, usage, ProjectionUsage::addUsage));
     if (templates.size() > MAX_TEMPLATE_COUNT) {
       templates.values().stream()
           .sorted(Comparator.comparingDouble(TemplateUsage::sumNanos).reversed())
@@ -129,7 +138,8 @@ public final class WorkloadLog {
   public synchronized void decayUsage(double factor) {
     templates.replaceAll((_, usage) -> usage.scaleBy(factor));
     templates.values().removeIf(usage -> usage.queryCount < MIN_QUERY_COUNT);
-    projections.replaceAll((_, usage) -> new ProjectionUsage(factor * usage.queryCount, factor * usage.savedNanos));
+    projections.replaceAll(
+        (_, usage) -> new ProjectionUsage(factor * usage.queryCount, factor * usage.savedNanos));
     projections.values().removeIf(usage -> usage.queryCount < MIN_QUERY_COUNT);
   }
 }
