@@ -34,7 +34,7 @@ class LearningTest {
   private static final int ROWS_PER_DAY = 20_000;
   private static final int ROW_COUNT = DAY_COUNT * ROWS_PER_DAY;
   private static final int ACCOUNT_COUNT = 30_000;
-  private static final LocalDate FIRST_DAY = LocalDate.now(ZoneOffset.UTC).minusDays(DAY_COUNT + 1);
+  private final LocalDate firstDay = LocalDate.now(ZoneOffset.UTC).minusDays(DAY_COUNT + 1);
 
   // Each template takes a number from 0 to 5.
   private static final String PLAIN_ROLLUP =
@@ -42,14 +42,14 @@ class LearningTest {
   private static final String COVERED_LOOKUP = "SELECT ts, site FROM events WHERE account = 100%d";
   private static final String FETCHING_LOOKUP =
       "SELECT * FROM events WHERE account IN (7, 200%d) ORDER BY ts DESC, amount, device LIMIT 5";
-  private static final List<String> TEMPLATES =
+  private final List<String> allTemplates =
       List.of(
           PLAIN_ROLLUP,
           COVERED_LOOKUP,
           FETCHING_LOOKUP,
           "SELECT kind, sum(amount) FROM events WHERE account = 300%d GROUP BY 1",
           "SELECT date_trunc('hour', ts AT TIME ZONE 'Asia/Kolkata'), avg(amount) FROM events WHERE kind <> 'k%d' AND ts >= '"
-              + FIRST_DAY
+              + firstDay
               + " 12:34Z' GROUP BY 1",
           "SELECT plan, count(*) FILTER (WHERE kind = 'k%d'), max(amount) FROM events GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
           "SELECT kind, sum(site) FROM events WHERE device LIKE '%d%%' GROUP BY 1",
@@ -110,9 +110,7 @@ class LearningTest {
                     .formatted(
                         row % 1000 == 999
                             ? ""
-                            : FIRST_DAY
-                                    .atStartOfDay()
-                                    .plusSeconds(random.nextInt(dayCount * 86_400))
+                            : firstDay.atStartOfDay().plusSeconds(random.nextInt(dayCount * 86_400))
                                 + "Z",
                         random.nextInt(20),
                         random.nextInt(6),
@@ -199,16 +197,16 @@ class LearningTest {
   private void verifyChanges(ThrowingCallable... steps) throws Exception {
     for (ThrowingCallable step : steps) {
       assertThatCode(step).doesNotThrowAnyException();
-      verifyQueries(TEMPLATES);
+      verifyQueries(allTemplates);
     }
-    waitUntilLearned(TEMPLATES);
-    verifyQueries(TEMPLATES);
+    waitUntilLearned(allTemplates);
+    verifyQueries(allTemplates);
   }
 
   @Test
   void answersStayExactWhileRowsArriveLeaveAndReturn() throws Throwable {
     verifyChanges();
-    for (String template : TEMPLATES) {
+    for (String template : allTemplates) {
       assertThat(usesLearnedProjection(template.formatted(5))).as(template).isTrue();
     }
     cluster.waitUntilResult(
@@ -233,7 +231,7 @@ class LearningTest {
             () -> {
               cluster.executeSql("ALTER TABLE events SET (retention_days = 5)");
               cluster.waitUntilResult(
-                  "SELECT count(*) FROM system.parts WHERE day = '" + FIRST_DAY + "'", "0");
+                  "SELECT count(*) FROM system.parts WHERE day = '" + firstDay + "'", "0");
             },
             () -> {
               cluster.executeSql("ALTER TABLE events SET (retention_days = 0)");
@@ -287,13 +285,13 @@ class LearningTest {
         faults.deleteAllCopies(fileId);
       }
     }
-    verifyQueries(TEMPLATES);
+    verifyQueries(allTemplates);
     loadRows(2, 1000);
     assertThat(cluster.queryRows("SELECT * FROM system.missing_files")).isEmpty();
     waitUntil(
         "the lost parts are replaced",
         () -> {
-          verifyQueries(List.of(TEMPLATES.get(random.nextInt(TEMPLATES.size()))));
+          verifyQueries(List.of(allTemplates.get(random.nextInt(allTemplates.size()))));
           return Collections.disjoint(cluster.queryRows(partSql), partIds);
         });
     faults.waitUntilHealed();
@@ -304,7 +302,7 @@ class LearningTest {
     waitUntilLearned(List.of(COVERED_LOOKUP));
     cluster.waitUntilResult(
         "SELECT max_day_count IS NULL OR day_count = 6 FROM system.learned_projections", "t");
-    String window = " AND ts >= '" + FIRST_DAY + "'";
+    String window = " AND ts >= '" + firstDay + "'";
     assertThat(queryRows(connection, "EXPLAIN " + COVERED_LOOKUP.formatted(4) + window))
         .anyMatch(line -> line.contains("Index-only scan on learned_"))
         .noneMatch(line -> line.contains("Base scan"));
@@ -320,7 +318,7 @@ class LearningTest {
         List.of("SELECT kind, sum(1000 / (amount + 1)) FROM events WHERE site = %d GROUP BY 1");
     waitUntilLearned(templates);
     cluster.copyCsv(
-        "events", (FIRST_DAY.plusDays(DAY_COUNT - 1) + " 01:00Z,99,k1,p1,1,-1,d\n").repeat(200));
+        "events", (firstDay.plusDays(DAY_COUNT - 1) + " 01:00Z,99,k1,p1,1,-1,d\n").repeat(200));
     verifyQueries(templates);
     cluster.waitUntilResult(
         "SELECT DISTINCT mode, byte_count, build_error FROM system.learned_projections",

@@ -1,5 +1,8 @@
 package dev.skipline.broker.table;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 import dev.skipline.broker.cache.SynopsisAggregates;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -7,6 +10,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.core.task.Cancellation;
 import dev.skipline.core.task.WorkloadGroup;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -33,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * projection, another one answers without any, so the query raises only its own errors.
  */
 public final class LearningReader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LearningReader.class);
+
   /**
    * The rows of a learned index are held back up to this size, so that its failure can be hidden.
    */
@@ -179,8 +185,21 @@ public final class LearningReader {
 
   private void logScans(boolean isAborted) {
     if (log != null) {
-      recorder.logScans(log, settings, isAborted);
+      WorkloadLog target = log;
       log = null;
+      try {
+        // A cancelled statement is recorded too, so its own cancellation must not apply.
+        new Cancellation()
+            .callBound(() -> {
+              recorder.logScans(target, settings, isAborted);
+              return null;
+            });
+      } catch (RuntimeException failure) {
+        LOGGER.warn(
+            "The cost of a query of table {} cannot be recorded",
+            query.table().schema().name(),
+            failure);
+      }
     }
   }
 

@@ -248,23 +248,24 @@ final class Advisor {
     }
   }
 
-  /** A rollup with more content is larger still. A budget that has doubled ends a rejection. */
+  /** A budget that has doubled ends a rejection. */
   private boolean isRejected(Template template, double budgetBytes) {
     return rejections.asMap().entrySet().stream()
         .anyMatch(rejection ->
             budgetBytes <= 2 * rejection.getValue()
-                && (rejection.getKey() instanceof GroupTemplate rejected
-                        && template instanceof GroupTemplate rollup
-                    ? rollup.tableId() == rejected.tableId()
-                        && rollup.bucketMicros() <= rejected.bucketMicros()
-                        && rollup.keys().containsAll(rejected.keys())
-                        && rollup
-                            .aggregates()
-                            .containsAll(
-                                rejected.aggregates().stream()
-                                    .filter(LearningCosts::collectsValues)
-                                    .toList())
-                    : template.equals(rejection.getKey())));
+                && isAtLeastAsLarge(template, rejection.getKey()));
+  }
+
+  private static boolean isAtLeastAsLarge(Template template, Template other) {
+    if (!(template instanceof GroupTemplate first && other instanceof GroupTemplate second)) {
+      return template.equals(other);
+    }
+    return first.tableId() == second.tableId()
+        && first.bucketMicros() <= second.bucketMicros()
+        && first.keys().containsAll(second.keys())
+        && second.aggregates().stream()
+            .filter(LearningCosts::collectsValues)
+            .allMatch(first.aggregates()::contains);
   }
 
   /** Creates {@code candidate} if it fits, perhaps in place of less useful projections. */

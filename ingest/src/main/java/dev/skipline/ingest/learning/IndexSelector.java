@@ -25,10 +25,11 @@ record IndexSelector(
     List<Candidate> candidates = new ArrayList<>();
     for (WorkloadLog.TemplateUsage usage : usages) {
       if (usage.template() instanceof LookupTemplate template
-          && usage.queryCount() >= MIN_QUERY_COUNT
-          && appraiseIndex(template, usage) instanceof Candidate candidate
-          && (candidate.extended() != null || hasManyValues(template.key()))) {
-        candidates.add(candidate);
+          && usage.queryCount() >= MIN_QUERY_COUNT) {
+        Candidate candidate = appraiseIndex(template, usage);
+        if (candidate != null && (candidate.extended() != null || hasManyValues(template.key()))) {
+          candidates.add(candidate);
+        }
       }
     }
     return candidates;

@@ -57,9 +57,9 @@ final class KeyGeneralizer {
     List<Expression> keys = new ArrayList<>();
     Coarsening coarsening =
         Expressions.collectColumns(key).size() == 1 ? Coarsening.findCoarsest(key) : null;
-    if (coarsening != null
-        && coarsening.isPrefix()
-        && coarsening.toExpression() instanceof Expression prefix) {
+    Expression prefix =
+        coarsening != null && coarsening.isPrefix() ? coarsening.toExpression() : null;
+    if (prefix != null) {
       keys.add(prefix);
     }
     if (queryCount > (key.type().equals(DataType.BOOLEAN) ? MIN_PREDICATE_QUERY_COUNT : 1)) {

@@ -256,9 +256,8 @@ final class LearnedBuilder {
       Table current = catalog.getCachedState().getTable(tableId);
       Predicate<Part> isAccepted =
           part ->
-              current.findLearnedProjection(part.projectionId())
-                      instanceof LearnedProjection learned
-                  && !learned.isBanned();
+              current.learnedProjections().stream()
+                  .anyMatch(learned -> learned.id() == part.projectionId() && !learned.isBanned());
       job.commitWrite(
           Commit.of(
                   job.getWriteId(),

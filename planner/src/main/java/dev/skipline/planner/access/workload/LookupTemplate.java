@@ -56,8 +56,9 @@ public record LookupTemplate(long tableId, Expression.ColumnReference key) imple
         }
       }
       case Filter.Residual residual -> {
-        if (KeySet.match(residual.predicate()) instanceof KeySet set
-            && set.findColumn() instanceof Expression.ColumnReference column) {
+        KeySet set = KeySet.match(residual.predicate());
+        Expression.ColumnReference column = set == null ? null : set.findColumn();
+        if (column != null) {
           keys.add(column);
         }
       }

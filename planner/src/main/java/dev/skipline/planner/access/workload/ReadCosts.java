@@ -134,8 +134,11 @@ final class ReadCosts {
 
   WorkloadLog.Report createReport(LearningSettings settings) {
     List<TemplateUsage> usages = new ArrayList<>(listLookupUsages(settings));
-    if (query.output() instanceof ScanOutput.Groups groups
-        && findGroupUsage(groups, settings) instanceof TemplateUsage usage) {
+    TemplateUsage usage =
+        query.output() instanceof ScanOutput.Groups groups
+            ? findGroupUsage(groups, settings)
+            : null;
+    if (usage != null) {
       usages.add(usage);
     }
     return new WorkloadLog.Report(usages, projections);
