@@ -81,6 +81,14 @@ public final class AggregateStates {
         .count();
   }
 
+  /** Whether a repeated row leaves the states of {@code call} unchanged. */
+  public static boolean ignoresDuplicates(AggregateCall call) {
+    return switch (StateType.of(call).kind()) {
+      case MIN, MAX, DISTINCT_VALUES, DISTINCT_SKETCH, ARG_MIN, ARG_MAX -> true;
+      default -> false;
+    };
+  }
+
   /** Whether {@code call} tells equal values apart, as the sum of 0.0 and -0.0 does. */
   public static boolean requiresExactValues(AggregateCall call) {
     StateType type = StateType.of(call);

@@ -36,7 +36,7 @@ public record StateType(Kind kind, DataType valueType, @Nullable DataType keyTyp
     ARG_MAX
   }
 
-  static StateType of(AggregateCall call) {
+  public static StateType of(AggregateCall call) {
     DataType valueType =
         call.function() == AggregateFunction.COUNT && !call.distinct()
             ? DataType.BIGINT
@@ -88,7 +88,7 @@ public record StateType(Kind kind, DataType valueType, @Nullable DataType keyTyp
   }
 
   /** Whether the first state column counts the values that are not NULL. */
-  boolean startsWithCount() {
+  public boolean startsWithCount() {
     return kind == Kind.COUNT || kind == Kind.SUM || kind == Kind.VARIANCE;
   }
 

@@ -93,7 +93,7 @@ public final class AccessPlanner {
     });
   }
 
-  /** Returns a line per projection that {@code plan} reads. */
+  /** Returns a line per projection that {@code plan} reads, and per rollup that it does not. */
   public List<String> describePlan(AccessPlan plan) {
     List<String> lines = new ArrayList<>();
     for (RollupPlan.Step step : plan.rollups().steps()) {
@@ -114,6 +114,8 @@ public final class AccessPlanner {
     if (lines.isEmpty() || !baseReads.isEmpty()) {
       lines.add(describeScan("Base", query.table().schema().name(), baseReads));
     }
+    lines.addAll(
+        UnusedRollups.describeRollups(query, plan.rollups(), pruner.context().isPruningEnabled()));
     return lines;
   }
 

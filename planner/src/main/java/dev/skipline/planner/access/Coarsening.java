@@ -124,12 +124,19 @@ public record Coarsening(ColumnReference column, long size) {
         column.type());
   }
 
-  /** Returns the coarsening whose {@link #toExpression} is {@code key}, or null. */
+  /** Returns the coarsening whose {@link #toExpression} has the values of {@code key}, or null. */
   public static @Nullable Coarsening parseKey(Expression key) {
     return requireNonNull(PARSED_KEYS.get(key)).orElse(null);
   }
 
   private static Optional<Coarsening> searchSizes(Expression key) {
+    if (key instanceof Call call
+        && (call.function().equals("left")
+            || (call.function().equals("substring")
+                && call.arguments().get(1) instanceof Constant(Long position, _)
+                && position == 1))) {
+      return Optional.ofNullable(matchCall(call)).filter(Coarsening::isPrefix);
+    }
     Set<ColumnReference> columns = Expressions.collectColumns(key);
     if (columns.size() != 1 || !columns.iterator().next().type().equals(key.type())) {
       return Optional.empty();

@@ -7,12 +7,13 @@ import dev.skipline.core.filter.TimeBucket;
 import dev.skipline.core.function.FunctionProperties;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.type.DataType;
-import dev.skipline.engine.aggregate.AggregateInput;
 import dev.skipline.engine.aggregate.AggregateStates;
+import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,7 +135,7 @@ public final class RollupMatcher {
     return null;
   }
 
-  private @Nullable List<Expression> rewriteExpressions(
+  @Nullable List<Expression> rewriteExpressions(
       List<Expression> expressions, boolean isExact) {
     List<Expression> rewritten = new ArrayList<>(expressions.size());
     for (Expression expression : expressions) {
@@ -156,9 +156,10 @@ public final class RollupMatcher {
     if (groupKeys == null) {
       return null;
     }
+    AggregateMatcher matcher = new AggregateMatcher(this, aggregates);
     List<ScanOutput.StoredState> states = new ArrayList<>();
     for (AggregateCall aggregate : groups.aggregates()) {
-      ScanOutput.StoredState state = rewriteAggregate(aggregate);
+      ScanOutput.StoredState state = matcher.rewriteAggregate(aggregate);
       if (state == null) {
         return null;
       }
@@ -167,127 +168,17 @@ public final class RollupMatcher {
     return new ScanOutput.MergedGroups(groupKeys, states);
   }
 
-  private ScanOutput.@Nullable StoredState rewriteAggregate(AggregateCall aggregate) {
-    List<Expression> columns = findStateColumns(aggregate);
-    if (columns != null) {
-      return new ScanOutput.StoredState(aggregate, columns, Expression.TRUE);
-    }
-
-    // A FILTER or CASE condition on the keys selects whole stored rows.
-    AggregateInput input = AggregateInput.of(aggregate);
-    Expression filter = rewriteExpression(input.filter());
-    if (filter == null) {
-      return rewriteNotNullFilter(aggregate, input);
-    }
-    columns = findStateColumns(replaceInput(aggregate, input.values()));
-    if (columns != null) {
-      return new ScanOutput.StoredState(aggregate, columns, filter);
-    }
-
-    columns = deriveStates(aggregate, input, findStateColumns(AggregateCall.COUNT_ROWS));
-    if (columns == null) {
-      columns = selectBranchStates(aggregate, input.values());
-    }
-    return columns == null ? null : new ScanOutput.StoredState(aggregate, columns, filter);
+  /** Whether the keys and aggregates read every column of {@code expressions}. */
+  boolean readsColumns(List<Expression> expressions) {
+    BitSet missing = PlanExpressions.collectColumnIds(expressions);
+    missing.andNot(
+        PlanExpressions.collectColumnIds(
+            PlanExpressions.listInputs(new ScanOutput.Groups(keys, aggregates))));
+    return missing.isEmpty();
   }
 
-  /** A value that depends on the keys alone occurs once per counted row. */
-  private @Nullable List<Expression> deriveStates(
-      AggregateCall aggregate, AggregateInput input, @Nullable List<Expression> countColumns) {
-    List<Expression> values =
-        rewriteExpressions(input.values(), AggregateStates.requiresExactValues(aggregate));
-    return values == null || countColumns == null
-        ? null
-        : AggregateStates.deriveStates(aggregate, values, countColumns.getFirst());
-  }
-
-  /**
-   * Rewrites an aggregate of keys whose filter tests the keys and one {@code x IS NOT NULL}, if the
-   * rollup has {@code count(x)}. The scale of a numeric sum of a CASE has this form.
-   */
-  private ScanOutput.@Nullable StoredState rewriteNotNullFilter(
-      AggregateCall aggregate, AggregateInput input) {
-    List<Expression> conjuncts = new ArrayList<>();
-    List<Expression> countColumns = null;
-    for (Expression conjunct : Expressions.splitConjuncts(input.filter())) {
-      Expression rewritten = rewriteExpression(conjunct);
-      if (rewritten == null && countColumns == null) {
-        countColumns = findNotNullCount(conjunct);
-        if (countColumns != null) {
-          Expression zero = new Expression.Constant(0L, DataType.BIGINT);
-          rewritten =
-              new Expression.Call(">", List.of(countColumns.getFirst(), zero), DataType.BOOLEAN);
-        }
-      }
-      if (rewritten == null) {
-        return null;
-      }
-      conjuncts.add(rewritten);
-    }
-    List<Expression> columns = deriveStates(aggregate, input, countColumns);
-    return columns == null
-        ? null
-        : new ScanOutput.StoredState(aggregate, columns, Expressions.combineConjuncts(conjuncts));
-  }
-
-  /** Returns the stored {@code count(x)} if {@code predicate} is {@code x IS NOT NULL}. */
-  private @Nullable List<Expression> findNotNullCount(Expression predicate) {
-    return predicate instanceof Expression.Call negation
-            && negation.function().equals("not")
-            && negation.arguments().getFirst() instanceof Expression.Call test
-            && test.function().equals("is_null")
-        ? findStateColumns(replaceInput(AggregateCall.COUNT_ROWS, test.arguments()))
-        : null;
-  }
-
-  /**
-   * Returns the states of {@code aggregate} if its one value is a CASE with conditions on the keys,
-   * which select one branch for a whole stored row; null if the rollup lacks a branch's states.
-   */
-  private @Nullable List<Expression> selectBranchStates(
-      AggregateCall aggregate, List<Expression> values) {
-    if (values.size() != 1
-        || !AggregateStates.isCompact(aggregate)
-        || !(values.getFirst() instanceof Expression.Call call && call.function().equals("case"))) {
-      return null;
-    }
-    List<DataType> stateTypes = AggregateStates.getStateTypes(aggregate);
-    List<List<Expression>> columnsByArgument = new ArrayList<>();
-    for (int index = 0; index < call.arguments().size(); index++) {
-      Expression argument = call.arguments().get(index);
-      if (index % 2 == 0 && index + 1 < call.arguments().size()) {
-        Expression condition = rewriteExpression(argument);
-        if (condition == null) {
-          return null;
-        }
-        columnsByArgument.add(Collections.nCopies(stateTypes.size(), condition));
-        continue;
-      }
-      ScanOutput.StoredState branch = rewriteAggregate(replaceInput(aggregate, List.of(argument)));
-      if (branch == null
-          || !argument.type().equals(call.type())
-          || !branch.filter().equals(Expression.TRUE)
-          || !branch.columns().stream().map(Expression::type).toList().equals(stateTypes)) {
-        return null;
-      }
-      columnsByArgument.add(branch.columns());
-    }
-    return IntStream.range(0, stateTypes.size())
-        .<Expression>mapToObj(column ->
-            new Expression.Call(
-                "case",
-                columnsByArgument.stream().map(columns -> columns.get(column)).toList(),
-                stateTypes.get(column)))
-        .toList();
-  }
-
-  /** Returns {@code aggregate} over {@code values}, without its filter. */
-  private static AggregateCall replaceInput(AggregateCall aggregate, List<Expression> values) {
-    return new AggregateCall(
-        aggregate.function(), values, aggregate.distinct(), Expression.TRUE, aggregate.type());
-  }
-
-  private @Nullable List<Expression> findStateColumns(AggregateCall aggregate) {
+  /** Returns the stored columns of an aggregate with the same input and state, or null. */
+  @Nullable List<Expression> findStateColumns(AggregateCall aggregate) {
     List<Integer> indexes = AggregateStates.findStateColumns(aggregate, aggregates);
     return indexes == null
         ? null

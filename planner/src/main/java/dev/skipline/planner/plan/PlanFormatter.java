@@ -310,7 +310,7 @@ public final class PlanFormatter {
     return expressions.stream().map(expression -> formatExpression(expression, names)).toList();
   }
 
-  private static String formatExpression(Expression expression, IntFunction<String> names) {
+  public static String formatExpression(Expression expression, IntFunction<String> names) {
     return Ascii.truncate(Expressions.toSql(expression, names), MAX_EXPRESSION_LENGTH, "...");
   }
 }
