@@ -5,6 +5,7 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A column with few distinct values, at two bytes per value instead of a vector's nine per row.
@@ -25,6 +26,24 @@ public record CodedColumn(Validity validity, byte[] codes, Vector entries) {
       index += validBit;
     }
     return LongVector.of(values);
+  }
+
+  /** Inverts {@link #widenCodes}. Returns null if every row is NULL. */
+  public static @Nullable CodedColumn narrowCodes(LongVector wideCodes, Vector entries) {
+    int rowCount = wideCodes.size();
+    long[] values = wideCodes.values();
+    byte[] codes = new byte[ShortCodes.computeCapacity(rowCount)];
+    byte[] bitmap = new byte[rowCount / Byte.SIZE + Long.BYTES];
+    int valueCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int validBit = values[row] == 0 ? 0 : 1;
+      ShortCodes.putCode(codes, valueCount, (int) values[row]);
+      bitmap[row >>> 3] |= (byte) (validBit << (row & 7));
+      valueCount += validBit;
+    }
+    Validity validity = new Validity(rowCount);
+    validity.appendRows(rowCount, valueCount, bitmap, 0);
+    return valueCount == 0 ? null : new CodedColumn(validity, codes, entries);
   }
 
   /** Returns the values for which {@code wideCodes} stand. */

@@ -102,22 +102,34 @@ record ProjectionLayout(
     return isIndex ? List.of(HASH_COLUMN) : keys;
   }
 
+  /** Returns the slot and the run keys of {@code source}, or values with the same order. */
+  Batch readRunKeys(ColumnSource source) {
+    return readKeys(source.copyColumn(TimeSlots.COLUMN), listRunKeys(), source);
+  }
+
   /** Returns the rows of {@code source} in the order of a run. */
   int[] sortRunRows(ColumnSource source) {
-    return sortRows(source.copyColumn(TimeSlots.COLUMN), listRunKeys(), source);
+    return sortByColumns(readRunKeys(source));
   }
 
   /** Returns the rows of {@code source} in the order of {@code leadingKey}, then of the keys. */
   int[] sortRows(Vector leadingKey, ColumnSource source) {
-    return sortRows(leadingKey, keys, source);
+    return sortByColumns(readKeys(leadingKey, keys, source));
   }
 
-  private static int[] sortRows(Vector leadingKey, List<Column> keys, ColumnSource source) {
-    List<Vector> vectors =
-        Stream.concat(Stream.of(leadingKey), keys.stream().map(source::copyColumn)).toList();
+  private Batch readKeys(Vector leadingKey, List<Column> sortKeys, ColumnSource source) {
+    List<Vector> vectors = new ArrayList<>(List.of(leadingKey));
+    for (Column key : sortKeys) {
+      vectors.add(rollup == null ? source.copyColumn(key) : KeyRanks.readRanks(source, key));
+    }
+    return new Batch(source.getRowCount(), vectors);
+  }
+
+  /** Returns the rows in ascending order of all columns of {@code keys}. */
+  static int[] sortByColumns(Batch keys) {
     return RowSorter.sortRows(
-        new Batch(source.getRowCount(), vectors),
-        IntStream.range(0, vectors.size())
+        keys,
+        IntStream.range(0, keys.columns().size())
             .mapToObj(index -> new SortKey(index, false, false))
             .toList());
   }

@@ -29,8 +29,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -73,30 +71,26 @@ final class RollupAggregation {
 
   private final ScanOutput.Groups output;
   private final Batch input;
-  private final BiFunction<Batch, Integer, Vector> keyReader;
-  private final BiConsumer<Aggregator, Batch> blockAggregator;
+  private final List<Integer> columnIds;
   private final int maxBlockRowCount;
   private int[] rowOrder;
   private int nextRowIndex;
 
-  /**
-   * @param keyReader gives the values of the key with an index, for a block of {@code input}
-   */
   private RollupAggregation(
-      ProjectionLayout layout,
-      List<Expression> keys,
-      Batch input,
-      BiFunction<Batch, Integer, Vector> keyReader,
-      BiConsumer<Aggregator, Batch> blockAggregator) {
-    this.input = input;
-    this.keyReader = keyReader;
-    this.blockAggregator = blockAggregator;
+      ProjectionLayout layout, List<Expression> keys, int rowCount, Map<Integer, Vector> columns) {
     output = new ScanOutput.Groups(keys, requireNonNull(layout.rollup()).aggregates());
+    input = new Batch(rowCount, List.copyOf(columns.values()));
+    columnIds = List.copyOf(columns.keySet());
+    maxBlockRowCount = computeBlockRowCount(layout);
+    rowOrder = Vectors.createSequence(0, rowCount);
+  }
+
+  /** Returns how many rows can enter an aggregator at once, if each creates a group. */
+  static int computeBlockRowCount(ProjectionLayout layout) {
     long groupBytes =
-        AggregateStates.countSketches(output.aggregates()) * SKETCH_BYTES
+        AggregateStates.countSketches(requireNonNull(layout.rollup()).aggregates()) * SKETCH_BYTES
             + (long) layout.listRunColumns().size() * Long.BYTES;
-    maxBlockRowCount = Math.clamp(MAX_BLOCK_BYTES / groupBytes, 1, MAX_BLOCK_ROW_COUNT);
-    rowOrder = Vectors.createSequence(0, input.rowCount());
+    return Math.clamp(MAX_BLOCK_BYTES / groupBytes, 1, MAX_BLOCK_ROW_COUNT);
   }
 
   /**
@@ -132,18 +126,8 @@ final class RollupAggregation {
         .forEach(column ->
             columns.computeIfAbsent(
                 column.column(), id -> source.copyColumn(schema.getColumn(id))));
-    List<Integer> columnIds = List.copyOf(columns.keySet());
-    Function<Batch, IntFunction<Vector>> bindColumns =
-        block -> id -> block.getColumn(columnIds.indexOf(id));
     ColumnPacker packer = new ColumnPacker();
-    new RollupAggregation(
-            layout,
-            keys,
-            new Batch(source.getRowCount(), List.copyOf(columns.values())),
-            (block, key) ->
-                ExpressionEvaluator.evaluate(
-                    keys.get(key), bindColumns.apply(block), block.rowCount()),
-            (aggregator, block) -> aggregator.addInput(bindColumns.apply(block), block.rowCount()))
+    new RollupAggregation(layout, keys, source.getRowCount(), columns)
         .emitGroups(batches ->
             runWriter.accept(
                 new PackedSource(
@@ -158,31 +142,6 @@ final class RollupAggregation {
     codesByKey.forEach(
         (key, codes) -> vectors.set(key, codes.decodeValues((LongVector) vectors.get(key))));
     return new Batch(groups.rowCount(), vectors);
-  }
-
-  /**
-   * Merges groups of {@code slices} that have the same day and key. If that raises an error, such
-   * as an overflow, it returns them unmerged, and only a query that merges them raises the error.
-   */
-  static ColumnSource mergeGroups(ProjectionLayout layout, List<ShuffledRows> slices) {
-    List<Column> columns = layout.listRunColumns();
-    PackedSource unmerged = new PackedSource(columns, slices);
-    Batch input =
-        new Batch(unmerged.getRowCount(), columns.stream().map(unmerged::copyColumn).toList());
-    ColumnPacker packer = new ColumnPacker();
-    List<ShuffledRows> merged = new ArrayList<>();
-    try {
-      new RollupAggregation(
-              layout,
-              listKeys(layout),
-              input,
-              Batch::getColumn,
-              (aggregator, block) -> aggregator.mergePartial(Vectors.compactText(block)))
-          .emitGroups(batches -> batches.forEach(groups -> merged.add(packer.packBatch(groups))));
-    } catch (EvaluationException _) {
-      return unmerged;
-    }
-    return new PackedSource(columns, merged);
   }
 
   private static List<Expression> listKeys(ProjectionLayout layout) {
@@ -211,7 +170,7 @@ final class RollupAggregation {
       try (Aggregator aggregator = new Aggregator(output, memory)) {
         do {
           Batch block = selectBlock(nextRowIndex);
-          blockAggregator.accept(aggregator, block);
+          aggregator.addInput(bindColumns(block), block.rowCount());
           nextRowIndex += block.rowCount();
         } while (nextRowIndex < rowOrder.length && aggregator.estimateBytes() < MAX_GROUP_BYTES);
         return aggregator.buildPartialBatches();
@@ -237,21 +196,32 @@ final class RollupAggregation {
   }
 
   private long[] hashKeys(Batch block, int key) {
-    return TaskMemory.callScoped(
-        () -> ValueHashes.hashValues(keyReader.apply(block, key), block.rowCount()));
+    return TaskMemory.callScoped(() ->
+        ValueHashes.hashValues(
+            ExpressionEvaluator.evaluate(
+                output.keys().get(key), bindColumns(block), block.rowCount()),
+            block.rowCount()));
   }
 
-  /** Returns at least one row, from index {@code start} of {@link #rowOrder}. */
+  private IntFunction<Vector> bindColumns(Batch block) {
+    return id -> block.getColumn(columnIds.indexOf(id));
+  }
+
   private Batch selectBlock(int start) {
-    int count = Math.min(maxBlockRowCount, rowOrder.length - start);
-    Batch block = input.selectRows(Arrays.copyOfRange(rowOrder, start, start + count), count);
+    return selectBlock(input, rowOrder, start, Math.min(maxBlockRowCount, rowOrder.length - start));
+  }
+
+  /** Returns 1 to {@code maxRowCount} rows of {@code rows}, from {@code order[start]} on. */
+  static Batch selectBlock(Batch rows, int[] order, int start, int maxRowCount) {
+    int count = maxRowCount;
+    Batch block = rows.selectRows(Arrays.copyOfRange(order, start, start + count), count);
     while (count > 1 && block.estimateCopyBytes(0, count) > MAX_BLOCK_BYTES) {
       count /= 2;
     }
     return count == block.rowCount() ? block : block.sliceRows(0, count);
   }
 
-  private static <T> T callWithBudget(Function<MemoryBudget, T> work) {
+  static <T> T callWithBudget(Function<MemoryBudget, T> work) {
     try (MemoryBudget memory = new MemoryBudget("materialized view", MEMORY_LIMIT_BYTES, null)) {
       return TaskMemory.callBound(memory, () -> work.apply(memory));
     } catch (SqlException failure) {

@@ -14,7 +14,6 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.scan.GroupScanner;
-import dev.skipline.formats.ColumnSource;
 import dev.skipline.ingest.worker.WriteProtocol.AggregatedRows;
 import dev.skipline.ingest.worker.WriteProtocol.Derivation;
 import dev.skipline.ingest.worker.WriteProtocol.RollupError;
@@ -42,7 +41,7 @@ final class RollupScan {
 
   /** Receives the runs. */
   interface RunWriter {
-    void writeRun(int projectionId, ColumnSource groups);
+    void writeRun(int projectionId, List<Batch> groups);
   }
 
   private final AggregatedRows rows;
@@ -93,9 +92,7 @@ final class RollupScan {
   }
 
   private void writeGroups(Derivation derivation, List<Batch> groups) {
-    writer.writeRun(
-        derivation.projectionId(),
-        new BatchSource(rows.segments().getFirst().days().day(), groups));
+    writer.writeRun(derivation.projectionId(), groups);
     for (Derivation coarser : derivation.coarser()) {
       try {
         writeGroups(coarser, mergeGroups((ScanOutput.MergedGroups) coarser.output(), groups));

@@ -49,6 +49,7 @@ final class SegmentBuilder {
   private final BuildRequest request;
   private final ProjectionLayout layout;
   private final ColumnSource source;
+  private final int @Nullable [] rollupOrder;
   private final VectorBuffer columnBuffer = new VectorBuffer();
   private final VectorBuffer chunkBuffer = new VectorBuffer();
 
@@ -57,10 +58,10 @@ final class SegmentBuilder {
     this.slices = slices;
     this.request = request;
     layout = ProjectionLayout.of(request.schema(), request.projectionId());
-    source =
-        layout.rollup() == null
-            ? new PackedSource(layout.listRunColumns(), slices)
-            : RollupAggregation.mergeGroups(layout, slices);
+    RollupMerger.SortedRows merged =
+        layout.rollup() == null ? null : RollupMerger.mergeSlices(layout, slices);
+    source = merged == null ? new PackedSource(layout.listRunColumns(), slices) : merged.source();
+    rollupOrder = merged == null ? null : merged.order();
   }
 
   /** A rollup's rows are held as fetched, decoded at up to twice that weight, and merged. */
@@ -75,7 +76,7 @@ final class SegmentBuilder {
       return List.of();
     }
     TimeBuckets buckets = assignBuckets();
-    int[] order = layout.sortRows(buckets.bucketByRow(), source);
+    int[] order = rollupOrder == null ? layout.sortRows(buckets.bucketByRow(), source) : rollupOrder;
     List<TimeBuckets.Day> days = limitChunkBytes(buckets.days(), order);
     return describeSegments(
         layout.isIndex() ? writeChunkMajor(days, order) : writeColumnMajor(days, order),

@@ -136,8 +136,11 @@ final class SplitSorter {
             rows,
             session,
             store,
-            (projectionId, groups) ->
-                writeRun(ProjectionLayout.of(schema, projectionId), groups, days))
+            (projectionId, groups) -> {
+              ProjectionLayout layout = ProjectionLayout.of(schema, projectionId);
+              int day = days.getFirst().day();
+              writeRun(layout, new BatchSource(day, layout.keys().size(), groups), days);
+            })
         .writeRuns()
         .forEach(this::addError);
   }
