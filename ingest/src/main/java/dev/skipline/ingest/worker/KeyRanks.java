@@ -3,6 +3,7 @@ package dev.skipline.ingest.worker;
 import com.google.common.math.LongMath;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.type.Representation;
+import dev.skipline.core.type.ValueOrder;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
@@ -11,7 +12,6 @@ import dev.skipline.engine.sort.RowSorter;
 import dev.skipline.formats.CodedColumn;
 import dev.skipline.formats.ColumnSource;
 import dev.skipline.formats.VectorBuffer;
-import dev.skipline.core.type.ValueOrder;
 import java.util.List;
 
 /**

@@ -8,7 +8,6 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.memory.MemoryBudget;
-import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;

@@ -29,7 +29,8 @@ final class RollupMerger {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record SortedRows(ColumnSource source, int[] order) {}
 
-  private static final Expression GROUP_NUMBER = new Expression.ColumnReference(0, DataType.INTEGER);
+  private static final Expression GROUP_NUMBER =
+      new Expression.ColumnReference(0, DataType.INTEGER);
 
   private final ProjectionLayout layout;
   private final PackedSource unmerged;

@@ -76,7 +76,8 @@ final class SegmentBuilder {
       return List.of();
     }
     TimeBuckets buckets = assignBuckets();
-    int[] order = rollupOrder == null ? layout.sortRows(buckets.bucketByRow(), source) : rollupOrder;
+    int[] order =
+        rollupOrder == null ? layout.sortRows(buckets.bucketByRow(), source) : rollupOrder;
     List<TimeBuckets.Day> days = limitChunkBytes(buckets.days(), order);
     return describeSegments(
         layout.isIndex() ? writeChunkMajor(days, order) : writeColumnMajor(days, order),

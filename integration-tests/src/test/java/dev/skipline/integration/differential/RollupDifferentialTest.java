@@ -26,7 +26,10 @@ class RollupDifferentialTest extends DifferentialTestBase {
 
   private static final List<String> VALUES = List.of("seconds", "bytes", "price", "gain");
 
-  /** Each list has spellings of one state. $p is a predicate, and $x is a value. */
+  /**
+   * Each list has spellings of one state. $p is a predicate, and $x is a value. An extreme of 0 and
+   * -0 may be either, so 0 is added to it.
+   */
   private static final List<List<String>> STATES =
       List.of(
           List.of("count(*)", "sum(1)", "count(1)"),
@@ -39,7 +42,7 @@ class RollupDifferentialTest extends DifferentialTestBase {
           List.of("count($p)", "count($p::int)"),
           List.of("sum($x)", "avg($x)", "sum($x) FILTER (WHERE $x IS NOT NULL)"),
           List.of("sum($x) FILTER (WHERE $p)", "avg(CASE WHEN $p THEN $x END)"),
-          List.of("max($x) FILTER (WHERE $p)", "max(CASE WHEN $p THEN $x END)"),
+          List.of("0 + max($x) FILTER (WHERE $p)", "0 + max(CASE WHEN $p THEN $x END)"),
           List.of(
               "count(DISTINCT $x) FILTER (WHERE $p)", "count(DISTINCT CASE WHEN $p THEN $x END)"));
 
@@ -77,7 +80,7 @@ class RollupDifferentialTest extends DifferentialTestBase {
           "sum(CASE WHEN $p THEN $x ELSE -$x END)",
           "sum(CASE WHEN $p THEN NULL ELSE $x END)",
           "sum(CASE WHEN $p THEN 1 WHEN $x > 0 THEN 2 END)",
-          "min(CASE WHEN $p THEN $x ELSE 0 END)",
+          "0 + min(CASE WHEN $p THEN $x ELSE 1 END)",
           "sum(CASE WHEN $p THEN 10 / region END)",
           "count(CASE WHEN 10 / region > 1 THEN 1 ELSE 0 END)",
           "count(CASE WHEN $p THEN 1 WHEN 10 / region > 1 THEN NULL END)",

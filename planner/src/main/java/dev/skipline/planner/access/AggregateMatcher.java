@@ -84,7 +84,8 @@ final class AggregateMatcher {
     }
     AggregateInput input = AggregateInput.of(call);
     Expression keyFilter = rollup.rewriteExpression(input.filter());
-    columns = keyFilter == null ? null : rollup.findStateColumns(replaceInput(call, input.values()));
+    columns =
+        keyFilter == null ? null : rollup.findStateColumns(replaceInput(call, input.values()));
     if (columns != null) {
       return new Selection(columns, requireNonNull(keyFilter));
     }
@@ -206,30 +207,34 @@ final class AggregateMatcher {
     if (count == null && maxSubtractionDepth > 0 && others.size() <= MAX_SUBTRACTED_CONDITIONS) {
       for (int index = 0; count == null && index < others.size(); index++) {
         Expression condition = others.get(index);
-        List<Expression> rest = concatenate(split.keyConjuncts, others);
-        rest = rest.stream().filter(other -> !other.equals(condition)).toList();
-        count = subtractCount(rest, ValueBranch.createComplement(condition), maxSubtractionDepth);
-        List<Expression> notNullTests = ValueBranch.listNotNullTests(condition);
-        if (count == null && !notNullTests.isEmpty()) {
+        List<Expression> rest =
+            concatenate(split.keyConjuncts, others).stream()
+                .filter(other -> !other.equals(condition))
+                .toList();
+        int depth = maxSubtractionDepth - 1;
+        count = subtractCount(rest, List.of(), ValueBranch.createComplement(condition), depth);
+        if (count == null) {
           count =
               subtractCount(
-                  concatenate(rest, notNullTests),
+                  rest,
+                  ValueBranch.listNotNullTests(condition),
                   ValueBranch.createTest("not", condition),
-                  maxSubtractionDepth);
+                  depth);
         }
       }
     }
     return count == null ? null : new Selection(List.of(count), split.keyFilter);
   }
 
-  /** Counts the rows that pass {@code conditions} but not {@code excluded}. */
+  /**
+   * Counts the rows that pass {@code conditions} and {@code included}, but not {@code excluded},
+   * which implies {@code included}.
+   */
   private @Nullable Expression subtractCount(
-      List<Expression> conditions, Expression excluded, int maxSubtractionDepth) {
-    Selection total = findCount(conditions, maxSubtractionDepth - 1);
+      List<Expression> conditions, List<Expression> included, Expression excluded, int depth) {
+    Selection total = findCount(concatenate(conditions, included), depth);
     Selection part =
-        total == null
-            ? null
-            : findCount(concatenate(conditions, List.of(excluded)), maxSubtractionDepth - 1);
+        total == null ? null : findCount(concatenate(conditions, List.of(excluded)), depth);
     return total == null || part == null
         ? null
         : FACTORY.createCall("-", total.selectColumn(0, ZERO), part.selectColumn(0, ZERO));

@@ -135,8 +135,7 @@ public final class RollupMatcher {
     return null;
   }
 
-  @Nullable List<Expression> rewriteExpressions(
-      List<Expression> expressions, boolean isExact) {
+  @Nullable List<Expression> rewriteExpressions(List<Expression> expressions, boolean isExact) {
     List<Expression> rewritten = new ArrayList<>(expressions.size());
     for (Expression expression : expressions) {
       Expression result = rewriteExpression(expression, isExact);

@@ -9,6 +9,8 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.Expressions;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.filter.FilterTranslator;
+import dev.skipline.core.filter.LongDomain;
+import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.engine.aggregate.StateType;
 import dev.skipline.engine.plan.PlanExpressions;
@@ -34,6 +36,8 @@ record StateMeaning(Content content, Filter rows) {
   /** All columns are the states of {@code values}. */
   record WholeState(StateType type, List<Expression> values) implements Content {}
 
+  private static final LongDomain BOOLEAN_VALUES = LongDomain.ofRange(0, 1).withNull(true);
+
   /** Each query asks again about the same aggregates of the catalog's rollups. */
   private static final LoadingCache<AggregateCall, List<StateMeaning>> BY_CALL =
       Caffeine.newBuilder().weakKeys().build(StateMeaning::analyzeCall);
@@ -42,7 +46,9 @@ record StateMeaning(Content content, Filter rows) {
     return requireNonNull(BY_CALL.get(stored));
   }
 
-  /** Returns the single branch of the argument, or null unless {@code call} aggregates one value. */
+  /**
+   * Returns the single branch of the argument, or null unless {@code call} aggregates one value.
+   */
   static @Nullable ValueBranch findBranch(AggregateCall call) {
     return call.arguments().isEmpty() || call.function().getMaxValueCount() > 1
         ? null
@@ -60,8 +66,15 @@ record StateMeaning(Content content, Filter rows) {
         StateType.of(call), branch == null ? call.arguments() : List.of(branch.value()));
   }
 
+  /** Returns a filter that is equal for most spellings of the same {@code conditions}. */
   static Filter translateConditions(List<Expression> conditions) {
-    return FilterTranslator.translate(Expressions.combineConjuncts(conditions));
+    return Filters.replaceLeaves(
+        FilterTranslator.translate(Expressions.combineConjuncts(conditions)),
+        leaf ->
+            leaf instanceof Filter.InDomain(var column, LongDomain domain)
+                    && column.type().equals(DataType.BOOLEAN)
+                ? new Filter.InDomain(column, domain.intersect(BOOLEAN_VALUES))
+                : leaf);
   }
 
   private static List<StateMeaning> analyzeCall(AggregateCall call) {

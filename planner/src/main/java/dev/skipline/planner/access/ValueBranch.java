@@ -65,8 +65,7 @@ record ValueBranch(List<Expression> conditions, Expression value) {
 
   /** Whether the value is 0, and not -0. */
   boolean isZero() {
-    return value instanceof Constant(Object number, _)
-        && (number.equals(0L) || number.equals(0.0));
+    return value instanceof Constant(Object number, _) && (number.equals(0L) || number.equals(0.0));
   }
 
   /** Whether one of its conditions can fail, and none of {@code others} evaluates that one. */
@@ -96,7 +95,12 @@ record ValueBranch(List<Expression> conditions, Expression value) {
       if (call.function().equals("case")) {
         branches = splitCase(arguments);
       } else if (call.function().equals("coalesce") && arguments.size() == 2) {
-        branches = splitCase(List.of(createTest("is_null", arguments.getFirst()), arguments.getLast(), arguments.getFirst()));
+        branches =
+            splitCase(
+                List.of(
+                    createTest("is_null", arguments.getFirst()),
+                    arguments.getLast(),
+                    arguments.getFirst()));
       } else if (FOLDED_FUNCTIONS.contains(call.function())) {
         branches = applyToBranches(call);
       }
@@ -189,16 +193,20 @@ record ValueBranch(List<Expression> conditions, Expression value) {
     if (value instanceof Constant constant) {
       return constant.value() == null ? List.of(Expression.FALSE) : List.of();
     }
-    if (value instanceof Call call
-        && (STRICT_TESTS.contains(call.function())
-            || (call.function().equals("cast")
-                && (call.arguments().getFirst().type().kind() == TypeKind.BOOLEAN
-                    || !FunctionProperties.of(call).canFail().test(call))))) {
+    if (value instanceof Call call && isNullOnlyForNullArgument(call)) {
       return call.arguments().stream()
           .flatMap(argument -> listNotNullTests(argument).stream())
           .toList();
     }
     return List.of(createTest("not", createTest("is_null", value)));
+  }
+
+  /** A call that can fail does not qualify, since its error must not be lost. */
+  private static boolean isNullOnlyForNullArgument(Call call) {
+    return STRICT_TESTS.contains(call.function())
+        || (FOLDED_FUNCTIONS.contains(call.function())
+            && (call.arguments().getFirst().type().kind() == TypeKind.BOOLEAN
+                || !FunctionProperties.of(call).canFail().test(call)));
   }
 
   /** Returns a condition that is TRUE exactly if {@code condition} is FALSE or NULL. */
