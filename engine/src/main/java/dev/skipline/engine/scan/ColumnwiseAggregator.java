@@ -7,9 +7,12 @@ import dev.skipline.core.filter.LongDomain;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.aggregate.AggregateInput;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.dense.DenseAggregator;
+import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.segment.Segment;
@@ -38,7 +41,14 @@ final class ColumnwiseAggregator implements AutoCloseable {
   /** The inputs that have the same values and filter. */
   private record Pass(List<ChunkExpression> values, ChunkFilter filter, List<Input> inputs) {}
 
+  /** The size of a sum, which stands for that of every state until it exists. */
+  private static final int STATE_BYTES = 3 * Long.BYTES;
+
+  /** The key of the aggregator, which has only the states. */
+  private static final List<Expression> UNUSED_KEY = List.of(Expression.TRUE);
+
   private final Aggregator aggregator;
+  private final int stateBytes;
   private final ChunkReader reader;
   private final WideKeyAssigner groups;
   private final MemoryReservation memory;
@@ -47,11 +57,22 @@ final class ColumnwiseAggregator implements AutoCloseable {
   private final RowSelection matches = new RowSelection();
   private int[] blockGroupIds = {};
 
-  ColumnwiseAggregator(Aggregator aggregator, ChunkReader reader, MemoryBudget budget) {
-    this.aggregator = aggregator;
+  /**
+   * @param output {@code Groups} or {@code MergedGroups}
+   */
+  ColumnwiseAggregator(ScanOutput output, ChunkReader reader, MemoryBudget budget) {
     this.reader = reader;
     memory = new MemoryReservation(budget);
-    groups = new WideKeyAssigner(aggregator, reader, budget);
+    if (output instanceof ScanOutput.Groups(var keys, var aggregates)) {
+      groups = new WideKeyAssigner(keys, reader, budget);
+      aggregator = new Aggregator(new ScanOutput.Groups(UNUSED_KEY, aggregates), budget);
+    } else {
+      var merged = (ScanOutput.MergedGroups) output;
+      groups = new WideKeyAssigner(merged.keys(), reader, budget);
+      aggregator = new Aggregator(new ScanOutput.MergedGroups(UNUSED_KEY, merged.states()), budget);
+    }
+    aggregator.allowDuplicateKeys(true);
+    stateBytes = STATE_BYTES * (1 + aggregator.getInputs().size());
     List<AggregateInput> inputs = aggregator.getInputs();
     for (int index = 0; index < inputs.size(); index++) {
       passes
@@ -83,9 +104,15 @@ final class ColumnwiseAggregator implements AutoCloseable {
         new ArrayList<>());
   }
 
-  /** Returns the memory of the groups, with that of the aggregator. */
+  /** Returns the memory that the groups will have after {@link #aggregateChunks}. */
   long estimateBytes() {
-    return aggregator.estimateBytes() + groups.estimateBytes();
+    return aggregator.estimateBytes()
+        + groups.estimateBytes()
+        + (long) stateBytes * countPendingGroups();
+  }
+
+  private int countPendingGroups() {
+    return groups.getGroupCount() - aggregator.getGroupCount();
   }
 
   /** Returns the memory that {@link #aggregateChunks} releases. */
@@ -120,6 +147,10 @@ final class ColumnwiseAggregator implements AutoCloseable {
 
   /** Updates the states with the chunks of {@code segment} that were added since the last call. */
   void aggregateChunks(Segment segment, Runnable beforeChunk) {
+    // The states grow once for all of these chunks.
+    int addedCount = countPendingGroups();
+    aggregator.assignGroups(
+        new Batch(addedCount, List.of(LongVector.of(new long[addedCount]))), new int[addedCount]);
     for (Pass pass : passes.values()) {
       DenseAggregator slots = new DenseAggregator(aggregator, UnaryOperator.identity());
       for (PendingChunk chunk : pendingChunks) {
@@ -195,8 +226,22 @@ final class ColumnwiseAggregator implements AutoCloseable {
         block.getCount(), pass.values.stream().map(value -> value.readTransient(block)).toList());
   }
 
+  /** Returns the keys and states of all groups. No chunk may be pending. */
+  List<Batch> buildPartialBatches() {
+    List<Batch> batches = new ArrayList<>();
+    int firstGroup = 0;
+    for (Batch states : aggregator.buildPartialBatches()) {
+      List<Vector> columns = new ArrayList<>(groups.buildKeys(firstGroup, states.rowCount()));
+      columns.addAll(states.columns().subList(UNUSED_KEY.size(), states.columns().size()));
+      batches.add(new Batch(states.rowCount(), columns));
+      firstGroup += states.rowCount();
+    }
+    return batches;
+  }
+
   @Override
   public void close() {
+    aggregator.close();
     groups.close();
     memory.close();
   }

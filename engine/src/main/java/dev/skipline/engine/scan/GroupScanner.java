@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.skipline.core.filter.Filter;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
-import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.disk.DiskAccount;
 import dev.skipline.storage.encoding.ColumnChunk;
@@ -28,7 +27,6 @@ public final class GroupScanner implements AutoCloseable {
   private final Consumer<List<Batch>> consumer;
   private final ScanContext context;
   private final ChunkReader reader;
-  private @Nullable Aggregator aggregator;
   private @Nullable ColumnwiseAggregator chunkAggregator;
 
   /**
@@ -65,11 +63,7 @@ public final class GroupScanner implements AutoCloseable {
   private int addChunks(Segment segment, int firstChunk, ChunkFilter filter, Runnable beforeChunk) {
 
     if (chunkAggregator == null) {
-      aggregator =
-          output instanceof ScanOutput.Groups groups
-              ? new Aggregator(groups, context.getMemory())
-              : new Aggregator((ScanOutput.MergedGroups) output, context.getMemory());
-      chunkAggregator = new ColumnwiseAggregator(aggregator, reader, context.getMemory());
+      chunkAggregator = new ColumnwiseAggregator(output, reader, context.getMemory());
     }
     int chunk = firstChunk;
     do {
@@ -92,13 +86,11 @@ public final class GroupScanner implements AutoCloseable {
 
   /** Passes on the groups so far, if there are any. */
   public void flushGroups() {
-    if (aggregator == null) {
+    if (chunkAggregator == null) {
       return;
     }
     List<Batch> batches;
-    try (Aggregator finished = aggregator) {
-      aggregator = null;
-      requireNonNull(chunkAggregator).close();
+    try (ColumnwiseAggregator finished = chunkAggregator) {
       chunkAggregator = null;
       batches = context.callBound(finished::buildPartialBatches);
     }
@@ -109,9 +101,6 @@ public final class GroupScanner implements AutoCloseable {
 
   @Override
   public void close() {
-    if (aggregator != null) {
-      aggregator.close();
-    }
     if (chunkAggregator != null) {
       chunkAggregator.close();
     }

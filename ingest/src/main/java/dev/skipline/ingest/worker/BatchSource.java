@@ -41,6 +41,17 @@ final class BatchSource implements ColumnSource {
     if (column.equals(TimeSlots.COLUMN)) {
       return TimeSlots.fillDay(day, getRowCount());
     }
+    if (column.type().getRepresentation() == Representation.LONG
+        && batches.stream().allMatch(batch -> batch.getColumn(column.id() - 1).nulls() == null)) {
+      long[] values = buffer.getLongs(getRowCount());
+      int rowCount = 0;
+      for (Batch batch : batches) {
+        LongVector part = (LongVector) batch.getColumn(column.id() - 1);
+        System.arraycopy(part.values(), 0, values, rowCount, batch.rowCount());
+        rowCount += batch.rowCount();
+      }
+      return new LongVector(rowCount, values, null);
+    }
     List<Batch> splits =
         batches.stream()
             .map(batch -> new Batch(batch.rowCount(), List.of(batch.getColumn(column.id() - 1))))

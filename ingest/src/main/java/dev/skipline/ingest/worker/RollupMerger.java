@@ -83,7 +83,7 @@ final class RollupMerger {
       int row = order[index];
       int previous = order[index - 1];
       if (groupNumbers[index] == 0
-          && (key.isNull(row) || key.isNull(previous)
+          && ((key.isNull(row) || key.isNull(previous))
               ? key.isNull(row) != key.isNull(previous)
               : ValueOrder.compareRows(key, row, key, previous) != 0)) {
         groupNumbers[index] = 1;

@@ -198,7 +198,11 @@ record ValueBranch(List<Expression> conditions, Expression value) {
           .flatMap(argument -> listNotNullTests(argument).stream())
           .toList();
     }
-    return List.of(createTest("not", createTest("is_null", value)));
+    // Unlike IS NOT NULL, the disjunction becomes domains of the columns.
+    return List.of(
+        value instanceof Call && value.type().kind() == TypeKind.BOOLEAN
+            ? new Call("or", List.of(value, createTest("not", value)), DataType.BOOLEAN)
+            : createTest("not", createTest("is_null", value)));
   }
 
   /** A call that can fail does not qualify, since its error must not be lost. */
