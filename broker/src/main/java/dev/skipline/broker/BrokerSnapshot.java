@@ -9,6 +9,7 @@ import dev.skipline.broker.table.SynopsisStatistics;
 import dev.skipline.broker.table.TableReader;
 import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.catalog.CatalogLease;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -42,6 +43,16 @@ record BrokerSnapshot(
   @Override
   public Map<String, Table> getTables() {
     return lease.getState().tables();
+  }
+
+  @Override
+  public Namespace getNamespace() {
+    return lease.getState().namespace();
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return lease.getState().featureLevel();
   }
 
   @Override

@@ -56,7 +56,14 @@ record SystemTables(CatalogClient catalog, FileClient files) {
     }
   }
 
-  private record RemovalRow(Removal removal, List<Part> parts, List<LoadRecord> successors) {}
+  /** {@code table} is the current definition, unless the table was dropped. */
+  private record RemovalRow(
+      Removal removal, TableSchema table, List<Part> parts, List<LoadRecord> successors) {
+    @Nullable String findColumnName() {
+      Column column = table.getHistory().droppedColumnsByRemoval().get(removal.id());
+      return column == null ? null : column.name();
+    }
+  }
 
   private record RetainedFileRow(long removalId, StoredFile file) {}
 
@@ -282,7 +289,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
     DataType textArray = DataType.ofArray(DataType.TEXT);
     return new TableBuilder<RemovalRow>()
         .addColumn("removal_id", DataType.BIGINT, row -> row.removal().id())
-        .addColumn("table_name", DataType.TEXT, row -> row.removal().schema().name())
+        .addColumn("table_name", DataType.TEXT, row -> row.table().name())
         .addColumn("cause", DataType.TEXT, row -> Ascii.toLowerCase(row.removal().kind().name()))
         .addColumn("load_ids", textArray, row -> listLiveLoadIds(row.removal().loads()))
         .addColumn("replaced_by", textArray, row -> listLiveLoadIds(row.successors()))
@@ -303,6 +310,7 @@ record SystemTables(CatalogClient catalog, FileClient files) {
             row -> TimeUnit.MILLISECONDS.toMicros(row.removal().timeMillis()))
         .addColumn(
             "remaining_seconds", DataType.DOUBLE, row -> row.removal().remainingMillis() / 1e3)
+        .addColumn("column_name", DataType.TEXT, RemovalRow::findColumnName)
         .buildTable(
             "removals",
             state ->
@@ -310,8 +318,21 @@ record SystemTables(CatalogClient catalog, FileClient files) {
                     .map(removal ->
                         new RemovalRow(
                             removal,
+                            findLatestSchema(state, removal),
                             state.retained().listParts(removal),
                             removal.listSuccessors(state))));
+  }
+
+  private static TableSchema findLatestSchema(CatalogState state, Removal removal) {
+    Table table = state.findTable(removal.schema().id());
+    return table != null
+        ? table.schema()
+        : state
+            .retained()
+            .streamDroppedTables()
+            .filter(schema -> schema.id() == removal.schema().id())
+            .findFirst()
+            .orElse(removal.schema());
   }
 
   private static List<String> listLiveLoadIds(List<LoadRecord> loads) {

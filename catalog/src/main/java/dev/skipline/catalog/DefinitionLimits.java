@@ -7,7 +7,6 @@ import com.google.common.collect.Streams;
 import dev.skipline.catalog.state.CatalogCodec;
 import dev.skipline.catalog.state.CatalogCommand;
 import dev.skipline.catalog.state.CatalogState;
-import dev.skipline.catalog.state.Removal;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.SchemaChange;
@@ -36,16 +35,18 @@ final class DefinitionLimits {
       return;
     }
     int addedBytes = CatalogCodec.encodeRecord(new CatalogCommand.ChangeSchema(change)).length;
-    if (change instanceof SchemaChange.CreateProjection && addedBytes > MAX_PROJECTION_BYTES) {
+    if ((change instanceof SchemaChange.CreateProjection
+            || change instanceof SchemaChange.DefineView)
+        && addedBytes > MAX_PROJECTION_BYTES) {
       throw SqlException.of(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the definition of a materialized view may take %d KiB",
+          "the definition of a view or materialized view may take %d KiB",
           MAX_PROJECTION_BYTES >> 10);
     }
     if (countDefinitionBytes(state) + addedBytes > MAX_TOTAL_BYTES) {
       throw SqlException.of(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the definitions of all tables, materialized views, users and settings may take %d MiB; drop some, or purge dropped tables",
+          "the definitions of all tables, views, comments, users and settings may take %d MiB; drop some, or purge dropped tables",
           MAX_TOTAL_BYTES >> 20);
     }
   }
@@ -55,7 +56,11 @@ final class DefinitionLimits {
       case SchemaChange.ChangeAll all ->
           all.changes().stream().anyMatch(DefinitionLimits::addsDefinition);
       case SchemaChange.AlterProfile profile -> !profile.defaults().isEmpty();
+      case SchemaChange.CommentOnRelation comment -> comment.comment() != null;
+      case SchemaChange.CommentOnSchema comment -> comment.comment() != null;
       case SchemaChange.CreateTable _,
+          SchemaChange.CreateSchema _,
+          SchemaChange.DefineView _,
           SchemaChange.AddColumn _,
           SchemaChange.CreateProjection _,
           SchemaChange.CreateUser _,
@@ -68,11 +73,9 @@ final class DefinitionLimits {
   private static long countDefinitionBytes(CatalogState state) {
     return Streams.<Record>concat(
             state.tables().values().stream().map(Table::schema),
-            state.retained().removals().values().stream()
-                .filter(removal -> removal.kind() == Removal.Kind.DROP_TABLE)
-                .map(Removal::schema),
+            state.retained().streamDroppedTables(),
             state.users().values().stream(),
-            Stream.of(state.workloads()))
+            Stream.of(state.workloads(), state.namespace()))
         .mapToLong(ENCODED_SIZES::getUnchecked)
         .sum();
   }

@@ -1,5 +1,6 @@
 package dev.skipline.sql;
 
+import com.google.common.base.Ascii;
 import com.google.common.primitives.Longs;
 import java.util.List;
 import java.util.Map;
@@ -9,10 +10,12 @@ final class DefinitionParser {
 
   private final TokenStream tokens;
   private final QueryParser queries;
+  private final NamespaceParser namespaces;
 
   DefinitionParser(TokenStream tokens, QueryParser queries) {
     this.tokens = tokens;
     this.queries = queries;
+    namespaces = new NamespaceParser(tokens, queries);
   }
 
   SqlStatement parseCreate() {
@@ -24,6 +27,15 @@ final class DefinitionParser {
     }
     if (tokens.accept("materialized", "view")) {
       return parseCreateMaterializedView();
+    }
+    if (tokens.accept("view")) {
+      return namespaces.parseCreateView(false);
+    }
+    if (tokens.accept("or", "replace", "view")) {
+      return namespaces.parseCreateView(true);
+    }
+    if (tokens.accept("schema")) {
+      return namespaces.parseCreateSchema();
     }
     if (tokens.accept("user")) {
       return new UserParser(tokens).parseCreateUser();
@@ -48,11 +60,21 @@ final class DefinitionParser {
       }
       return new SqlStatement.AlterSystem(name, OptionParser.parseValue(tokens));
     }
-    if (!tokens.accept("table")) {
+    RelationKind kind = namespaces.acceptRelationKind();
+    if (kind == null) {
       throw tokens.createUnsupportedError("ALTER ");
     }
     boolean ifExists = tokens.accept("if", "exists");
+    tokens.accept("only");
     RelationName table = tokens.readRelationName();
+    SqlStatement.RelationAction action = namespaces.acceptRelationAction();
+    if (action != null) {
+      return new SqlStatement.AlterRelation(kind, table, ifExists, action);
+    }
+    if (kind != RelationKind.TABLE) {
+      throw tokens.createUnsupportedError(
+          "ALTER " + Ascii.toUpperCase(kind.getSqlName()) + " ... ");
+    }
     SqlStatement statement = new SqlStatement.AlterTable(table, ifExists, parseTableAction());
     if (tokens.isAt(",")) {
       throw SqlErrors.createUnsupportedError("ALTER TABLE with more than one action");
@@ -68,24 +90,21 @@ final class DefinitionParser {
     if (tokens.accept("workload", "group")) {
       return new UserParser(tokens).parseDropGroup();
     }
-    RelationKind kind;
-    if (tokens.accept("table")) {
-      kind = RelationKind.TABLE;
-    } else if (tokens.accept("index")) {
-      kind = RelationKind.INDEX;
-      tokens.accept("concurrently");
-    } else if (tokens.accept("materialized", "view")) {
-      kind = RelationKind.MATERIALIZED_VIEW;
-    } else {
+    if (tokens.accept("schema")) {
+      return namespaces.parseDropSchemas();
+    }
+    RelationKind kind = namespaces.acceptRelationKind();
+    if (kind == null) {
       throw tokens.createUnsupportedError("DROP ");
     }
-    SqlStatement statement =
-        new SqlStatement.DropRelations(
-            kind, tokens.accept("if", "exists"), tokens.readList(tokens::readRelationName));
-    // A table's indexes and materialized views are always dropped with it.
-    tokens.rejectKeywords("restrict");
-    tokens.accept("cascade");
-    return statement;
+    if (kind == RelationKind.INDEX) {
+      tokens.accept("concurrently");
+    }
+    return new SqlStatement.DropRelations(
+        kind,
+        tokens.accept("if", "exists"),
+        tokens.readList(tokens::readRelationName),
+        namespaces.parseDropBehavior());
   }
 
   SqlStatement parseRestore() {
@@ -178,27 +197,29 @@ final class DefinitionParser {
     if (tokens.isAt("(")) {
       throw SqlErrors.createUnsupportedError("a column list of a materialized view");
     }
-    Map<String, String> options =
-        tokens.accept("with") ? OptionParser.parseOptions(tokens) : Map.of();
-    for (String option : options.keySet()) {
-      if (!option.equals("timezone")) {
-        throw SqlErrors.createUnsupportedError("materialized view option " + option);
-      }
-    }
+    String timeZone = namespaces.parseViewOptions(RelationKind.MATERIALIZED_VIEW);
     tokens.expect("as");
     Token first = tokens.peekToken(0);
     SqlStatement statement =
         new SqlStatement.CreateMaterializedView(
-            name,
-            ifNotExists,
-            options.get("timezone"),
-            queries.parseQuery(),
-            tokens.getTextFrom(first));
+            name, ifNotExists, timeZone, queries.parseQuery(), tokens.getTextFrom(first));
     // pg_dump writes WITH NO DATA, but a view here always reflects its table.
     if (!tokens.accept("with", "no", "data")) {
       tokens.accept("with", "data");
     }
     return statement;
+  }
+
+  private SqlStatement.TableAction parseAlterColumn() {
+    tokens.rejectKeywords("constraint");
+    tokens.accept("column");
+    String name = tokens.readIdentifier();
+    if (!tokens.accept("type") && !tokens.accept("set", "data", "type")) {
+      throw tokens.createUnsupportedError("this form of ALTER COLUMN ... ");
+    }
+    TypeName type = TypeParser.parseType(tokens);
+    tokens.rejectKeywords("collate", "using");
+    return new SqlStatement.AlterColumnType(name, type);
   }
 
   private SqlStatement.TableAction parseTableAction() {
@@ -209,8 +230,17 @@ final class DefinitionParser {
     if (tokens.accept("discard", "lost", "files")) {
       return new SqlStatement.DiscardLostFiles();
     }
-    if (tokens.accept("drop", "load")) {
+    if (tokens.peekToken(2).kind() == Token.Kind.STRING && tokens.accept("drop", "load")) {
       return new SqlStatement.DropLoad(tokens.readString());
+    }
+    if (tokens.accept("drop")) {
+      tokens.rejectKeywords("constraint");
+      tokens.accept("column");
+      return new SqlStatement.DropColumn(
+          tokens.accept("if", "exists"), tokens.readIdentifier(), namespaces.parseCascade());
+    }
+    if (tokens.accept("alter")) {
+      return parseAlterColumn();
     }
     if (tokens.peekSymbol(1).equals("(") && tokens.accept("set")) {
       return new SqlStatement.SetOptions(OptionParser.parseOptions(tokens));

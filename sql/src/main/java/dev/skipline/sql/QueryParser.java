@@ -10,8 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryParser {
   private final TokenStream tokens;
 
-  /** Where the text has the names of FROM items that lack a schema. */
-  final NavigableSet<Integer> unqualifiedNameOffsets = new TreeSet<>();
+  final List<ViewText.Reference> references = new ArrayList<>();
 
   private final ExpressionParser expressions;
   private final Map<String, Integer> referenceCounts = new HashMap<>();
@@ -173,10 +170,9 @@ final class QueryParser {
   }
 
   private RelationName parseTableReference() {
-    int offset = tokens.peekToken(0).start();
     RelationName name = tokens.readRelationName();
     if (name.schema() == null) {
-      unqualifiedNameOffsets.add(offset);
+
       referenceCounts.merge(name.name(), 1, Integer::sum);
     }
     return name;
@@ -224,8 +220,12 @@ final class QueryParser {
           new QueryBody.Values(
               tokens.readList(() -> tokens.readParenthesizedList(expressions::parseExpression))));
     }
+    int start = tokens.peekToken(0).start();
     if (tokens.accept("table")) {
-      return Query.ofTable(parseTableReference(), List.of());
+      RelationName name = parseTableReference();
+      references.add(
+          new ViewText.Reference(name, start, tokens.peekToken(-1).end(), true, null, List.of()));
+      return Query.ofTable(name, List.of());
     }
     tokens.rejectKeywords("insert", "update", "delete", "merge");
     return parseParenthesizedQuery();
@@ -327,10 +327,17 @@ final class QueryParser {
   }
 
   private FromItem parseAliasedItem() {
+    Token first = tokens.peekToken(0);
     FromItem item = parseFromPrimary();
-    return tokens.accept("as") || tokens.isAtIdentifier()
-        ? new FromItem.Aliased(item, tokens.readIdentifier(), tokens.readOptionalColumnList())
-        : item;
+    String alias = tokens.accept("as") || tokens.isAtIdentifier() ? tokens.readIdentifier() : null;
+    List<String> columnNames = alias == null ? List.of() : tokens.readOptionalColumnList();
+    // A name in parentheses has already been recorded.
+    if (item instanceof FromItem.Named(RelationName name) && !first.getSymbol().equals("(")) {
+      references.add(
+          new ViewText.Reference(
+              name, first.start(), tokens.peekToken(-1).end(), false, alias, columnNames));
+    }
+    return alias == null ? item : new FromItem.Aliased(item, alias, columnNames);
   }
 
   private FromItem parseFromPrimary() {

@@ -5,7 +5,7 @@ public enum RelationKind {
   TABLE("table", "r"),
   INDEX("index", "i"),
   MATERIALIZED_VIEW("materialized view", "m"),
-  /** A table that the broker computes. */
+  /** A stored view, or a table that the broker computes. */
   VIEW("view", "v");
 
   private final String sqlName;

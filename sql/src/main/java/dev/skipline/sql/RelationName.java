@@ -1,5 +1,9 @@
 package dev.skipline.sql;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.schema.Namespace;
+import dev.skipline.core.schema.View;
 import org.jspecify.annotations.Nullable;
 
 /** The name of a table, index or view. */
@@ -7,14 +11,40 @@ public record RelationName(@Nullable String schema, String name) {
   /** The only database. */
   public static final String DATABASE = "skipline";
 
-  /** The schema of all stored tables. */
-  public static final String PUBLIC_SCHEMA = "public";
+  public static final String PUBLIC_SCHEMA = Namespace.PUBLIC_SCHEMA;
 
   public static final String CATALOG_SCHEMA = "pg_catalog";
 
-  /** Whether the name can denote an object in the public schema. */
-  public boolean isPublic() {
-    return schema == null || schema.equals(PUBLIC_SCHEMA);
+  public static RelationName ofStoredName(String storedName, Namespace namespace) {
+    return new RelationName(
+        namespace.getSchemaName(storedName), namespace.getLocalName(storedName));
+  }
+
+  /** Returns the current name of what a view reads. */
+  public static RelationName ofSource(View.Source source, Namespace namespace) {
+    return source.isSystemRelation()
+        ? new RelationName(source.schemaName(), source.name())
+        : ofStoredName(source.name(), namespace);
+  }
+
+  /** Returns the name in the catalog. It must have a schema. */
+  public String getStoredName() {
+    return Namespace.createStoredName(requireNonNull(schema), name);
+  }
+
+  /** Whether {@link #getStoredName} denotes this name, and none in another schema. */
+  public boolean isStorable(Namespace namespace) {
+    return namespace.getSchemaName(getStoredName()).equals(schema);
+  }
+
+  public RelationName withName(String newName) {
+    return new RelationName(schema, newName);
+  }
+
+  /** Returns the name as SQL text. */
+  public String formatSql() {
+    return (schema == null ? "" : Identifiers.quoteIdentifier(schema) + ".")
+        + Identifiers.quoteIdentifier(name);
   }
 
   @Override

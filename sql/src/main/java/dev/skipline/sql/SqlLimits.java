@@ -30,6 +30,7 @@ public final class SqlLimits {
   public static final int MAX_KEY_COLUMNS = 32;
 
   public static final int MAX_SETTING_LENGTH = 1024;
+  public static final int MAX_COMMENT_LENGTH = 65_536;
   public static final int MAX_JOINED_TABLES = 64;
 
   private SqlLimits() {}

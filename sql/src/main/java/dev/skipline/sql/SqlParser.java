@@ -74,16 +74,9 @@ public final class SqlParser {
     return parseFully(sql, parser -> parser.queries.parseQuery());
   }
 
-  /** Returns {@code query}, which has no CTE, with the schema public before each table name. */
-  public static String qualifyTableNames(String query) {
-    QueryParser parser = new SqlParser(query).queries;
-    var _ = parser.parseQuery();
-    StringBuilder text = new StringBuilder(query);
-    for (int offset : parser.unqualifiedNameOffsets.descendingSet()) {
-      String separator = Character.isWhitespace(query.charAt(offset - 1)) ? "" : " ";
-      text.insert(offset, separator + RelationName.PUBLIC_SCHEMA + ".");
-    }
-    return text.toString();
+  public static ViewText parseViewText(String sql) {
+    return parseFully(
+        sql, parser -> new ViewText(sql, parser.queries.parseQuery(), parser.queries.references));
   }
 
   public static TypeName parseType(String sql) {
@@ -118,6 +111,7 @@ public final class SqlParser {
           case "create" -> definitions::parseCreate;
           case "alter" -> definitions::parseAlter;
           case "drop" -> definitions::parseDrop;
+          case "comment" -> new NamespaceParser(tokens, queries)::parseComment;
           case "restore" -> definitions::parseRestore;
           case "purge" -> definitions::parsePurge;
           case "grant" -> () -> new UserParser(tokens).parseGrant(false);
@@ -156,7 +150,6 @@ public final class SqlParser {
               "call",
               "checkpoint",
               "cluster",
-              "comment",
               "do",
               "execute",
               "import",

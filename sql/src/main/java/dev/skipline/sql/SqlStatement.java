@@ -57,8 +57,51 @@ public sealed interface SqlStatement
       String queryText)
       implements Definition {}
 
-  record DropRelations(RelationKind kind, boolean ifExists, List<RelationName> names)
+  record CreateView(
+      RelationName name,
+      boolean replaces,
+      List<String> columnNames,
+      @Nullable String timeZone,
+      String queryText)
       implements Definition {}
+
+  record CreateSchema(String name, boolean ifNotExists) implements Definition {}
+
+  /** Only an explicit RESTRICT keeps DROP TABLE from dropping the table's materialized views. */
+  enum DropBehavior {
+    DEFAULT,
+    RESTRICT,
+    CASCADE
+  }
+
+  record DropRelations(
+      RelationKind kind, boolean ifExists, List<RelationName> names, DropBehavior behavior)
+      implements Definition {}
+
+  record DropSchemas(boolean ifExists, List<String> names, boolean cascades)
+      implements Definition {}
+
+  record CommentOnSchema(String name, @Nullable String comment) implements Definition {}
+
+  record CommentOnRelation(RelationKind kind, RelationName name, @Nullable String comment)
+      implements Definition {}
+
+  record CommentOnColumn(RelationName relation, String name, @Nullable String comment)
+      implements Definition {}
+
+  /** The forms of ALTER that apply to several kinds of relations. ALTER TABLE takes any kind. */
+  record AlterRelation(
+      RelationKind kind, RelationName name, boolean ifExists, RelationAction action)
+      implements Definition {}
+
+  /** What {@link AlterRelation} does. */
+  sealed interface RelationAction {}
+
+  record RenameRelation(String newName) implements RelationAction {}
+
+  record SetSchema(String schemaName) implements RelationAction {}
+
+  record RenameColumn(String name, String newName) implements RelationAction {}
 
   record AlterTable(RelationName table, boolean ifExists, TableAction action)
       implements Definition {}
@@ -67,6 +110,10 @@ public sealed interface SqlStatement
   sealed interface TableAction {}
 
   record AddColumn(boolean ifNotExists, ColumnDefinition column) implements TableAction {}
+
+  record DropColumn(boolean ifExists, String name, boolean cascades) implements TableAction {}
+
+  record AlterColumnType(String name, TypeName typeName) implements TableAction {}
 
   record SetOptions(Map<String, String> options) implements TableAction {}
 

@@ -32,7 +32,8 @@ public final class PlanResults {
   /** Larger results of earlier stages would take too long to digest. */
   private static final long MAX_STAGE_BYTES = 4 << 20;
 
-  private record Definition(long semanticsVersion, Plan plan) {}
+  /** A plan names its tables, and a name can pass to another table. */
+  private record Definition(long semanticsVersion, Plan plan, List<Long> tableIds) {}
 
   private final Function<String, Table> tables;
   private final PartStorage storage;
@@ -53,7 +54,8 @@ public final class PlanResults {
   /** Returns the rows of {@code source}, which runs {@code plan}, or those of an earlier run. */
   public BatchCursor readThrough(Plan plan, Supplier<BatchCursor> source) {
     List<FileId> partIds = new ArrayList<>();
-    if (!context.isCacheEnabled() || !collectParts(plan, partIds)) {
+    List<Long> tableIds = new ArrayList<>();
+    if (!context.isCacheEnabled() || !collectParts(plan, tableIds, partIds)) {
       return source.get();
     }
     return new LazyCursor(
@@ -63,7 +65,8 @@ public final class PlanResults {
                   Hashing.sha256()
                       .hashBytes(
                           RecordCodec.encode(
-                              Definition.class, new Definition(SemanticsVersion.CURRENT, plan))));
+                              Definition.class,
+                              new Definition(SemanticsVersion.CURRENT, plan, tableIds))));
           AtomicBoolean isMiss = new AtomicBoolean();
           BatchCursor cursor =
               cache.readThrough(
@@ -90,9 +93,10 @@ public final class PlanResults {
   }
 
   /** Adds the parts that {@code plan} can read, and returns whether they decide its result. */
-  private boolean collectParts(Plan plan, List<FileId> partIds) {
+  private boolean collectParts(Plan plan, List<Long> tableIds, List<FileId> partIds) {
     if (plan instanceof Plan.RemoteScan scan) {
       Table table = tables.apply(scan.table());
+      tableIds.add(table.schema().id());
       new PartPruner(table, storage, context)
           .listParts(Projection.BASE_ID, WindowedPredicate.of(table, scan.predicate()).times())
           .forEach(part -> partIds.add(part.getId()));
@@ -101,6 +105,6 @@ public final class PlanResults {
         && !(plan instanceof Plan.Rows rows && rows.rows().estimateBytes() > MAX_STAGE_BYTES)
         && PlanExpressions.listExpressions(plan).stream()
             .noneMatch(BrokerExpressions::requiresBroker)
-        && plan.getInputs().stream().allMatch(input -> collectParts(input, partIds));
+        && plan.getInputs().stream().allMatch(input -> collectParts(input, tableIds, partIds));
   }
 }

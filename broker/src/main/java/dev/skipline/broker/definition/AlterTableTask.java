@@ -22,7 +22,9 @@ record AlterTableTask(SqlStatement.AlterTable statement) implements DefinitionTa
   private TableActionTask createActionTask() {
     return switch (statement.action()) {
       case SqlStatement.AddColumn add -> new AddColumnTask(add);
+      case SqlStatement.AlterColumnType alter -> new AlterColumnTypeTask(alter);
       case SqlStatement.DiscardLostFiles _ -> new DiscardLostFilesTask();
+      case SqlStatement.DropColumn drop -> new DropColumnTask(drop);
       case SqlStatement.DropLoad drop -> new DropLoadTask(drop);
       case SqlStatement.SetOptions set -> new SetOptionsTask(set);
     };

@@ -24,13 +24,16 @@ record CreateIndexTask(SqlStatement.CreateIndex statement) implements Definition
   @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     TableSchema table = context.processor().getTable(statement.table());
+    RelationName tableName = RelationName.ofStoredName(table.name(), context.getNamespace());
     String name =
-        statement.name() != null ? statement.name() : chooseIndexName(table, context.processor());
+        statement.name() != null
+            ? statement.name()
+            : chooseIndexName(tableName, context.processor());
     return new RelationCreator(context)
         .prepareCreation(
-            new RelationName(RelationName.PUBLIC_SCHEMA, name),
+            tableName.withName(name),
             statement.ifNotExists(),
-            resolved -> bindIndex(table, resolved.name()));
+            resolved -> bindIndex(table, resolved.getStoredName()));
   }
 
   private SchemaChange bindIndex(TableSchema table, String name) {
@@ -47,13 +50,12 @@ record CreateIndexTask(SqlStatement.CreateIndex statement) implements Definition
         table.id(), new Projection.Index(0, name, false, keyIds, includedIds));
   }
 
-  private String chooseIndexName(TableSchema table, QueryProcessor processor) {
+  private String chooseIndexName(RelationName table, QueryProcessor processor) {
     String stem = table.name() + "_" + String.join("_", statement.keyColumns());
     String prefix = Ascii.truncate(stem, SqlLimits.MAX_IDENTIFIER_LENGTH / 2, "") + "_idx";
     String name = prefix;
     for (int suffix = 1;
-        processor.getCatalog().findRelation(new RelationName(RelationName.PUBLIC_SCHEMA, name))
-            != null;
+        processor.getCatalog().findRelation(table.withName(name)) != null;
         suffix++) {
       name = prefix + suffix;
     }

@@ -1,6 +1,11 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.planner.binder.RollupBinder;
+import dev.skipline.sql.RelationName;
+import dev.skipline.sql.SqlParser;
 import dev.skipline.sql.SqlStatement;
 
 /** CREATE MATERIALIZED VIEW. */
@@ -16,8 +21,22 @@ record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
   public PendingDefinition resolveChange(DefinitionContext context) {
     return new RelationCreator(context)
         .prepareCreation(
-            statement.name(),
-            statement.ifNotExists(),
-            _ -> RollupBinder.bindDefinition(statement, context.processor()));
+            statement.name(), statement.ifNotExists(), name -> bindRollup(name, context));
+  }
+
+  private SchemaChange bindRollup(RelationName name, DefinitionContext context) {
+    SchemaChange.CreateProjection change =
+        RollupBinder.bindDefinition(statement, name.getStoredName(), context.processor());
+    if (!context.supportsNamespaces()) {
+      return change;
+    }
+    // A column may be renamed before the change commits.
+    TableSchema table =
+        context
+            .processor()
+            .getTable(
+                SqlParser.parseViewText(statement.queryText()).references().getFirst().name());
+    return new SchemaChange.CreateProjection(
+        table.id(), ((Projection.Rollup) change.projection()).recordSourceColumns(table.columns()));
   }
 }

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** CREATE TABLE. */
 record CreateTableTask(SqlStatement.CreateTable statement) implements DefinitionTask {
   private static final String TIME_COLUMN = "time_column";
-  private static final String CLUSTER_BY = "cluster_by";
 
   @Override
   public String getCommandTag() {
@@ -46,7 +45,8 @@ record CreateTableTask(SqlStatement.CreateTable statement) implements Definition
     Identifiers.checkDistinctColumns(Lists.transform(columns, Column::name));
     Map<String, String> options = statement.options();
     TableDefinitions.checkOptions(
-        options, List.of(TIME_COLUMN, CLUSTER_BY, TableDefinitions.RETENTION_DAYS));
+        options,
+        List.of(TIME_COLUMN, TableDefinitions.CLUSTER_BY, TableDefinitions.RETENTION_DAYS));
     List<Column> timeColumns = resolveOptionColumns(columns, options.get(TIME_COLUMN));
     if (timeColumns.size() > 1
         || timeColumns.stream().anyMatch(column -> !column.type().kind().isDateTime())) {
@@ -55,12 +55,11 @@ record CreateTableTask(SqlStatement.CreateTable statement) implements Definition
           "time_column must name one date, timestamp or timestamptz column");
     }
     Integer timeColumnId = timeColumns.isEmpty() ? null : timeColumns.getFirst().id();
-    List<Integer> clusterColumnIds =
-        TableDefinitions.listKeyIds(resolveOptionColumns(columns, options.get(CLUSTER_BY)));
+    List<Integer> clusterColumnIds = TableDefinitions.parseClusterColumns(columns, options);
     return new SchemaChange.CreateTable(
         new TableSchema(
             0,
-            name.name(),
+            name.getStoredName(),
             0,
             columns,
             timeColumnId,

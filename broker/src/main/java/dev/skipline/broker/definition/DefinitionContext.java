@@ -1,6 +1,9 @@
 package dev.skipline.broker.definition;
 
 import dev.skipline.broker.query.QueryProcessor;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.planner.database.Database;
 import java.util.Collection;
@@ -10,6 +13,28 @@ import java.util.List;
 record DefinitionContext(QueryProcessor processor, Database database) {
   String getUserName() {
     return processor.getUser().name();
+  }
+
+  Namespace getNamespace() {
+    return processor.getSnapshot().getNamespace();
+  }
+
+  /** Whether every node knows schemas, views, comments, and the changes of names and columns. */
+  boolean supportsNamespaces() {
+    return processor.getSnapshot().getFeatureLevel() >= Namespace.FEATURE_LEVEL;
+  }
+
+  /** Like {@link #prepareChange}, for a change that needs {@link #supportsNamespaces}. */
+  PendingDefinition prepareNamespaceChange(SchemaChange change) {
+    checkSupportsNamespaces();
+    return prepareChange(change);
+  }
+
+  void checkSupportsNamespaces() {
+    if (!supportsNamespaces()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED, "this statement needs `skipline admin finalize-upgrade`");
+    }
   }
 
   PendingDefinition prepareChange(SchemaChange change) {

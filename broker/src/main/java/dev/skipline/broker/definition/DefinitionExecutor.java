@@ -41,15 +41,22 @@ public final class DefinitionExecutor {
     return switch (definition) {
       case SqlStatement.AlterDefault alter -> new AlterDefaultTask(alter);
       case SqlStatement.AlterPrivileges alter -> new AlterPrivilegesTask(alter);
+      case SqlStatement.AlterRelation alter -> new AlterRelationTask(alter);
       case SqlStatement.AlterSystem alter -> new AlterSystemTask(alter);
       case SqlStatement.AlterTable alter -> new AlterTableTask(alter);
       case SqlStatement.AlterUser alter -> new AlterUserTask(alter);
+      case SqlStatement.CommentOnColumn comment -> new CommentOnColumnTask(comment);
+      case SqlStatement.CommentOnRelation comment -> new CommentOnRelationTask(comment);
+      case SqlStatement.CommentOnSchema comment -> new CommentOnSchemaTask(comment);
       case SqlStatement.CreateIndex create -> new CreateIndexTask(create);
       case SqlStatement.CreateMaterializedView create -> new CreateMaterializedViewTask(create);
+      case SqlStatement.CreateSchema create -> new CreateSchemaTask(create);
       case SqlStatement.CreateTable create -> new CreateTableTask(create);
       case SqlStatement.CreateUser create -> new CreateUserTask(create);
+      case SqlStatement.CreateView create -> new CreateViewTask(create);
       case SqlStatement.DefineWorkloadGroup define -> new DefineWorkloadGroupTask(define);
       case SqlStatement.DropRelations drop -> new DropRelationsTask(drop);
+      case SqlStatement.DropSchemas drop -> new DropSchemasTask(drop);
       case SqlStatement.DropUsers drop -> new DropUsersTask(drop);
       case SqlStatement.DropWorkloadGroup drop -> new DropWorkloadGroupTask(drop);
       case SqlStatement.PurgeRemovals purge -> new PurgeRemovalsTask(purge);

@@ -4,14 +4,16 @@ import com.google.common.base.Ascii;
 import dev.skipline.broker.pgcatalog.CatalogRelation;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
-import dev.skipline.sql.RelationKind;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlStatement;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
-/** DROP TABLE, DROP INDEX and DROP MATERIALIZED VIEW. */
+/** DROP TABLE, DROP VIEW, DROP INDEX and DROP MATERIALIZED VIEW. */
 record DropRelationsTask(SqlStatement.DropRelations statement) implements DefinitionTask {
 
   @Override
@@ -21,34 +23,47 @@ record DropRelationsTask(SqlStatement.DropRelations statement) implements Defini
 
   @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
+    boolean cascades = statement.behavior() == SqlStatement.DropBehavior.CASCADE;
     Set<SchemaChange> changes = new LinkedHashSet<>();
+    Set<String> viewNames = new LinkedHashSet<>();
     for (RelationName name : statement.names()) {
-      CatalogRelation relation = context.processor().getCatalog().findRelation(name);
+      CatalogRelation relation =
+          new RelationFinder(context).findRelation(name, statement.kind(), statement.ifExists());
       if (relation == null) {
-        if (!statement.ifExists()) {
-          throw SqlException.of(
-              statement.kind() == RelationKind.INDEX
-                  ? SqlState.UNDEFINED_OBJECT
-                  : SqlState.UNDEFINED_TABLE,
-              "%s \"%s\" does not exist",
-              statement.kind().getSqlName(),
-              name);
-        }
-      } else if (relation.kind() != statement.kind()) {
-        throw SqlException.of(
-            SqlState.WRONG_OBJECT_TYPE,
-            "\"%s\" is of kind %s, not %s",
-            name,
-            relation.kind().getSqlName(),
-            statement.kind().getSqlName());
-      } else {
-        long tableId = relation.getTableSchema().id();
-        changes.add(
-            relation.projection() == null
-                ? new SchemaChange.DropTable(tableId)
-                : new SchemaChange.DropProjection(tableId, relation.projection().id()));
+        continue;
       }
+      if (relation.view() != null) {
+        viewNames.add(relation.getFullName().getStoredName());
+        continue;
+      }
+      TableSchema table = relation.getTableSchema();
+      Integer projectionId = relation.projection() == null ? null : relation.projection().id();
+      if (cascades && context.supportsNamespaces()) {
+        changes.add(new SchemaChange.DropDependentViews(table.id(), projectionId));
+      }
+      if (projectionId == null && statement.behavior() == SqlStatement.DropBehavior.RESTRICT) {
+        checkNoRollup(table);
+      }
+      changes.add(
+          projectionId == null
+              ? new SchemaChange.DropTable(table.id())
+              : new SchemaChange.DropProjection(table.id(), projectionId));
+    }
+    if (!viewNames.isEmpty()) {
+      changes.add(new SchemaChange.DropViews(List.copyOf(viewNames), cascades));
     }
     return context.prepareChanges(changes);
+  }
+
+  private static void checkNoRollup(TableSchema table) {
+    for (Projection projection : table.projections()) {
+      if (projection instanceof Projection.Rollup) {
+        throw SqlException.of(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop table \"%s\" because materialized view \"%s\" depends on it",
+            table.name(),
+            projection.name());
+      }
+    }
   }
 }

@@ -1,21 +1,20 @@
 package dev.skipline.broker.definition;
 
 import dev.skipline.broker.pgcatalog.CatalogRelation;
-import dev.skipline.broker.pgcatalog.CatalogSession;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.sql.RelationName;
-import dev.skipline.sql.SqlErrors;
 import java.util.function.Function;
 
-/** The naming and IF NOT EXISTS rules of tables, indexes and materialized views. */
+/** The naming and IF NOT EXISTS rules of relations. */
 record RelationCreator(DefinitionContext context) {
   /** {@code binder} gets the name with its schema. */
   PendingDefinition prepareCreation(
       RelationName name, boolean ifNotExists, Function<RelationName, SchemaChange> binder) {
-    RelationName resolved = resolveNewName(name, context.processor());
+    RelationName resolved = resolveNewName(name);
     CatalogRelation existing = context.processor().getCatalog().findRelation(resolved);
     if (!ifNotExists) {
       if (existing != null) {
@@ -27,7 +26,7 @@ record RelationCreator(DefinitionContext context) {
       return PendingDefinition.NONE;
     }
     SchemaChange change = binder.apply(resolved);
-    return query -> createUnlessExists(resolved.name(), change, query);
+    return query -> createUnlessExists(resolved.getStoredName(), change, query);
   }
 
   /** Waits for another statement's build of {@code name}, whose failure drops the projection. */
@@ -45,19 +44,30 @@ record RelationCreator(DefinitionContext context) {
   }
 
   /** Throws unless a new relation may have {@code name}; returns the name in its schema. */
-  private static RelationName resolveNewName(RelationName name, CatalogSession session) {
-    if (!name.isPublic()) {
-      throw SqlErrors.createUnsupportedError("a relation outside the schema public");
-    }
-    if (name.schema() == null
-        && !session.getSearchPath().schemas().contains(RelationName.PUBLIC_SCHEMA)) {
-      throw new SqlException(
-          SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in");
-    }
+  RelationName resolveNewName(RelationName name) {
+    String schemaName = name.schema() != null ? name.schema() : chooseSchema();
+    context.getNamespace().checkSchema(schemaName);
+    RelationFinder.checkUserSchema(schemaName);
     if (name.name().startsWith("pg_")) {
       throw SqlException.of(
           SqlState.RESERVED_NAME, "relation name \"%s\" has the reserved prefix pg_", name.name());
     }
-    return new RelationName(RelationName.PUBLIC_SCHEMA, name.name());
+    RelationName resolved = new RelationName(schemaName, name.name());
+    if (!resolved.isStorable(context.getNamespace())) {
+      throw SqlException.of(
+          SqlState.RESERVED_NAME,
+          "relation name \"%s\" begins with the name of a schema and a dot",
+          name.name());
+    }
+    return resolved;
+  }
+
+  private String chooseSchema() {
+    return context.processor().getSearchPath().schemas().stream()
+        .filter(schemaName -> !Namespace.SYSTEM_SCHEMAS.contains(schemaName))
+        .findFirst()
+        .orElseThrow(() ->
+            new SqlException(
+                SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));
   }
 }

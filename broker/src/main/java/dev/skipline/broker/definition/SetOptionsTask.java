@@ -3,15 +3,29 @@ package dev.skipline.broker.definition;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.sql.SqlStatement;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** SET of table options. */
 record SetOptionsTask(SqlStatement.SetOptions action) implements TableActionTask {
   @Override
   public PendingDefinition resolveChange(TableSchema table, DefinitionContext context) {
-    TableDefinitions.checkOptions(action.options(), List.of(TableDefinitions.RETENTION_DAYS));
-    return context.prepareChange(
-        new SchemaChange.SetRetention(
-            table.id(), TableDefinitions.parseRetention(action.options(), table.timeColumnId())));
+    Map<String, String> options = action.options();
+    TableDefinitions.checkOptions(
+        options, List.of(TableDefinitions.CLUSTER_BY, TableDefinitions.RETENTION_DAYS));
+    List<SchemaChange> changes = new ArrayList<>();
+    if (options.containsKey(TableDefinitions.RETENTION_DAYS)) {
+      changes.add(
+          new SchemaChange.SetRetention(
+              table.id(), TableDefinitions.parseRetention(options, table.timeColumnId())));
+    }
+    if (options.containsKey(TableDefinitions.CLUSTER_BY)) {
+      context.checkSupportsNamespaces();
+      changes.add(
+          new SchemaChange.SetClusterColumns(
+              table.id(), TableDefinitions.parseClusterColumns(table.columns(), options)));
+    }
+    return context.prepareChanges(changes);
   }
 }

@@ -11,6 +11,7 @@ import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.type.WideDecimals;
 import dev.skipline.sql.Identifiers;
 import dev.skipline.sql.SqlLimits;
+import dev.skipline.sql.SqlParser;
 import dev.skipline.sql.SqlStatement;
 import dev.skipline.sql.TypeName;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Resolves and validates the columns and table options that DDL and COPY name. */
 public final class TableDefinitions {
   static final String RETENTION_DAYS = "retention_days";
+  static final String CLUSTER_BY = "cluster_by";
 
   private TableDefinitions() {}
 
@@ -29,18 +31,33 @@ public final class TableDefinitions {
     Map<String, Column> columnsByName = Maps.uniqueIndex(columns, Column::name);
     List<Column> resolved = new ArrayList<>();
     for (String name : names) {
-      Column column = columnsByName.get(name);
-      if (column == null) {
-        throw SqlException.of(SqlState.UNDEFINED_COLUMN, "column \"%s\" does not exist", name);
-      }
-      resolved.add(column);
+      resolved.add(checkFound(columnsByName.get(name), name));
     }
     return resolved;
+  }
+
+  static Column getColumn(List<Column> columns, String name) {
+    return checkFound(Column.findByName(columns, name), name);
+  }
+
+  private static Column checkFound(@Nullable Column column, String name) {
+    if (column == null) {
+      throw SqlException.of(SqlState.UNDEFINED_COLUMN, "column \"%s\" does not exist", name);
+    }
+    return column;
   }
 
   static List<Integer> listKeyIds(List<Column> columns) {
     SqlLimits.checkCount(columns.size(), SqlLimits.MAX_KEY_COLUMNS, "key columns");
     return columns.stream().map(Column::id).toList();
+  }
+
+  /** An absent or empty option gives no columns. */
+  static List<Integer> parseClusterColumns(List<Column> columns, Map<String, String> options) {
+    String names = options.getOrDefault(CLUSTER_BY, "");
+    return names.isEmpty()
+        ? List.of()
+        : listKeyIds(resolveColumns(columns, SqlParser.parseNames(names, ",")));
   }
 
   static int parseRetention(Map<String, String> options, @Nullable Integer timeColumnId) {

@@ -59,7 +59,7 @@ public final class CatalogFunctions {
               .asNonStrict();
       case "regnamespacein" ->
           BrokerFunction.of(BIGINT, arguments -> resolveNamespaceOid(arguments.getText(0)), TEXT);
-      case "regnamespaceout" -> defineOutputFunction(CatalogObjects.NAMESPACE_OIDS.inverse()::get);
+      case "regnamespaceout" -> defineOutputFunction(this::findSchemaName);
       // Functions have no OIDs; pg_type.typinput holds names.
       case "regprocin" ->
           BrokerFunction.of(
@@ -88,7 +88,7 @@ public final class CatalogFunctions {
       case "pg_get_viewdef" ->
           BrokerFunction.of(
                   TEXT,
-                  arguments -> applyToRelation(arguments, session.getCatalog()::formatDefinition),
+                  arguments -> applyToRelation(arguments, session.getCatalog()::formatQuery),
                   UNKNOWN,
                   BOOLEAN)
               .withRequiredCount(1);
@@ -97,10 +97,16 @@ public final class CatalogFunctions {
       case "pg_encoding_to_char" ->
           BrokerFunction.of(
               TEXT, arguments -> arguments.getLong(0) == UTF8_ENCODING_ID ? "UTF8" : "", INTEGER);
+      case "obj_description" ->
+          BrokerFunction.of(TEXT, this::findObjectComment, BIGINT, TEXT).withRequiredCount(1);
+      case "col_description" ->
+          BrokerFunction.of(
+              TEXT,
+              arguments -> findComment(arguments.getLong(0), (int) arguments.getLong(1)),
+              BIGINT,
+              INTEGER);
       // These describe kinds of objects that do not exist here, and give NULL for a missing object.
-      case "obj_description",
-          "col_description",
-          "shobj_description",
+      case "shobj_description",
           "pg_get_expr",
           "pg_get_constraintdef",
           "pg_get_serial_sequence",
@@ -133,8 +139,30 @@ public final class CatalogFunctions {
     CatalogRelation relation = session.getCatalog().findRelation(oid);
     return relation == null
         ? null
-        : (isVisible(relation) ? "" : relation.schema() + ".")
-            + Identifiers.quoteIdentifier(relation.name());
+        : new RelationName(isVisible(relation) ? null : relation.schema(), relation.name())
+            .formatSql();
+  }
+
+  private @Nullable String findSchemaName(long oid) {
+    String name = session.getCatalog().getSchemaOids().inverse().get(oid);
+    return name == null ? null : Identifiers.quoteIdentifier(name);
+  }
+
+  private @Nullable String findObjectComment(BrokerFunction.Arguments arguments) {
+    long oid = arguments.getLong(0);
+    String schemaName = session.getCatalog().getSchemaOids().inverse().get(oid);
+    String catalogName = schemaName == null ? "pg_class" : "pg_namespace";
+    if (arguments.hasValue(1) && !arguments.getText(1).equals(catalogName)) {
+      return null;
+    }
+    return schemaName == null
+        ? findComment(oid, 0)
+        : session.getCatalog().getSchemaComments().get(schemaName);
+  }
+
+  private @Nullable String findComment(long oid, int columnNumber) {
+    CatalogRelation relation = session.getCatalog().findRelation(oid);
+    return relation == null ? null : session.getCatalog().getComments(relation).get(columnNumber);
   }
 
   /** Returns the OID that {@code text} spells as a number, or as "-" for 0, or else null. */
@@ -142,11 +170,14 @@ public final class CatalogFunctions {
     return text.equals("-") ? Long.valueOf(0) : Longs.tryParse(text);
   }
 
-  private static long resolveNamespaceOid(String oidOrName) {
+  private long resolveNamespaceOid(String oidOrName) {
     Long oid = parseOid(oidOrName);
     if (oid == null) {
       oid =
-          CatalogObjects.NAMESPACE_OIDS.get(String.join(".", SqlParser.parseNames(oidOrName, ".")));
+          session
+              .getCatalog()
+              .getSchemaOids()
+              .get(String.join(".", SqlParser.parseNames(oidOrName, ".")));
     }
     if (oid == null) {
       throw SqlException.of(
@@ -220,7 +251,7 @@ public final class CatalogFunctions {
     }
     int columnNumber = arguments.hasValue(1) ? (int) arguments.getLong(1) : 0;
     if (columnNumber == 0) {
-      return session.getCatalog().formatDefinition(index);
+      return index.formatIndex(session.getCatalog().getBaseTable(index));
     }
     List<Column> columns = index.columns().get();
     return columnNumber < 0 || columnNumber > columns.size()

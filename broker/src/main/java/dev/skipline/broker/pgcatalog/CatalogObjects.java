@@ -3,12 +3,17 @@ package dev.skipline.broker.pgcatalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableBiMap;
+import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
+import dev.skipline.core.schema.View;
 import dev.skipline.planner.database.Snapshot;
 import dev.skipline.sql.RelationKind;
 import dev.skipline.sql.RelationName;
@@ -21,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -36,8 +42,8 @@ public final class CatalogObjects {
   static final long OWNER_OID = 6171;
 
   static final String OWNER_NAME = "pg_database_owner";
-  public static final ImmutableBiMap<String, Long> NAMESPACE_OIDS =
-      ImmutableBiMap.of(
+  private static final Map<String, Long> FIXED_SCHEMA_OIDS =
+      ImmutableMap.of(
           RelationName.CATALOG_SCHEMA,
           11L,
           RelationName.PUBLIC_SCHEMA,
@@ -62,6 +68,8 @@ public final class CatalogObjects {
   private static final long FIRST_USER_OID = 16384;
 
   private final Snapshot snapshot;
+  private final Namespace namespace;
+  private final BiMap<String, Long> schemaOids = HashBiMap.create(FIXED_SCHEMA_OIDS);
   private final User user;
   private final SearchPath searchPath;
   private final BiFunction<Table, Projection.Rollup, Optional<String>> viewZoneFinder;
@@ -80,12 +88,19 @@ public final class CatalogObjects {
     this.snapshot = snapshot;
     this.user = user;
     this.searchPath = searchPath;
-    for (ComputedTable table : computedTables) {
-      addRelation(table.getFullName(), table::columns, null, null);
+    namespace = snapshot.getNamespace();
+    for (String name : namespace.schemas()) {
+      schemaOids.put(name, findFreeOid(deriveOid(name + "."), schemaOids.values()));
     }
+    for (ComputedTable table : computedTables) {
+      addRelation(table.getFullName(), table::columns, null, null, null);
+    }
+    namespace
+        .views()
+        .forEach((name, view) -> addRelation(resolveName(name), view::columns, null, null, view));
     for (Table table : new TreeMap<>(snapshot.getTables()).values()) {
       TableSchema schema = table.schema();
-      addRelation(createPublicName(schema.name()), schema::columns, table, null);
+      addRelation(resolveName(schema.name()), schema::columns, table, null, null);
       for (Projection projection : schema.projections()) {
         Supplier<List<Column>> columns =
             switch (projection) {
@@ -97,7 +112,7 @@ public final class CatalogObjects {
                           .toList();
               case Projection.Rollup rollup -> () -> viewDescriber.apply(table, rollup);
             };
-        addRelation(createPublicName(projection.name()), columns, table, projection);
+        addRelation(resolveName(projection.name()), columns, table, projection, null);
       }
     }
   }
@@ -108,29 +123,40 @@ public final class CatalogObjects {
         name, FIRST_USER_OID + (Hashing.murmur3_32_fixed().hashString(name, UTF_8).asInt() >>> 2));
   }
 
-  static long deriveRelationOid(String tableName) {
-    return deriveOid(createPublicName(tableName).toString());
+  static long deriveRelationOid(String storedName) {
+    return deriveOid(RelationName.PUBLIC_SCHEMA + "." + storedName);
   }
 
-  private static RelationName createPublicName(String name) {
-    return new RelationName(RelationName.PUBLIC_SCHEMA, name);
+  private static long findFreeOid(long preferredOid, Set<Long> usedOids) {
+    long oid = preferredOid;
+    while (usedOids.contains(oid)) {
+      oid++;
+    }
+    return oid;
+  }
+
+  private RelationName resolveName(String storedName) {
+    return RelationName.ofStoredName(storedName, namespace);
   }
 
   private void addRelation(
       RelationName name,
       Supplier<List<Column>> columns,
       @Nullable Table table,
-      @Nullable Projection projection) {
+      @Nullable Projection projection,
+      @Nullable View view) {
     RelationKind kind =
         switch (projection) {
           case Projection.Index _ -> RelationKind.INDEX;
           case Projection.Rollup _ -> RelationKind.MATERIALIZED_VIEW;
           case null -> table == null ? RelationKind.VIEW : RelationKind.TABLE;
         };
-    long oid = deriveOid(name.toString());
-    while (relationsByOid.containsKey(oid)) {
-      oid++;
-    }
+    long oid =
+        findFreeOid(
+            table == null && view == null
+                ? deriveOid(name.toString())
+                : deriveRelationOid(name.getStoredName()),
+            relationsByOid.keySet());
     CatalogRelation relation =
         new CatalogRelation(
             oid,
@@ -140,10 +166,11 @@ public final class CatalogObjects {
             columns,
             table,
             projection,
+            view,
             () ->
                 projection instanceof Projection.Rollup rollup
                     ? viewZoneFinder.apply(requireNonNull(table), rollup)
-                    : Optional.empty());
+                    : Optional.ofNullable(view).map(View::timeZone));
     relationsByOid.put(relation.oid(), relation);
     relationsByName.put(relation.getFullName(), relation);
   }
@@ -160,12 +187,40 @@ public final class CatalogObjects {
     return snapshot.getUsers().values().stream();
   }
 
-  /** The query of a view may have literals, which only a user who may read the rows can see. */
-  @Nullable String formatDefinition(CatalogRelation relation) {
-    return relation.kind() == RelationKind.MATERIALIZED_VIEW
-            && !user.hasPrivilege(User.Privilege.READ)
-        ? null
-        : relation.formatDefinition(searchPath);
+  BiMap<String, Long> getSchemaOids() {
+    return schemaOids;
+  }
+
+  Map<String, String> getSchemaComments() {
+    return namespace.schemaComments();
+  }
+
+  /** Returns the comments by column number, with 0 for that of the relation itself. */
+  Map<Integer, String> getComments(CatalogRelation relation) {
+    Map<Integer, String> comments =
+        relation.findCommentKey().map(namespace::getComments).orElse(Map.of());
+    Map<Integer, String> byNumber = new TreeMap<>();
+    if (!comments.isEmpty()) {
+      List<Integer> ids =
+          Lists.asList(
+              Namespace.WHOLE_RELATION,
+              relation.columns().get().stream().map(Column::id).toArray(Integer[]::new));
+      for (int number = 0; number < ids.size(); number++) {
+        byNumber.compute(number, (key, _) -> comments.get(ids.get(key)));
+      }
+    }
+    return byNumber;
+  }
+
+  /** Returns the query of a view. It may have literals, which only a user with READ can see. */
+  @Nullable String formatQuery(CatalogRelation relation) {
+    return user.hasPrivilege(User.Privilege.READ)
+        ? new ViewFormatter(this).formatQuery(relation)
+        : null;
+  }
+
+  CatalogRelation getSource(View.Source source) {
+    return requireNonNull(findRelation(RelationName.ofSource(source, namespace)));
   }
 
   @Nullable CatalogRelation findRelation(long oid) {
@@ -188,6 +243,6 @@ public final class CatalogObjects {
 
   /** Returns the table that an index or materialized view belongs to. */
   CatalogRelation getBaseTable(CatalogRelation relation) {
-    return requireNonNull(findRelation(createPublicName(relation.getTableSchema().name())));
+    return requireNonNull(findRelation(resolveName(relation.getTableSchema().name())));
   }
 }

@@ -3,13 +3,13 @@ package dev.skipline.broker.pgcatalog;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.View;
 import dev.skipline.sql.Identifiers;
 import dev.skipline.sql.RelationKind;
 import dev.skipline.sql.RelationName;
-import dev.skipline.sql.SearchPath;
-import dev.skipline.sql.SqlParser;
 import dev.skipline.storage.part.PartSet;
 import dev.skipline.storage.part.StoredFile;
 import dev.skipline.storage.part.Table;
@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A table, index or view as {@code pg_class} lists it.
  *
- * @param table the stored table that it is or belongs to; null for a virtual table
+ * @param table the stored table that it is or belongs to; null for a view or a computed table
  * @param projection set for an index or a materialized view
+ * @param view set for a stored view
  */
 public record CatalogRelation(
     long oid,
@@ -33,6 +34,7 @@ public record CatalogRelation(
     Supplier<List<Column>> columns,
     @Nullable Table table,
     @Nullable Projection projection,
+    @Nullable View view,
     Supplier<Optional<String>> viewTimeZone) {
   long getRowCount() {
     return getParts().getRowCount();
@@ -55,26 +57,26 @@ public record CatalogRelation(
     return new RelationName(schema, name);
   }
 
-  /** Returns the CREATE INDEX statement of an index, or the query of a materialized view. */
-  @Nullable String formatDefinition(SearchPath searchPath) {
-    return switch (projection) {
-      case null -> null;
-      // pg_dump removes the last character, which is a semicolon in PostgreSQL.
-      case Projection.Rollup rollup ->
-          (searchPath.schemas().contains(RelationName.PUBLIC_SCHEMA)
-                  ? rollup.definition()
-                  : SqlParser.qualifyTableNames(rollup.definition()))
-              + ";";
-      case Projection.Index index ->
-          "CREATE INDEX %s ON public.%s USING btree %s%s"
-              .formatted(
-                  Identifiers.quoteIdentifier(name),
-                  Identifiers.quoteIdentifier(getTableSchema().name()),
-                  formatColumns(index.keyColumnIds()),
-                  index.includedColumnIds().isEmpty()
-                      ? ""
-                      : " INCLUDE " + formatColumns(index.includedColumnIds()));
-    };
+  Optional<Long> findCommentKey() {
+    if (projection != null) {
+      return Optional.of(Namespace.getCommentKey(projection));
+    }
+    return table != null
+        ? Optional.of(table.schema().id())
+        : Optional.ofNullable(view).map(View::id);
+  }
+
+  /** Returns the CREATE INDEX statement of an index on {@code baseTable}. */
+  String formatIndex(CatalogRelation baseTable) {
+    var index = (Projection.Index) requireNonNull(projection);
+    return "CREATE INDEX %s ON %s USING btree %s%s"
+        .formatted(
+            Identifiers.quoteIdentifier(name),
+            baseTable.getFullName().formatSql(),
+            formatColumns(index.keyColumnIds()),
+            index.includedColumnIds().isEmpty()
+                ? ""
+                : " INCLUDE " + formatColumns(index.includedColumnIds()));
   }
 
   /** Returns {@code reloptions}. */

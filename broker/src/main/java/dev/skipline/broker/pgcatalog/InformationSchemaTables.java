@@ -26,8 +26,8 @@ public final class InformationSchemaTables {
             SCHEMA,
             "schemata",
             "catalog_name name, schema_name name, schema_owner name",
-            _ ->
-                CatalogObjects.NAMESPACE_OIDS.keySet().stream()
+            session ->
+                session.getCatalog().getSchemaOids().keySet().stream()
                     .map(
                         name -> createRow(RelationName.DATABASE, name, CatalogObjects.OWNER_NAME))),
         ComputedTable.define(
@@ -50,7 +50,12 @@ public final class InformationSchemaTables {
                 session
                     .getCatalog()
                     .streamRelations(RelationKind.VIEW)
-                    .map(view -> createRow(RelationName.DATABASE, view.schema(), view.name()))),
+                    .map(view ->
+                        createRow(
+                            RelationName.DATABASE,
+                            view.schema(),
+                            view.name(),
+                            session.getCatalog().formatQuery(view)))),
         ComputedTable.define(
             SCHEMA,
             "columns",

@@ -30,9 +30,6 @@ public final class PgCatalogTables {
   private static final long TABLE_METHOD_OID = 2;
   private static final long INDEX_METHOD_OID = 403;
 
-  /** The extension that holds the schema {@code system}, so that pg_dump leaves that schema out. */
-  private static final long EXTENSION_OID = 13100;
-
   /** The catalogs of features that Skipline lacks, which clients expect to exist. */
   private static final String EMPTY_TABLES_RESOURCE = "pgcatalog/empty-tables.txt";
 
@@ -42,7 +39,7 @@ public final class PgCatalogTables {
     List<ComputedTable> tables = new ArrayList<>(listRelationTables());
     tables.addAll(listRelationViews());
     tables.addAll(listGlobalTables());
-    tables.addAll(listExtensionTables());
+    tables.addAll(DependencyTables.listTables());
     try {
       Splitter.on('\n')
           .omitEmptyStrings()
@@ -70,7 +67,8 @@ public final class PgCatalogTables {
             relispartition bool = f, relpartbound text,
             relfrozenxid oid = 0, relminmxid oid = 0
             """,
-            catalog -> catalog.streamRelations().map(PgCatalogTables::describeRelation)),
+            catalog ->
+                catalog.streamRelations().map(relation -> describeRelation(relation, catalog))),
         defineTable(
             "pg_attribute",
             """
@@ -128,7 +126,12 @@ public final class PgCatalogTables {
             catalog ->
                 catalog
                     .streamRelations(RelationKind.VIEW)
-                    .map(view -> createRow(view.schema(), view.name(), CatalogObjects.OWNER_NAME))),
+                    .map(view ->
+                        createRow(
+                            view.schema(),
+                            view.name(),
+                            CatalogObjects.OWNER_NAME,
+                            catalog.formatQuery(view)))),
         defineTable(
             "pg_matviews",
             "schemaname name, matviewname name, matviewowner name, ispopulated bool, definition text",
@@ -141,7 +144,7 @@ public final class PgCatalogTables {
                             view.name(),
                             CatalogObjects.OWNER_NAME,
                             requireNonNull(view.projection()).ready(),
-                            catalog.formatDefinition(view)))),
+                            catalog.formatQuery(view)))),
         defineTable(
             "pg_indexes",
             "schemaname name, tablename name, indexname name, tablespace name, indexdef text",
@@ -154,51 +157,10 @@ public final class PgCatalogTables {
                             catalog.getBaseTable(index).name(),
                             index.name(),
                             null,
-                            catalog.formatDefinition(index)))));
+                            index.formatIndex(catalog.getBaseTable(index))))));
   }
 
-  private static List<ComputedTable> listExtensionTables() {
-    return List.of(
-        defineTable(
-            "pg_extension",
-            """
-            oid oid, extname name = skipline, extowner oid = 6171, extnamespace oid = 11,
-            extrelocatable bool = f, extversion text = 1, extconfig oid[], extcondition text[]
-            """,
-            _ -> Stream.of(createRow(EXTENSION_OID))),
-        defineTable(
-            "pg_depend",
-            """
-            classid oid, objid oid, refclassid oid, refobjid oid, deptype text = e,
-            objsubid int = 0, refobjsubid int = 0
-            """,
-            catalog ->
-                Streams.concat(
-                    Stream.of(
-                        describeMember(
-                            "pg_namespace",
-                            requireNonNull(CatalogObjects.NAMESPACE_OIDS.get("system")))),
-                    catalog
-                        .streamRelations()
-                        .filter(relation -> relation.schema().equals("system"))
-                        .map(relation -> describeMember("pg_class", relation.oid())),
-                    catalog
-                        .streamRelations(RelationKind.MATERIALIZED_VIEW)
-                        .map(view -> describeDependency(view, catalog)))));
-  }
-
-  /** pg_dump orders views by these rows. */
-  private static List<@Nullable Object> describeDependency(
-      CatalogRelation view, CatalogObjects catalog) {
-    long classOid = getCatalogOid("pg_class");
-    return createRow(classOid, view.oid(), classOid, catalog.getBaseTable(view).oid(), "n");
-  }
-
-  private static List<@Nullable Object> describeMember(String catalogName, long oid) {
-    return createRow(getCatalogOid(catalogName), oid, getCatalogOid("pg_extension"), EXTENSION_OID);
-  }
-
-  private static long getCatalogOid(String name) {
+  static long getCatalogOid(String name) {
     return CatalogObjects.deriveOid(RelationName.CATALOG_SCHEMA + "." + name);
   }
 
@@ -207,20 +169,13 @@ public final class PgCatalogTables {
         defineTable(
             "pg_namespace",
             "oid oid, nspname name, nspowner oid = 6171, nspacl text[]",
-            _ ->
-                CatalogObjects.NAMESPACE_OIDS.entrySet().stream()
+            catalog ->
+                catalog.getSchemaOids().entrySet().stream()
                     .map(schema -> createRow(schema.getValue(), schema.getKey()))),
-        // Without PostgreSQL's default comment, pg_dump writes a COMMENT that removes it.
         defineTable(
             "pg_description",
             "objoid oid, classoid oid, objsubid int, description text",
-            _ ->
-                Stream.of(
-                    createRow(
-                        CatalogObjects.NAMESPACE_OIDS.get(RelationName.PUBLIC_SCHEMA),
-                        CatalogObjects.deriveOid("pg_catalog.pg_namespace"),
-                        0L,
-                        "standard public schema"))),
+            PgCatalogTables::describeComments),
         ComputedTable.define(
             RelationName.CATALOG_SCHEMA,
             "pg_roles",
@@ -278,6 +233,27 @@ public final class PgCatalogTables {
             _ -> Stream.of(createRow("pg_default"))));
   }
 
+  private static Stream<List<@Nullable Object>> describeComments(CatalogObjects catalog) {
+    return Stream.concat(
+        catalog.getSchemaComments().entrySet().stream()
+            .map(entry ->
+                createRow(
+                    catalog.getSchemaOids().get(entry.getKey()),
+                    getCatalogOid("pg_namespace"),
+                    0,
+                    entry.getValue())),
+        catalog
+            .streamRelations()
+            .flatMap(relation ->
+                catalog.getComments(relation).entrySet().stream()
+                    .map(entry ->
+                        createRow(
+                            relation.oid(),
+                            getCatalogOid("pg_class"),
+                            entry.getKey(),
+                            entry.getValue()))));
+  }
+
   private static Stream<List<@Nullable Object>> describeRoles(CatalogSession session) {
     return Stream.concat(
         Stream.of(createRow(CatalogObjects.OWNER_OID, CatalogObjects.OWNER_NAME, false, false)),
@@ -296,7 +272,8 @@ public final class PgCatalogTables {
                         .getLimit(WorkloadSettings.Limit.CONNECTION_LIMIT))));
   }
 
-  private static List<@Nullable Object> describeRelation(CatalogRelation relation) {
+  private static List<@Nullable Object> describeRelation(
+      CatalogRelation relation, CatalogObjects catalog) {
     long methodOid =
         switch (relation.kind()) {
           case TABLE, MATERIALIZED_VIEW -> TABLE_METHOD_OID;
@@ -306,7 +283,7 @@ public final class PgCatalogTables {
     return createRow(
         relation.oid(),
         relation.name(),
-        CatalogObjects.NAMESPACE_OIDS.get(relation.schema()),
+        catalog.getSchemaOids().get(relation.schema()),
         relation.kind().getCatalogCode(),
         CatalogObjects.OWNER_OID,
         methodOid,
@@ -384,7 +361,7 @@ public final class PgCatalogTables {
             .anyMatch(Projection.Index.class::isInstance);
   }
 
-  private static ComputedTable defineTable(
+  static ComputedTable defineTable(
       String name,
       String columns,
       Function<CatalogObjects, Stream<List<@Nullable Object>>> source) {

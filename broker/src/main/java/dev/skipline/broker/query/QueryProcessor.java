@@ -9,6 +9,7 @@ import dev.skipline.broker.pgcatalog.ColumnOrigin;
 import dev.skipline.broker.pgcatalog.ComputedTable;
 import dev.skipline.broker.pgcatalog.UtilityFunctions;
 import dev.skipline.broker.settings.Setting;
+import dev.skipline.broker.statement.ParsedStatement;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -16,9 +17,11 @@ import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
+import dev.skipline.core.schema.View;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.vector.Batch;
@@ -41,6 +44,8 @@ import dev.skipline.planner.plan.PlanContext;
 import dev.skipline.sql.Query;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SearchPath;
+import dev.skipline.sql.SqlParser;
+import dev.skipline.sql.ViewText;
 import dev.skipline.storage.part.Table;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -63,6 +68,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   private final ExpressionFactory factory;
   private final Map<String, BrokerFunction> functions = new HashMap<>();
   private final DeclaredNumerics declaredNumerics = new DeclaredNumerics();
+  private final Map<String, ViewText> viewTexts = new HashMap<>();
   private final Instant statementTime;
   private @Nullable CatalogObjects catalog;
 
@@ -83,7 +89,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
         statement
             .getSettings()
             .getSearchPath()
-            .resolveSchemas(statement.getUser().name(), CatalogObjects.NAMESPACE_OIDS::containsKey);
+            .resolveSchemas(statement.getUser().name(), snapshot.getNamespace()::hasSchema);
     executes = mode != StageScheduler.Mode.EXPLAIN;
     scheduler =
         new StageScheduler(
@@ -209,17 +215,29 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
       return new NamedRelation.Computed(
           name, computed.columns(), () -> readComputedTable(computed));
     }
-    if (!name.isPublic()) {
+    Namespace namespace = snapshot.getNamespace();
+    if (!name.isStorable(namespace)) {
       return null;
     }
-    Table table = snapshot.getTables().get(name.name());
+    View view = namespace.views().get(name.getStoredName());
+    if (view != null) {
+      ViewText text = viewTexts.computeIfAbsent(name.getStoredName(), _ -> parseView(view));
+      return new NamedRelation.StoredView(name, view, text, namespace);
+    }
+    Table table = snapshot.getTables().get(name.getStoredName());
     return table != null ? new NamedRelation.Stored(name, table) : findMaterializedView(name);
+  }
+
+  private ViewText parseView(View view) {
+    getMemory().reserveBytes(ParsedStatement.estimateBytes(view.queryText()));
+    return SqlParser.parseViewText(view.queryText());
   }
 
   private @Nullable NamedRelation findMaterializedView(RelationName name) {
     for (Table table : snapshot.getTables().values()) {
       for (Projection projection : table.schema().projections()) {
-        if (projection instanceof Projection.Rollup rollup && rollup.name().equals(name.name())) {
+        if (projection instanceof Projection.Rollup rollup
+            && rollup.name().equals(name.getStoredName())) {
           return new NamedRelation.MaterializedView(name, table, rollup);
         }
       }
@@ -229,8 +247,12 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
 
   /** Returns the definition of a table, or throws. */
   public TableSchema getTable(RelationName name) {
-    if (findRelation(name) instanceof NamedRelation.Stored stored) {
+    NamedRelation relation = findRelation(name);
+    if (relation instanceof NamedRelation.Stored stored) {
       return stored.table().schema();
+    }
+    if (relation instanceof NamedRelation.StoredView) {
+      throw SqlException.of(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a view, not a table", name);
     }
     throw SqlException.of(SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist", name);
   }

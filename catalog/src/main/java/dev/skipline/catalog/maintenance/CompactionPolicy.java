@@ -1,6 +1,7 @@
 package dev.skipline.catalog.maintenance;
 
 import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.time.Duration;
@@ -37,8 +38,22 @@ public final class CompactionPolicy {
   public static Stream<List<Part>> streamPendingMerges(Table table) {
     return table.partsByProjection().values().stream()
         .flatMap(parts -> parts.getPartsByDay().values().stream())
-        .map(dayParts -> selectMerge(dayParts, MIN_IDLE_TIME, Duration.ZERO))
+        .map(dayParts -> selectRewrite(table.schema(), dayParts, MIN_IDLE_TIME, Duration.ZERO))
         .filter(parts -> !parts.isEmpty());
+  }
+
+  /** Like {@link #selectMerge}, or else a base part from before the last change of cluster_by. */
+  public static List<Part> selectRewrite(
+      TableSchema schema, List<Part> dayParts, Duration idleTime, Duration loadInterval) {
+    List<Part> merged = selectMerge(dayParts, idleTime, loadInterval);
+    long firstWriteId = schema.getHistory().firstClusteredWriteId();
+    return !merged.isEmpty() || firstWriteId == 0
+        ? merged
+        : dayParts.stream()
+            .filter(part ->
+                part.projectionId() == Projection.BASE_ID && part.getId().writeId() < firstWriteId)
+            .limit(1)
+            .toList();
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.skipline.catalog.state;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -41,7 +42,8 @@ public record CatalogSnapshot(
     WorkloadSettings workloads,
     RecoveryInfo recovery,
     int featureLevel,
-    @Nullable List<Integer> skippedNodeIds) {
+    @Nullable List<Integer> skippedNodeIds,
+    @Nullable Namespace namespace) {
   public CatalogSnapshot {
     pendingWrites = requireNonNullElse(pendingWrites, Map.of());
     rowRevisions = requireNonNullElse(rowRevisions, Map.of());
@@ -98,7 +100,8 @@ public record CatalogSnapshot(
         state.workloads(),
         state.recovery(),
         state.featureLevel(),
-        state.skippedNodeIds().isEmpty() ? null : List.copyOf(state.skippedNodeIds()));
+        state.skippedNodeIds().isEmpty() ? null : List.copyOf(state.skippedNodeIds()),
+        state.namespace().equals(Namespace.INITIAL) ? null : state.namespace());
   }
 
   public CatalogState toState() {
@@ -136,7 +139,8 @@ public record CatalogSnapshot(
         recovery,
         results,
         featureLevel,
-        skippedNodeIds == null ? TreePSet.empty() : TreePSet.from(skippedNodeIds));
+        skippedNodeIds == null ? TreePSet.empty() : TreePSet.from(skippedNodeIds),
+        requireNonNullElse(namespace, Namespace.INITIAL));
   }
 
   private static Map<Integer, PartSet> groupParts(List<Part> parts) {

@@ -2,6 +2,7 @@ package dev.skipline.catalog.state;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -11,6 +12,7 @@ import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -29,9 +31,9 @@ import org.pcollections.TreePSet;
  * @param clusterId empty until the cluster is initialized
  * @param replicaCount the replicas that every new file needs
  * @param loadVersion grows whenever the rows of any table change
- * @param nextId the next ID of a table, write or removal
+ * @param nextId the next ID of a table, view, write or removal
  * @param nextProjectionId the next projection ID, unique among all tables
- * @param tables by name
+ * @param tables by stored name
  * @param loads by table ID, then load ID
  * @param openWrites the table ID of each write that has neither committed nor aborted
  * @param pendingWrites by write ID, for some of the open writes
@@ -61,7 +63,8 @@ public record CatalogState(
     RecoveryInfo recovery,
     RecentResults recentResults,
     int featureLevel,
-    PSortedSet<Integer> skippedNodeIds) {
+    PSortedSet<Integer> skippedNodeIds,
+    Namespace namespace) {
   public static final int DEFAULT_REPLICA_COUNT = 3;
   private static final int MAX_REPLICA_COUNT = 9;
 
@@ -99,7 +102,8 @@ public record CatalogState(
           RecoveryInfo.EMPTY,
           RecentResults.EMPTY,
           0,
-          TreePSet.empty());
+          TreePSet.empty(),
+          Namespace.INITIAL);
 
   /**
    * Returns the state after {@code entry}. A rejected command changes only the position and the
@@ -174,7 +178,8 @@ public record CatalogState(
         recentResults,
         featureLevel,
         skippedNodeIds.plusAll(
-            IntStream.range(nextNodeId, nextNodeId + SKIPPED_ID_COUNT).boxed().toList()));
+            IntStream.range(nextNodeId, nextNodeId + SKIPPED_ID_COUNT).boxed().toList()),
+        namespace);
   }
 
   /** Returns the last ID of {@link #getLineage} without building it. */
@@ -211,6 +216,10 @@ public record CatalogState(
   }
 
   public @Nullable Table findTable(long tableId) {
+    return findTable(tables, tableId);
+  }
+
+  static @Nullable Table findTable(Map<String, Table> tables, long tableId) {
     for (Table table : tables.values()) {
       if (table.schema().id() == tableId) {
         return table;
@@ -221,7 +230,11 @@ public record CatalogState(
 
   /** Returns the table, or throws UNDEFINED_TABLE. */
   public Table getTable(long tableId) {
-    Table table = findTable(tableId);
+    return getTable(tables, tableId);
+  }
+
+  static Table getTable(Map<String, Table> tables, long tableId) {
+    Table table = findTable(tables, tableId);
     if (table == null) {
       throw SqlException.of(SqlState.UNDEFINED_TABLE, "table with ID %d was dropped", tableId);
     }

@@ -17,6 +17,7 @@ final class CreateProjectionEditor {
     int id = editor.nextProjectionId++;
     TableRules.checkNameIsFree(editor, projection.name());
     TableSchema schema = table.schema();
+    ColumnRules.checkProjection(schema, projection);
     boolean ready = table.getParts(Projection.BASE_ID).getPartsByDay().isEmpty();
     List<Projection> projections = new ArrayList<>(schema.projections());
     projections.add(projection.copyWith(id, projection.name(), ready));

@@ -12,6 +12,11 @@ final class DropTableEditor {
   static void applyChange(StateEditor editor, SchemaChange.DropTable change) {
     Table table = editor.getTable(change.tableId());
     TableSchema schema = table.schema();
+    ViewGraph views = new ViewGraph(editor);
+    views.dropDependents(
+        views.listReaders(TableRules.listRelationNames(schema)),
+        false,
+        "table \"" + schema.name() + "\"");
     editor.tables = editor.tables.minus(schema.name());
     editor.loads = editor.loads.minus(schema.id());
     TableRules.reviseRows(editor, table);

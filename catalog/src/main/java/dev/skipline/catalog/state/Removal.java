@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Rows that one commit removed, and that stay restorable until their grace period ends.
+ * Rows or a column that one commit removed, and that stay restorable until their grace period ends.
  *
  * @param id never reused
  * @param schema the table's definition at the time of the removal
@@ -34,7 +34,10 @@ public record Removal(
     @Tag(3)
     REPLACEMENT,
     @Tag(4)
-    RETENTION
+    RETENTION,
+    /** It has no parts: the values stay in the table, which lists the column in its history. */
+    @Tag(120)
+    DROP_COLUMN
   }
 
   /** Returns the numbers of the table's loads that are live once this removal is restored. */

@@ -53,7 +53,15 @@ final class RemovalEditor {
         copy.projections.replaceAll(projection ->
             projection instanceof Projection.Rollup
                 ? new Projection.Rollup(
-                    projection.id(), projection.name(), false, List.of(), List.of(), "", null, 0)
+                    projection.id(),
+                    projection.name(),
+                    false,
+                    List.of(),
+                    List.of(),
+                    "",
+                    null,
+                    0,
+                    null)
                 : projection));
   }
 
@@ -108,6 +116,8 @@ final class RemovalEditor {
       editor.retained = editor.retained.deleteRemoval(removal);
       if (removal.kind() == Removal.Kind.DROP_TABLE) {
         purgeTable(removal.schema().id());
+      } else if (removal.kind() == Removal.Kind.DROP_COLUMN) {
+        ColumnRules.releaseDroppedColumns(editor, removal.schema().id());
       }
     }
   }

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import org.pcollections.TreePMap;
 
-/** Restores a dropped table and its loads from their removal. */
+/**
+ * Restores a dropped table and its loads from their removal, and its schema if that was dropped.
+ */
 final class RestoreTableEditor {
   private RestoreTableEditor() {}
 
@@ -19,15 +21,17 @@ final class RestoreTableEditor {
     checkArgument(
         removal.kind() == Removal.Kind.DROP_TABLE, "removal %s is no table", removal.id());
     TableSchema schema = removal.schema();
-    TableRules.checkNameIsFree(editor, schema.name());
-    schema
-        .projections()
-        .forEach(projection -> TableRules.checkNameIsFree(editor, projection.name()));
+    for (String name : TableRules.listRelationNames(schema)) {
+      CreateSchemaEditor.applyChange(
+          editor, new SchemaChange.CreateSchema(editor.namespace.getSchemaName(name), true));
+      TableRules.checkNameIsFree(editor, name);
+    }
     Table table =
         new Table(
             schema, PartSets.replaceParts(Map.of(), List.of(), editor.retained.listParts(removal)));
     editor.retained = editor.retained.deleteRemoval(removal);
     editor.putTable(table);
+    ColumnRules.releaseDroppedColumns(editor, schema.id());
     editor.loads =
         editor.loads.plus(
             schema.id(), TreePMap.from(Maps.uniqueIndex(removal.loads(), LoadRecord::loadId)));

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.PartSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -38,6 +40,12 @@ public record RetainedPartSet(
           removalId);
     }
     return removal;
+  }
+
+  public Stream<TableSchema> streamDroppedTables() {
+    return removals.values().stream()
+        .filter(removal -> removal.kind() == Removal.Kind.DROP_TABLE)
+        .map(Removal::schema);
   }
 
   public @Nullable Part findPart(long tableId, PartReference reference) {

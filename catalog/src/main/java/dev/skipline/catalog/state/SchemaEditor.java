@@ -5,6 +5,7 @@ import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Passes each kind of schema change to its editor, which validates and applies it. */
 final class SchemaEditor {
@@ -15,11 +16,31 @@ final class SchemaEditor {
   }
 
   void applyChange(SchemaChange change) {
+    Set<String> rollupNames = new ViewGraph(editor).collectReadProjections();
+    dispatchChange(change);
+    // One change may drop a rollup and create its replacement, which the views then read.
+    new ViewGraph(editor).checkSourcesRemain(rollupNames);
+  }
+
+  private void dispatchChange(SchemaChange change) {
     switch (change) {
-      case SchemaChange.ChangeAll all -> all.changes().forEach(this::applyChange);
+      case SchemaChange.ChangeAll all -> all.changes().forEach(this::dispatchChange);
       case SchemaChange.AddColumn add -> AddColumnEditor.applyChange(editor, add);
       case SchemaChange.AlterProfile alter -> AlterProfileEditor.applyChange(editor, alter);
       case SchemaChange.AlterUser alter -> AlterUserEditor.applyChange(editor, alter);
+      case SchemaChange.CreateSchema create -> CreateSchemaEditor.applyChange(editor, create);
+      case SchemaChange.DropSchemas drop -> DropSchemasEditor.applyChange(editor, drop);
+      case SchemaChange.DefineView define -> DefineViewEditor.applyChange(editor, define);
+      case SchemaChange.DropViews drop -> DropViewsEditor.applyChange(editor, drop);
+      case SchemaChange.DropDependentViews drop -> DropViewsEditor.applyChange(editor, drop);
+      case SchemaChange.CommentOnSchema comment -> CommentEditor.applyChange(editor, comment);
+      case SchemaChange.CommentOnRelation comment -> CommentEditor.applyChange(editor, comment);
+      case SchemaChange.RenameRelation rename -> RenameRelationEditor.applyChange(editor, rename);
+      case SchemaChange.RenameColumn rename -> RenameColumnEditor.applyChange(editor, rename);
+      case SchemaChange.DropColumn drop -> DropColumnEditor.applyChange(editor, drop);
+      case SchemaChange.RestoreColumn restore -> RestoreColumnEditor.applyChange(editor, restore);
+      case SchemaChange.WidenColumn widen -> WidenColumnEditor.applyChange(editor, widen);
+      case SchemaChange.SetClusterColumns set -> SetClusterColumnsEditor.applyChange(editor, set);
       case SchemaChange.CreateProjection create ->
           CreateProjectionEditor.applyChange(editor, create);
       case SchemaChange.CreateTable create -> CreateTableEditor.applyChange(editor, create);

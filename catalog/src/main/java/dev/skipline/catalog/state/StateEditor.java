@@ -1,10 +1,9 @@
 package dev.skipline.catalog.state;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Sets;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -47,6 +46,7 @@ final class StateEditor {
   RetainedPartSet retained;
   PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions;
   WorkloadSettings workloads;
+  Namespace namespace;
   private String clusterId;
   private int replicaCount;
   private int featureLevel;
@@ -79,6 +79,7 @@ final class StateEditor {
     retained = previous.retained();
     rowRevisions = previous.rowRevisions();
     workloads = previous.workloads();
+    namespace = previous.namespace();
   }
 
   /** Returns the value of the command's result, or throws its rejection. */
@@ -139,7 +140,11 @@ final class StateEditor {
       return 1;
     }
     new SchemaEditor(this)
-        .applyChange(new SchemaChange.DropProjection(command.tableId(), command.projectionId()));
+        .applyChange(
+            new SchemaChange.ChangeAll(
+                List.of(
+                    new SchemaChange.DropDependentViews(command.tableId(), command.projectionId()),
+                    new SchemaChange.DropProjection(command.tableId(), command.projectionId()))));
     return 0;
   }
 
@@ -174,7 +179,7 @@ final class StateEditor {
 
   /** Returns the table with the changes of this entry so far, or throws UNDEFINED_TABLE. */
   Table getTable(long tableId) {
-    return requireNonNull(tables.get(previous.getTable(tableId).schema().name()));
+    return CatalogState.getTable(tables, tableId);
   }
 
   /** Returns the live or retained part with the changes of this entry so far. */
@@ -289,6 +294,7 @@ final class StateEditor {
         recovery,
         previous.recentResults().addResult(result),
         featureLevel,
-        skippedNodeIds);
+        skippedNodeIds,
+        namespace);
   }
 }

@@ -10,19 +10,60 @@ import dev.skipline.storage.part.Table;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The checks and updates that the editors of tables and projections share. */
 final class TableRules {
   private TableRules() {}
 
-  /** Tables, indexes and materialized views share one namespace, as in PostgreSQL. */
+  /** A projection and the table that has it. */
+  record OwnedProjection(Table table, Projection projection) {}
+
+  static @Nullable OwnedProjection findProjection(StateEditor editor, String name) {
+    for (Table table : editor.tables.values()) {
+      for (Projection projection : table.schema().projections()) {
+        if (projection.name().equals(name)) {
+          return new OwnedProjection(table, projection);
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns the stored names of a table and its projections. */
+  static List<String> listRelationNames(TableSchema schema) {
+    return Stream.concat(
+            Stream.of(schema.name()), schema.projections().stream().map(Projection::name))
+        .toList();
+  }
+
+  static boolean hasRelation(StateEditor editor, String name) {
+    return editor.tables.containsKey(name)
+        || editor.namespace.views().containsKey(name)
+        || findProjection(editor, name) != null;
+  }
+
+  /** Relations of all kinds share the names of their schema, as in PostgreSQL. */
   static void checkNameIsFree(StateEditor editor, String name) {
-    if (editor.tables.containsKey(name)
-        || editor.tables.values().stream()
-            .flatMap(table -> table.schema().projections().stream())
-            .anyMatch(projection -> projection.name().equals(name))) {
+    editor.namespace.checkSchema(editor.namespace.getSchemaName(name));
+    if (hasRelation(editor, name)) {
       throw SqlException.of(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists", name);
     }
+  }
+
+  static SqlException createUndefinedRelationError(String name) {
+    return SqlException.of(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", name);
+  }
+
+  static SqlException createDependencyError(
+      String droppedObject, String dependentKind, String dependentName) {
+    return SqlException.of(
+        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+        "cannot drop %s because %s \"%s\" depends on it; use CASCADE to drop the dependent objects too",
+        droppedObject,
+        dependentKind,
+        dependentName);
   }
 
   static void checkColumnNames(List<Column> columns) {

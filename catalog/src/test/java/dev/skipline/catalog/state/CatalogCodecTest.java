@@ -60,7 +60,8 @@ class CatalogCodecTest {
                     DataType.NUMERIC)),
             "SELECT 1",
             "Europe/Dublin",
-            7);
+            7,
+            List.of(Column.LOAD_NUMBER));
 
     assertThat(
             CatalogCodec.decodeRecord(Projection.Rollup.class, CatalogCodec.encodeRecord(rollup)))

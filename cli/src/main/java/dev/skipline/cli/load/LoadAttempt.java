@@ -238,7 +238,8 @@ final class LoadAttempt {
 
   /** Keeps a name that is valid SQL, so that letter case and quotes work as in a statement. */
   static String quoteTable(PGConnection connection, String table) throws SQLException {
-    return table.matches("(?:public\\.)?(?:[A-Za-z_]\\w*|\"[^\"]+\")")
+    String identifier = "(?:[A-Za-z_]\\w*|(?:\"[^\"]+\")+)";
+    return table.matches("(?:%1$s\\.){0,2}%1$s".formatted(identifier))
         ? table
         : connection.escapeIdentifier(table);
   }

@@ -2,6 +2,7 @@ package dev.skipline.core.schema;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.type.DataType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,18 @@ public record Column(int id, String name, DataType type, @Nullable Integer fract
 
   public Column(int id, String name, DataType type) {
     this(id, name, type, null);
+  }
+
+  public static @Nullable Column findById(List<Column> columns, int id) {
+    return columns.stream().filter(column -> column.id == id).findFirst().orElse(null);
+  }
+
+  public static @Nullable Column findByName(List<Column> columns, String name) {
+    return columns.stream().filter(column -> column.name.equals(name)).findFirst().orElse(null);
+  }
+
+  public Column withName(String newName) {
+    return new Column(id, newName, type, fractionDigits);
   }
 
   public Expression.ColumnReference toReference() {

@@ -1,9 +1,16 @@
 package dev.skipline.core.schema;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Sets;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.Expressions;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A derived copy of a table's rows, stored in ordinary segments and committed with each load. */
@@ -13,7 +20,11 @@ public sealed interface Projection {
 
   int id();
 
+  /** Returns a {@linkplain Namespace stored name}. */
   String name();
+
+  /** Returns the IDs of the table columns that its definition names. */
+  Set<Integer> collectColumnIds();
 
   /**
    * Whether it has been built over the existing rows, so that queries may use it. New loads write
@@ -34,7 +45,8 @@ public sealed interface Projection {
               rollup.aggregates(),
               rollup.definition(),
               rollup.timeZone(),
-              rollup.semanticsFingerprint());
+              rollup.semanticsFingerprint(),
+              rollup.sourceColumns());
     };
   }
 
@@ -49,7 +61,12 @@ public sealed interface Projection {
       boolean ready,
       List<Integer> keyColumnIds,
       List<Integer> includedColumnIds)
-      implements Projection {}
+      implements Projection {
+    @Override
+    public Set<Integer> collectColumnIds() {
+      return Sets.union(Set.copyOf(keyColumnIds), Set.copyOf(includedColumnIds));
+    }
+  }
 
   /**
    * Partial aggregates over table column IDs. Stored column {@code i + 1} is column {@code i} of
@@ -60,6 +77,8 @@ public sealed interface Projection {
    *     it
    * @param semanticsFingerprint that of the {@link RollupSemantics} under which the rows were
    *     computed
+   * @param sourceColumns the table's columns as {@code definition} names them; null if the table
+   *     has only gained columns since
    */
   @Tag(2)
   record Rollup(
@@ -70,7 +89,8 @@ public sealed interface Projection {
       List<AggregateCall> aggregates,
       String definition,
       @Nullable String timeZone,
-      long semanticsFingerprint)
+      long semanticsFingerprint,
+      @Nullable List<Column> sourceColumns)
       implements Projection {
     /** Returns a rollup with no ID, to be built under this release's semantics. */
     public static Rollup create(
@@ -80,7 +100,33 @@ public sealed interface Projection {
         String definition,
         @Nullable String timeZone) {
       long fingerprint = new RollupSemantics(keys, aggregates).computeFingerprint();
-      return new Rollup(0, name, false, keys, aggregates, definition, timeZone, fingerprint);
+      return new Rollup(0, name, false, keys, aggregates, definition, timeZone, fingerprint, null);
+    }
+
+    /** Returns a copy with {@code columns} as its source columns, unless it has some. */
+    public Rollup recordSourceColumns(List<Column> columns) {
+      return new Rollup(
+          id,
+          name,
+          ready,
+          keys,
+          aggregates,
+          definition,
+          timeZone,
+          semanticsFingerprint,
+          requireNonNullElse(sourceColumns, columns));
+    }
+
+    @Override
+    public Set<Integer> collectColumnIds() {
+      return Stream.concat(
+              keys.stream(),
+              aggregates.stream()
+                  .flatMap(
+                      call -> Stream.concat(call.arguments().stream(), Stream.of(call.filter()))))
+          .flatMap(expression -> Expressions.collectColumns(expression).stream())
+          .map(Expression.ColumnReference::column)
+          .collect(Collectors.toSet());
     }
 
     /**

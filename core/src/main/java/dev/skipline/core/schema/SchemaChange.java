@@ -2,6 +2,7 @@ package dev.skipline.core.schema;
 
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.type.DataType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,7 +16,22 @@ public sealed interface SchemaChange {
 
   /** Applies all of {@code changes} in order, or none. No two may change the same table. */
   @Tag(1)
-  record ChangeAll(List<SchemaChange> changes) implements SchemaChange {}
+  record ChangeAll(List<SchemaChange> changes) implements SchemaChange {
+    /**
+     * Returns the change that has {@code replacement} built, with the comments of {@code replaced}.
+     */
+    public static ChangeAll replaceProjection(
+        long tableId, Projection replaced, Projection replacement, Namespace namespace) {
+      List<SchemaChange> changes = new ArrayList<>();
+      changes.add(new DropProjection(tableId, replaced.id()));
+      changes.add(new CreateProjection(tableId, replacement));
+      namespace
+          .getComments(Namespace.getCommentKey(replaced))
+          .forEach((columnId, comment) ->
+              changes.add(new CommentOnRelation(replacement.name(), columnId, comment)));
+      return new ChangeAll(changes);
+    }
+  }
 
   @Tag(2)
   record CreateTable(TableSchema table) implements SchemaChange {}
@@ -95,4 +111,56 @@ public sealed interface SchemaChange {
   /** Ends an HTTP token of a user. Needs {@link RevokedTokens#FEATURE_LEVEL}. */
   @Tag(150)
   record RevokeToken(String userName, RevokedTokens.TokenId token) implements SchemaChange {}
+
+  /** Needs {@link Namespace#FEATURE_LEVEL}, as do the later changes. They use stored names. */
+  @Tag(151)
+  record CreateSchema(String name, boolean ifNotExists) implements SchemaChange {}
+
+  @Tag(152)
+  record DropSchemas(List<String> names, boolean cascades) implements SchemaChange {}
+
+  /** CREATE VIEW, or CREATE OR REPLACE VIEW. */
+  @Tag(153)
+  record DefineView(String name, View view, boolean replaces) implements SchemaChange {}
+
+  @Tag(154)
+  record DropViews(List<String> names, boolean cascades) implements SchemaChange {}
+
+  /** Drops the views that read a projection or, if that is null, the table or any projection. */
+  @Tag(155)
+  record DropDependentViews(long tableId, @Nullable Integer projectionId) implements SchemaChange {}
+
+  /** A null {@code comment} removes it. */
+  @Tag(156)
+  record CommentOnSchema(String name, @Nullable String comment) implements SchemaChange {}
+
+  /**
+   * {@code columnId} may be {@link Namespace#WHOLE_RELATION}. A null {@code comment} removes it.
+   */
+  @Tag(157)
+  record CommentOnRelation(String name, int columnId, @Nullable String comment)
+      implements SchemaChange {}
+
+  /** Renames a relation of any kind, or moves it to another schema. Indexes follow their table. */
+  @Tag(120)
+  record RenameRelation(String name, String newName) implements SchemaChange {}
+
+  /** Renames a column of a table or view. */
+  @Tag(121)
+  record RenameColumn(String relationName, String name, String newName) implements SchemaChange {}
+
+  @Tag(122)
+  record DropColumn(long tableId, int columnId, boolean cascades) implements SchemaChange {}
+
+  /** Undoes the DROP COLUMN that made the removal. */
+  @Tag(123)
+  record RestoreColumn(long removalId) implements SchemaChange {}
+
+  /** Gives a column a type under which every stored value reads as its cast to that type. */
+  @Tag(124)
+  record WidenColumn(long tableId, int columnId, DataType type, @Nullable Integer fractionDigits)
+      implements SchemaChange {}
+
+  @Tag(125)
+  record SetClusterColumns(long tableId, List<Integer> columnIds) implements SchemaChange {}
 }

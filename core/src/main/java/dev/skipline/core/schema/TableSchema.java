@@ -1,6 +1,9 @@
 package dev.skipline.core.schema;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,10 +16,12 @@ import org.jspecify.annotations.Nullable;
  * A table definition.
  *
  * @param id never reused, even by a table of the same name
+ * @param name a {@linkplain Namespace stored name}
  * @param epoch grows whenever the columns or the set of projections change
- * @param columns the visible columns, with IDs from 1
+ * @param columns the visible columns, by ascending ID
  * @param timeColumnId a DATE, TIMESTAMP or TIMESTAMPTZ column
  * @param retentionDays days of event time to keep; 0 keeps everything
+ * @param history null until a column or the sort order changes
  */
 public record TableSchema(
     long id,
@@ -26,11 +31,36 @@ public record TableSchema(
     @Nullable Integer timeColumnId,
     List<Integer> clusterColumnIds,
     List<Projection> projections,
-    int retentionDays) {
+    int retentionDays,
+    @Nullable ColumnHistory history) {
+  /** Defines a table that has never had other columns. */
+  public TableSchema(
+      long id,
+      String name,
+      long epoch,
+      List<Column> columns,
+      @Nullable Integer timeColumnId,
+      List<Integer> clusterColumnIds,
+      List<Projection> projections,
+      int retentionDays) {
+    this(
+        id, name, epoch, columns, timeColumnId, clusterColumnIds, projections, retentionDays, null);
+  }
 
-  /** Returns the greatest column ID. */
+  /** Returns the greatest column ID that the table has used. */
   public int lastColumnId() {
-    return columns.stream().mapToInt(Column::id).max().orElse(0);
+    return Math.max(
+        getHistory().lastColumnId(), columns.stream().mapToInt(Column::id).max().orElse(0));
+  }
+
+  public ColumnHistory getHistory() {
+    return requireNonNullElse(history, ColumnHistory.EMPTY);
+  }
+
+  /** Returns the schema under which stored rows are rewritten, so that a restore loses no value. */
+  public TableSchema withRestorableColumns() {
+    return copyWith(
+        copy -> getHistory().droppedColumnsByRemoval().values().forEach(copy::insertColumn));
   }
 
   /** Returns a copy with the components that {@code change} assigns. */
@@ -39,22 +69,31 @@ public record TableSchema(
     change.accept(copy);
     return new TableSchema(
         copy.id,
-        name,
+        copy.name,
         copy.epoch,
         List.copyOf(copy.columns),
         timeColumnId,
-        clusterColumnIds,
+        copy.clusterColumnIds,
         List.copyOf(copy.projections),
-        copy.retentionDays);
+        copy.retentionDays,
+        copy.history);
   }
 
   /** The components that a copy may change. The collections are mutable. */
   public final class Copy {
     public long id = id();
+    public String name = name();
     public long epoch = epoch();
     public List<Column> columns = new ArrayList<>(columns());
     public List<Projection> projections = new ArrayList<>(projections());
+    public List<Integer> clusterColumnIds = clusterColumnIds();
     public int retentionDays = retentionDays();
+    public @Nullable ColumnHistory history = history();
+
+    public void insertColumn(Column column) {
+      columns.add(column);
+      columns.sort(Comparator.comparingInt(Column::id));
+    }
   }
 
   /** Returns the IDs of the base layout and of every index and rollup. */

@@ -37,6 +37,6 @@ class RollupSemanticsTest {
             "=", FACTORY.createCall("floor", quotient), FACTORY.createNumericLiteral("12"));
     AggregateCall count = FACTORY.createAggregate("count", List.of(), false, filter);
     return new Projection.Rollup(
-        1, "bins", true, List.of(), List.of(count), "", null, UNCORRECTED_FINGERPRINT);
+        1, "bins", true, List.of(), List.of(count), "", null, UNCORRECTED_FINGERPRINT, null);
   }
 }

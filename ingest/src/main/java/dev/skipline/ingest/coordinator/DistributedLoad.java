@@ -11,6 +11,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.ColumnHistory;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.Timestamps;
@@ -40,6 +41,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -484,7 +486,11 @@ final class DistributedLoad implements TableLoad {
     return new SortedInput(
         job.getWriteId(),
         List.of(
-            schema.columns().stream().map(Column::id).toList(),
+            // Runs of two schemas may differ in their types or sort order.
+            Stream.concat(
+                    schema.columns().stream().map(Column::id),
+                    Stream.ofNullable(schema.history()).map(ColumnHistory::lastColumnId))
+                .toList(),
             schema.projections().stream().map(Projection::id).toList()),
         digests,
         inputDigests,

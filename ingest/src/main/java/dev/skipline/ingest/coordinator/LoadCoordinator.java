@@ -189,9 +189,13 @@ public final class LoadCoordinator {
               removal.schema().id(),
               Lists.transform(removal.listSuccessors(lease.getState()), LoadRecord::loadId));
     }
-    if (removal.kind() == Removal.Kind.DROP_TABLE) {
+    if (removal.kind() == Removal.Kind.DROP_TABLE || removal.kind() == Removal.Kind.DROP_COLUMN) {
       context.checkCancellation();
-      catalog.changeSchema(new SchemaChange.RestoreTable(removalId), context.listAuthorizations());
+      catalog.changeSchema(
+          removal.kind() == Removal.Kind.DROP_TABLE
+              ? new SchemaChange.RestoreTable(removalId)
+              : new SchemaChange.RestoreColumn(removalId),
+          context.listAuthorizations());
       return;
     }
     try (WriteJob job = new WriteJob(catalog, client, removal.schema().id(), false)) {
@@ -279,7 +283,9 @@ public final class LoadCoordinator {
                 .filter(candidate -> candidate.name().equals(name))
                 .findFirst();
         if (projection.isEmpty() || projection.get().ready()) {
-          return projection.isPresent() || tables.containsKey(name);
+          return projection.isPresent()
+              || tables.containsKey(name)
+              || lease.getState().namespace().views().containsKey(name);
         }
       }
       context.awaitResult(

@@ -172,7 +172,8 @@ final class Compactor {
                 .partsByProjection()
                 .forEach((projectionId, parts) -> {
                   List<Part> merged =
-                      CompactionPolicy.selectMerge(
+                      CompactionPolicy.selectRewrite(
+                          table.schema(),
                           parts.getDayParts(day).stream().filter(isMergeable).toList(),
                           Duration.ofNanos(nowNanos - activity.changeNanos)
                               .multipliedBy(CLOCK_RATE),

@@ -302,7 +302,7 @@ public final class RewritePlan {
     List<Part> parts = new ArrayList<>();
 
     TableSchema schema = state.getTable(job.getSchema().id()).schema();
-    Shuffle shuffle = new Shuffle(job, schema);
+    Shuffle shuffle = new Shuffle(job, schema.withRestorableColumns());
     newParts.forEach((target, content) -> {
       List<Part> reused = built.partsByDerivation.get(new Derivation(target, content));
       Projection.Rollup rollup = findAggregatedRollup(schema, target, content);

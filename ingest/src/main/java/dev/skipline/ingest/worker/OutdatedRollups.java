@@ -1,14 +1,17 @@
 package dev.skipline.ingest.worker;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.skipline.catalog.CatalogClient;
+import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.RollupSemantics;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.rpc.ProtocolVersion;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +33,7 @@ public final class OutdatedRollups {
       if (projection instanceof Projection.Rollup rollup
           && rollup.isOutdated()
           && canRebuild(catalog, rollup)) {
-        replaceRollup(catalog, table.id(), rollup);
+        replaceRollup(catalog, table, rollup);
       }
     }
   }
@@ -41,7 +44,8 @@ public final class OutdatedRollups {
         || catalog.getCachedState().featureLevel() >= ProtocolVersion.SUPPORTED.latest();
   }
 
-  private static void replaceRollup(CatalogClient catalog, long tableId, Projection.Rollup rollup) {
+  private static void replaceRollup(
+      CatalogClient catalog, TableSchema table, Projection.Rollup rollup) {
     Projection.Rollup replacement =
         Projection.Rollup.create(
             rollup.name(),
@@ -49,12 +53,16 @@ public final class OutdatedRollups {
             rollup.aggregates(),
             rollup.definition(),
             rollup.timeZone());
+    CatalogState state = catalog.getCachedState();
+    if (state.featureLevel() >= Namespace.FEATURE_LEVEL) {
+      replacement =
+          replacement.recordSourceColumns(
+              requireNonNullElse(rollup.sourceColumns(), table.columns()));
+    }
     try {
       catalog.changeSchema(
-          new SchemaChange.ChangeAll(
-              List.of(
-                  new SchemaChange.DropProjection(tableId, rollup.id()),
-                  new SchemaChange.CreateProjection(tableId, replacement))));
+          SchemaChange.ChangeAll.replaceProjection(
+              table.id(), rollup, replacement, state.namespace()));
       LOGGER.info(
           "Rebuilding {}, because its functions or time zone rules have changed", rollup.name());
     } catch (SqlException failure) {

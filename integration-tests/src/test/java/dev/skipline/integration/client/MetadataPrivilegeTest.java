@@ -35,6 +35,8 @@ class MetadataPrivilegeTest {
           List.of(
               "CREATE TABLE audited (name text)",
               "CREATE MATERIALIZED VIEW audited_counts AS SELECT name, count(*) FILTER (WHERE name <> 'confidential') FROM audited GROUP BY 1",
+              "CREATE VIEW marked_names AS SELECT name FROM audited WHERE name <> 'confidential'",
+              "CREATE VIEW marked_constant AS SELECT 'confidential' AS value",
               "CREATE USER audit_none PASSWORD 'confidential'",
               "CREATE USER audit_reader PASSWORD 'confidential'",
               "CREATE USER audit_loader PASSWORD 'confidential'",
@@ -90,6 +92,10 @@ class MetadataPrivilegeTest {
       for (String sql :
           List.of(
               "EXPLAIN TABLE audited_counts",
+              "TABLE marked_names",
+              "EXPLAIN TABLE marked_constant",
+              "SELECT value::int FROM marked_constant",
+              "CREATE VIEW copied AS TABLE marked_constant",
               "EXPLAIN ANALYZE TABLE system.loads",
               "SELECT (SELECT min(load_id) FROM system.loads)::int",
               "ALTER TABLE audited DROP LOAD 'absent'")) {
@@ -110,6 +116,22 @@ class MetadataPrivilegeTest {
       try (Connection connection = connectAs(expected.getKey())) {
         assertThat(queryRows(connection, sql)).containsExactly(expected.getValue());
       }
+    }
+  }
+
+  @Test
+  void onlyReadersReadAViewOrItsQuery() throws Exception {
+    String sql =
+        "SELECT count(definition), count(pg_get_viewdef('marked_constant')) FROM pg_views WHERE viewname = 'marked_constant'";
+    try (Connection reader = connectAs("audit_reader");
+        Connection loader = connectAs("audit_loader")) {
+      assertThat(queryRows(reader, sql)).containsExactly("1|1");
+      assertThat(queryRows(reader, "TABLE marked_names")).containsExactly("confidential-2");
+      assertThat(queryRows(loader, sql)).containsExactly("0|0");
+      assertThatThrownBy(() -> queryRows(loader, "TABLE marked_constant"))
+          .hasMessageContaining("permission denied");
+      assertThatThrownBy(() -> executeSql(reader, "DROP VIEW marked_names"))
+          .hasMessageContaining("permission denied");
     }
   }
 

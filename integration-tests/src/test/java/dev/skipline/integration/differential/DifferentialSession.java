@@ -80,6 +80,30 @@ final class DifferentialSession implements AutoCloseable {
     executeOnSkipline(sql);
   }
 
+  /** Runs a statement without rows on both systems, and asserts that they end alike. */
+  boolean compareStatement(String sql) {
+    return compareStatements(sql, sql);
+  }
+
+  /** Returns whether the statements succeeded. */
+  boolean compareStatements(String postgresSql, String skiplineSql) {
+    SQLException expected = tryStatement(postgres, postgresSql);
+    SQLException actual = tryStatement(skipline.get(Mode.CACHED), skiplineSql);
+    assertThat(actual == null ? null : actual.getSQLState())
+        .as("%s%n  PostgreSQL: %s%n  Skipline: %s", skiplineSql, expected, actual)
+        .isEqualTo(expected == null ? null : expected.getSQLState());
+    return expected == null;
+  }
+
+  private static SQLException tryStatement(Connection connection, String sql) {
+    try {
+      TestCluster.executeSql(connection, sql);
+      return null;
+    } catch (SQLException failure) {
+      return failure;
+    }
+  }
+
   /** Creates the table in both systems; {@code options} are Skipline's and may be empty. */
   void createTable(String name, String columns, String options) throws SQLException {
     String definition = "CREATE TABLE " + name + " (" + columns + ")";

@@ -64,8 +64,7 @@ class StatementTest extends SqlTestBase {
         "22023",
         "CREATE TABLE u (n int) WITH (time_column = 'n')",
         "CREATE TABLE u (n int) WITH (retention_days = 1)",
-        "ALTER TABLE t SET (time_column = 'at')",
-        "ALTER TABLE t SET (cluster_by = 'at')");
+        "ALTER TABLE t SET (time_column = 'at')");
     assertFails(admin, "42809", "DROP INDEX t", "DROP TABLE pg_class");
     assertFails(admin, "42P01", "DROP TABLE t, missing");
     executeSql("DROP INDEX t_n_idx; DROP TABLE IF EXISTS t, missing");
@@ -80,7 +79,7 @@ class StatementTest extends SqlTestBase {
         "0A000",
         "INSERT INTO r VALUES (1)",
         "DELETE FROM r",
-        "CREATE VIEW v AS TABLE r",
+        "CREATE VIEW v AS TABLE r WITH CHECK OPTION",
         "CREATE TEMP TABLE u (n int)",
         "CREATE TABLE u AS TABLE r",
         "CREATE TABLE u (n int NOT NULL)",
@@ -91,7 +90,7 @@ class StatementTest extends SqlTestBase {
         "CREATE UNIQUE INDEX ON r (n)",
         "CREATE INDEX ON r (n) WHERE n > 0",
         "CREATE INDEX ON r (abs(n))",
-        "ALTER TABLE r DROP COLUMN n",
+        "ALTER TABLE r ALTER COLUMN n TYPE text",
         "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM r WHERE n > 0",
         "CREATE MATERIALIZED VIEW v AS SELECT n > extract(year FROM now()), count(*) FROM r GROUP BY 1",
         "CREATE MATERIALIZED VIEW v AS SELECT max(date 'today' - n) FROM r",

@@ -16,6 +16,7 @@ import dev.skipline.planner.plan.PlanContext;
 import dev.skipline.sql.Query;
 import dev.skipline.sql.SqlLimits;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one binding pass, which produces one plan.
@@ -34,6 +35,10 @@ public final class BindContext {
   final boolean executing;
   final CanonicalSyntax syntax;
   final ExpressionOrigins origins;
+
+  /** Null outside the text of a view. */
+  final @Nullable ViewScope view;
+
   final ObjectIdentifiers objectIdentifiers = new ObjectIdentifiers(this);
   final StringOperands strings = new StringOperands(this);
 
@@ -58,7 +63,8 @@ public final class BindContext {
         parameters.hasValues(),
         new Counters(),
         new SubqueryResults(),
-        new CanonicalSyntax(environment.getFactory()));
+        new CanonicalSyntax(environment.getFactory()),
+        null);
   }
 
   private BindContext(
@@ -67,21 +73,26 @@ public final class BindContext {
       boolean executing,
       Counters counters,
       SubqueryResults subqueryResults,
-      CanonicalSyntax syntax) {
+      CanonicalSyntax syntax,
+      @Nullable ViewScope view) {
     this.syntax = syntax;
+    this.view = view;
     origins = new ExpressionOrigins(syntax);
     this.subqueryResults = subqueryResults;
     this.environment = environment;
     this.parameters = parameters;
-    ExpressionFactory observed = parameters.observeLiterals(environment.getFactory());
-    // Only subqueries are compared by their literals, and each is first bound in a checking pass.
-    this.factory = executing ? observed : observed.withLiteralListener(syntax::addCoercion);
+    this.factory =
+        observeLiterals(
+            view == null ? parameters.observeLiterals(environment.getFactory()) : view.getFactory(),
+            executing,
+            syntax);
     this.plans = new PlanContext(environment.getFactory(), environment.getStatistics());
     this.executing = executing;
     this.counters = counters;
   }
 
-  private BindContext(BindContext source, ExpressionFactory factory) {
+  private BindContext(BindContext source, ExpressionFactory factory, @Nullable ViewScope view) {
+    this.view = view;
     environment = source.environment;
     parameters = source.parameters;
     this.factory = factory;
@@ -93,9 +104,30 @@ public final class BindContext {
     subqueryResults = source.subqueryResults;
   }
 
-  /** Continues this pass in a view of {@code zone}, which does not read the current time. */
+  /** Only subqueries are compared by their literals, and each is first bound in a checking pass. */
+  private static ExpressionFactory observeLiterals(
+      ExpressionFactory factory, boolean executing, CanonicalSyntax syntax) {
+    return executing ? factory : factory.withLiteralListener(syntax::addCoercion);
+  }
+
+  /** Continues this pass in the text of a view. */
+  BindContext enterView(ViewScope scope) {
+    return new BindContext(this, observeLiterals(scope.getFactory(), executing, syntax), scope);
+  }
+
+  /** See {@link ViewScope#recordRead}. */
+  void recordReads(List<Relation.NamedColumn> columns, boolean isByPosition) {
+    if (view != null) {
+      columns.forEach(column -> view.recordRead(column, isByPosition));
+    }
+  }
+
+  /**
+   * Continues this pass in a materialized view of {@code zone}, which does not read the current
+   * time.
+   */
   BindContext withZone(ZoneOffsets zone) {
-    return new BindContext(this, new ExpressionFactory(zone, 0));
+    return new BindContext(this, new ExpressionFactory(zone, 0), null);
   }
 
   /** A statement that is only described reads definitions, which every user may see. */
@@ -131,7 +163,8 @@ public final class BindContext {
         true,
         new Counters(),
         subqueryResults,
-        new CanonicalSyntax(environment.getFactory()));
+        new CanonicalSyntax(environment.getFactory()),
+        view);
   }
 
   /**
@@ -146,7 +179,8 @@ public final class BindContext {
         true,
         sharesLimits ? counters : new Counters(),
         new SubqueryResults(),
-        new CanonicalSyntax(environment.getFactory()));
+        new CanonicalSyntax(environment.getFactory()),
+        view);
   }
 
   /** Whether {@code failure} may be that of a clause that accepts only a constant. */
@@ -156,7 +190,7 @@ public final class BindContext {
   }
 
   BindContext startCheckingPass() {
-    return new BindContext(environment, parameters, false, counters, subqueryResults, syntax);
+    return new BindContext(environment, parameters, false, counters, subqueryResults, syntax, view);
   }
 
   /** Charges {@code rows} until the statement ends. */

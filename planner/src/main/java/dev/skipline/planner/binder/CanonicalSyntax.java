@@ -57,6 +57,13 @@ final class CanonicalSyntax {
     }
   }
 
+  /** Whether a literal became a timestamptz, so that its value may depend on the time zone. */
+  boolean hasZonedLiteral() {
+    return literalTypes.values().stream()
+        .anyMatch(type ->
+            Objects.requireNonNullElse(type.elementType(), type).equals(DataType.TIMESTAMPTZ));
+  }
+
   /** Records that {@code syntax} denotes {@code meaning}, which must be equal in all passes. */
   void addResolution(Object syntax, Object meaning) {
     resolutions.putIfAbsent(syntax, meaning);

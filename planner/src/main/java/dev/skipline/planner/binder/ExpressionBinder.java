@@ -268,6 +268,7 @@ final class ExpressionBinder {
         int index =
             Iterables.indexOf(relation.columns(), each -> each.value().equals(column.value()));
         context.syntax.addResolution(name, List.of(depth, index));
+        context.recordReads(List.of(column), false);
         return column;
       }
     }

@@ -54,16 +54,22 @@ final class FromBinder {
           case FromItem.Derived(Query query) -> bindDerived(query, enclosing);
           case FromItem.Lateral(Query query) -> bindDerived(query, lateralScope);
           case FromItem.TableFunction function -> bindFunction(function, function.call().name());
-          case FromItem.Aliased(FromItem inner, String alias, var columnNames) ->
-              (inner instanceof FromItem.TableFunction function
-                      ? bindFunction(function, alias)
-                      : bindItem(inner))
-                  .withAlias(alias, columnNames);
+          case FromItem.Aliased aliased -> bindAliased(aliased);
           case FromItem.Join join -> bindJoin(join);
         };
     context.countNodes(relation.columns().size());
     context.exitNode();
     return relation;
+  }
+
+  private Relation bindAliased(FromItem.Aliased aliased) {
+    Relation relation =
+        aliased.item() instanceof FromItem.TableFunction function
+            ? bindFunction(function, aliased.alias())
+            : bindItem(aliased.item());
+    Relation renamed = relation.withAlias(aliased.alias(), aliased.columnNames());
+    context.recordReads(renamed.columns().subList(0, aliased.columnNames().size()), true);
+    return renamed;
   }
 
   private Relation bindDerived(Query query, EnclosingScope scope) {
@@ -75,9 +81,12 @@ final class FromBinder {
   private Relation bindName(RelationName name) {
     EnclosingScope.VisibleTable commonTable =
         name.schema() == null ? enclosing.findCommonTable(name.name()) : null;
-    return commonTable != null
-        ? commonTable.binder().apply(context)
-        : RelationBinder.bindName(name, context);
+    if (commonTable != null) {
+      return commonTable.binder().apply(context);
+    }
+    return context.view == null
+        ? RelationBinder.bindName(name, context)
+        : context.view.bindSource(name, context);
   }
 
   private Relation bindFunction(FromItem.TableFunction function, String name) {
@@ -86,7 +95,8 @@ final class FromBinder {
     Node.FunctionCall call = function.call();
     RelationName relation = new RelationName(null, name);
     if (function.equals(KEYWORD_FUNCTION)) {
-      return bindName(new RelationName(RelationName.CATALOG_SCHEMA, call.name()));
+      return RelationBinder.bindName(
+          new RelationName(RelationName.CATALOG_SCHEMA, call.name()), context);
     }
     if (call.name().equals("pg_options_to_table") && call.arguments().size() == 1) {
       return bindOptions(binder.bindValue(call.arguments().getFirst()), relation);
@@ -174,6 +184,7 @@ final class FromBinder {
     for (String name : join.usingColumns().reversed()) {
       Relation.NamedColumn first = getUsingColumn(left, name, "left");
       Relation.NamedColumn second = getUsingColumn(right, name, "right");
+      context.recordReads(List.of(first, second), false);
       StringOperands strings = context.strings;
       conditions.add(
           context.createCall(

@@ -74,6 +74,7 @@ final class LateralJoin {
       throw SqlErrors.createUnsupportedError("USING with a LATERAL reference");
     }
     FromBinder.checkDistinctRelations(left, checked);
+    context.recordReads(checked.columns(), true);
     List<DataType> types = Lists.transform(checked.columns(), column -> column.value().type());
     var _ = correlation.checkQuery((pass, resolver) -> bindMatches(pass, resolver, types));
     Function<List<@Nullable Object>, Batch> results =

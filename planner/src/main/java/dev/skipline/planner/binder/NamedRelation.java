@@ -1,9 +1,12 @@
 package dev.skipline.planner.binder;
 
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.core.schema.View;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.sql.RelationName;
+import dev.skipline.sql.ViewText;
 import dev.skipline.storage.part.Table;
 import java.util.List;
 import java.util.function.Supplier;
@@ -18,6 +21,12 @@ public sealed interface NamedRelation {
       implements NamedRelation {}
 
   record Stored(RelationName name, Table table) implements NamedRelation {}
+
+  /**
+   * All passes over a statement must get the same {@code text}, whose nodes key subquery results.
+   */
+  record StoredView(RelationName name, View view, ViewText text, Namespace namespace)
+      implements NamedRelation {}
 
   record MaterializedView(RelationName name, Table table, Projection.Rollup rollup)
       implements NamedRelation {}

@@ -31,6 +31,10 @@ record Relation(Plan plan, List<NamedColumn> columns) {
       StringType stringType,
       boolean qualifiedOnly) {
 
+    NamedColumn withName(RelationName newRelation, String newName) {
+      return new NamedColumn(newRelation, newName, value, stringType, false);
+    }
+
     boolean matchesQualifier(@Nullable String qualifier) {
       if (qualifier == null) {
         return !qualifiedOnly;
@@ -82,7 +86,7 @@ record Relation(Plan plan, List<NamedColumn> columns) {
     for (NamedColumn column : visible) {
       String name =
           renamed.size() < columnNames.size() ? columnNames.get(renamed.size()) : column.name;
-      renamed.add(new NamedColumn(relation, name, column.value, column.stringType, false));
+      renamed.add(column.withName(relation, name));
     }
     return new Relation(plan, renamed);
   }

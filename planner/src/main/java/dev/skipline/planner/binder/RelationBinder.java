@@ -7,11 +7,18 @@ import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlErrors;
 import java.util.List;
 
-/** Binds a table or materialized view in a FROM clause. */
+/** Binds a table or view in a FROM clause. */
 final class RelationBinder {
   private RelationBinder() {}
 
   static Relation bindName(RelationName name, BindContext context) {
+    NamedRelation relation = resolveName(name, context);
+    context.syntax.addResolution(name, relation.name().toString());
+    return bindRelation(relation, context);
+  }
+
+  /** Returns what {@code name} denotes, if the user may read it. A view's text counts as rows. */
+  static NamedRelation resolveName(RelationName name, BindContext context) {
     NamedRelation relation = context.environment.findRelation(name);
     if (relation == null) {
       throw SqlErrors.createUndefinedRelationError(name);
@@ -19,8 +26,7 @@ final class RelationBinder {
     if (context.checksPrivileges() && !(relation instanceof NamedRelation.Computed)) {
       context.environment.checkReadPrivilege();
     }
-    context.syntax.addResolution(name, relation.name().toString());
-    return bindRelation(relation, context);
+    return relation;
   }
 
   /** Checks no privilege on {@code relation} itself. */
@@ -40,6 +46,7 @@ final class RelationBinder {
               context.plans.createScan(stored.table()),
               qualifier,
               Lists.transform(stored.table().schema().columns(), Column::name));
+      case NamedRelation.StoredView view -> ViewBinder.bindView(view, context);
       case NamedRelation.MaterializedView view -> {
         BoundQuery bound = RollupBinder.bindView(view.table(), view.rollup(), context);
         yield Relation.of(bound, qualifier);

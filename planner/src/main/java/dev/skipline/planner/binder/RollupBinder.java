@@ -28,6 +28,7 @@ import dev.skipline.engine.plan.PlanExpressions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.planner.plan.FixedPointGrouping;
 import dev.skipline.sql.FromItem;
+import dev.skipline.sql.Query;
 import dev.skipline.sql.QueryBody;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlErrors;
@@ -50,8 +51,8 @@ public final class RollupBinder {
   private RollupBinder() {}
 
   /** Returns the change that creates the rollup of {@code view}. */
-  public static SchemaChange bindDefinition(
-      SqlStatement.CreateMaterializedView view, BindingEnvironment environment) {
+  public static SchemaChange.CreateProjection bindDefinition(
+      SqlStatement.CreateMaterializedView view, String storedName, BindingEnvironment environment) {
     BindContext context = new BindContext(environment, Parameters.ofTypes(List.of(), 0));
     if (view.timeZone() != null) {
       context = context.withZone(TimeZones.parseName(view.timeZone()));
@@ -60,7 +61,8 @@ public final class RollupBinder {
     if (!(query.plan() instanceof Plan.Project project
         && project.input() instanceof Plan.Aggregate aggregate
         && aggregate.input() instanceof Plan.Scan scan
-        && view.query().commonTables().isEmpty())) {
+        && view.query().commonTables().isEmpty()
+        && readsTable(view.query(), environment))) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "a materialized view must be SELECT keys, aggregates FROM table GROUP BY keys, with no other clause");
@@ -96,7 +98,7 @@ public final class RollupBinder {
     }
     var rollup =
         Projection.Rollup.create(
-            view.name().name(),
+            storedName,
             groups.keys(),
             groups.aggregates(),
             view.queryText(),
@@ -111,6 +113,15 @@ public final class RollupBinder {
           failure);
     }
     return new SchemaChange.CreateProjection(table.schema().id(), rollup);
+  }
+
+  private static boolean readsTable(Query query, BindingEnvironment environment) {
+    FromItem from = query.body() instanceof QueryBody.Select select ? select.from() : null;
+    while (from instanceof FromItem.Aliased aliased) {
+      from = aliased.item();
+    }
+    return from instanceof FromItem.Named(RelationName name)
+        && environment.findRelation(name) instanceof NamedRelation.Stored;
   }
 
   /** Every node decodes the catalog recursively, with a smaller stack than a session has. */
@@ -214,7 +225,7 @@ public final class RollupBinder {
   private static BoundQuery bindText(Table table, Projection.Rollup rollup, BindContext context) {
     var stored = new ScanOutput.Groups(rollup.keys(), rollup.aggregates());
     var select = (QueryBody.Select) SqlParser.parseQuery(rollup.definition()).body();
-    Relation source = bindSource(table, requireNonNull(select.from()), context);
+    Relation source = bindSource(table, rollup, requireNonNull(select.from()), context);
     var scan = (Plan.Scan) source.plan();
     ScanOutput.Groups groups = shiftColumnIds(stored, scan.idOffset());
     // A column added later must not change the meaning of * or of an output name in GROUP BY.
@@ -230,15 +241,28 @@ public final class RollupBinder {
   }
 
   /** The name in the text only qualifies columns, so the search path does not matter. */
-  private static Relation bindSource(Table table, FromItem from, BindContext context) {
+  private static Relation bindSource(
+      Table table, Projection.Rollup rollup, FromItem from, BindContext context) {
     if (from instanceof FromItem.Aliased(FromItem inner, String alias, var columnNames)) {
-      return bindSource(table, inner, context).withAlias(alias, columnNames);
+      return bindSource(table, rollup, inner, context).withAlias(alias, columnNames);
     }
     RelationName name = ((FromItem.Named) from).name();
     RelationName qualifier =
         new RelationName(
             requireNonNullElse(name.schema(), RelationName.PUBLIC_SCHEMA), name.name());
-    return RelationBinder.bindRelation(new NamedRelation.Stored(qualifier, table), context);
+    Plan.Scan scan = context.plans.createScan(table);
+    List<Relation.NamedColumn> columns = new ArrayList<>();
+    // These include dropped columns, which no key or aggregate reads but which aliases count.
+    for (Column column : requireNonNullElse(rollup.sourceColumns(), table.schema().columns())) {
+      columns.add(
+          new Relation.NamedColumn(
+              qualifier,
+              column.name(),
+              new ColumnReference(scan.idOffset() + column.id(), column.type()),
+              StringType.of(column.type()),
+              false));
+    }
+    return new Relation(scan, columns);
   }
 
   /** Returns the columns of a materialized view. */

@@ -1,5 +1,6 @@
 package dev.skipline.planner.database;
 
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
@@ -16,8 +17,17 @@ import org.jspecify.annotations.Nullable;
 public interface Snapshot extends AutoCloseable {
   long getLoadVersion();
 
-  /** Returns the tables by name. */
+  /** Returns the tables by stored name. */
   Map<String, Table> getTables();
+
+  default Namespace getNamespace() {
+    return Namespace.INITIAL;
+  }
+
+  /** Returns the protocol version that every node speaks. */
+  default int getFeatureLevel() {
+    return 0;
+  }
 
   /** Returns the users by name. */
   Map<String, User> getUsers();

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
-import dev.skipline.broker.FeatureLevels;
 import dev.skipline.core.auth.ScramVerifier;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -141,7 +140,7 @@ public final class Authenticator {
 
   private boolean supportsRevocation() {
     try (Snapshot snapshot = openSnapshot(database)) {
-      return FeatureLevels.getFeatureLevel(snapshot) >= RevokedTokens.FEATURE_LEVEL;
+      return snapshot.getFeatureLevel() >= RevokedTokens.FEATURE_LEVEL;
     }
   }
 

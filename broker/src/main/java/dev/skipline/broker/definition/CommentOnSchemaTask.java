@@ -1,0 +1,19 @@
+package dev.skipline.broker.definition;
+
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.sql.SqlStatement;
+
+/** COMMENT ON SCHEMA. */
+record CommentOnSchemaTask(SqlStatement.CommentOnSchema statement) implements DefinitionTask {
+  @Override
+  public String getCommandTag() {
+    return "COMMENT";
+  }
+
+  @Override
+  public PendingDefinition resolveChange(DefinitionContext context) {
+    RelationFinder.checkUserSchema(statement.name());
+    return context.prepareNamespaceChange(
+        new SchemaChange.CommentOnSchema(statement.name(), statement.comment()));
+  }
+}

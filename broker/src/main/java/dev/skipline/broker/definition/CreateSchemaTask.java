@@ -1,0 +1,29 @@
+package dev.skipline.broker.definition;
+
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.sql.SqlErrors;
+import dev.skipline.sql.SqlStatement;
+
+/** CREATE SCHEMA. */
+record CreateSchemaTask(SqlStatement.CreateSchema statement) implements DefinitionTask {
+  @Override
+  public String getCommandTag() {
+    return "CREATE SCHEMA";
+  }
+
+  @Override
+  public PendingDefinition resolveChange(DefinitionContext context) {
+    String name = statement.name();
+    if (name.startsWith("pg_")) {
+      throw SqlException.of(
+          SqlState.RESERVED_NAME, "schema name \"%s\" has the reserved prefix pg_", name);
+    }
+    if (name.contains(".")) {
+      throw SqlErrors.createUnsupportedError("a dot in the name of a schema");
+    }
+    return context.prepareNamespaceChange(
+        new SchemaChange.CreateSchema(name, statement.ifNotExists()));
+  }
+}

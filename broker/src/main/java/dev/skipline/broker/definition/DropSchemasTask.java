@@ -1,0 +1,31 @@
+package dev.skipline.broker.definition;
+
+import dev.skipline.core.schema.Namespace;
+import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.sql.SqlErrors;
+import dev.skipline.sql.SqlStatement;
+import java.util.List;
+
+/** DROP SCHEMA. */
+record DropSchemasTask(SqlStatement.DropSchemas statement) implements DefinitionTask {
+  @Override
+  public String getCommandTag() {
+    return "DROP SCHEMA";
+  }
+
+  @Override
+  public PendingDefinition resolveChange(DefinitionContext context) {
+    statement.names().forEach(RelationFinder::checkUserSchema);
+    if (statement.names().contains(Namespace.PUBLIC_SCHEMA)) {
+      throw SqlErrors.createUnsupportedError("dropping the schema public");
+    }
+    List<String> names =
+        statement.names().stream()
+            .distinct()
+            .filter(name -> !statement.ifExists() || context.getNamespace().hasSchema(name))
+            .toList();
+    return names.isEmpty()
+        ? PendingDefinition.NONE
+        : context.prepareNamespaceChange(new SchemaChange.DropSchemas(names, statement.cascades()));
+  }
+}

@@ -1,0 +1,58 @@
+package dev.skipline.broker.definition;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.broker.pgcatalog.CatalogRelation;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Namespace;
+import dev.skipline.sql.RelationKind;
+import dev.skipline.sql.RelationName;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves the name of an existing relation that a statement changes. */
+record RelationFinder(DefinitionContext context) {
+  /**
+   * Returns null if the relation or its schema is absent and {@code ifExists} allows that.
+   *
+   * @param kind that which the statement names; null if it takes any
+   */
+  @Nullable CatalogRelation findRelation(
+      RelationName name, @Nullable RelationKind kind, boolean ifExists) {
+    CatalogRelation relation = context.processor().getCatalog().findRelation(name);
+    if (relation == null) {
+      if (ifExists) {
+        return null;
+      }
+      if (name.schema() != null) {
+        context.getNamespace().checkSchema(name.schema());
+      }
+      throw SqlException.of(
+          kind == RelationKind.INDEX ? SqlState.UNDEFINED_OBJECT : SqlState.UNDEFINED_TABLE,
+          "%s \"%s\" does not exist",
+          kind == null ? "relation" : kind.getSqlName(),
+          name);
+    }
+    if (kind != null && relation.kind() != kind) {
+      throw SqlException.of(
+          SqlState.WRONG_OBJECT_TYPE,
+          "\"%s\" is of kind %s, not %s",
+          name,
+          relation.kind().getSqlName(),
+          kind.getSqlName());
+    }
+    checkUserSchema(relation.schema());
+    return relation;
+  }
+
+  CatalogRelation getRelation(RelationName name, @Nullable RelationKind kind) {
+    return requireNonNull(findRelation(name, kind, false));
+  }
+
+  static void checkUserSchema(String name) {
+    if (Namespace.SYSTEM_SCHEMAS.contains(name)) {
+      throw SqlException.of(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"%s\" is a system schema", name);
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package dev.skipline.integration.client;
+
+import static dev.skipline.integration.TestCluster.copyCsv;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.skipline.integration.CommandResult;
+import dev.skipline.integration.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGStatement;
+
+/** Schemas, views and changes of tables, as real clients and concurrent sessions see them. */
+class NamespaceClientTest {
+  private TestCluster cluster;
+  private Connection connection;
+
+  @BeforeEach
+  void createSchemas() throws Exception {
+    cluster = SharedCluster.getCluster();
+    connection = cluster.connect();
+    executeSql(
+        """
+        CREATE SCHEMA raw; CREATE SCHEMA "Mart";
+        CREATE TABLE raw.calls (day date, tower smallint, subscriber int, model varchar(3))
+          WITH (time_column = 'day', cluster_by = 'tower');
+        CREATE INDEX by_subscriber ON raw.calls (subscriber);
+        CREATE MATERIALIZED VIEW "Mart".towers AS SELECT tower, count(*) FROM raw.calls GROUP BY 1
+        """);
+    copyCsv(connection, "raw.calls", "2026-01-01,1,7,a\n2026-01-02,2,8,b\n");
+  }
+
+  @AfterEach
+  void dropSchemas() throws Exception {
+    connection.close();
+    cluster.executeSql("DROP SCHEMA IF EXISTS raw, \"Mart\" CASCADE");
+  }
+
+  @Test
+  void restoresItsOwnDumpAfterChanges() throws Exception {
+    executeSql(
+        """
+        SET search_path = raw; SET TIME ZONE 'Asia/Tokyo';
+        CREATE VIEW "Mart".recent AS SELECT * FROM calls WHERE day::timestamp AT TIME ZONE 'UTC' < '2026-01-02 08:00';
+        CREATE VIEW a_models (name) AS SELECT model FROM "Mart".recent;
+        COMMENT ON SCHEMA raw IS 'Sources'; COMMENT ON TABLE calls IS 'It''s calls';
+        COMMENT ON COLUMN calls.model IS 'Handset'; COMMENT ON VIEW a_models IS 'Models';
+        COMMENT ON INDEX by_subscriber IS 'Lookups'; COMMENT ON MATERIALIZED VIEW "Mart".towers IS 'Load';
+        ALTER TABLE calls RENAME tower TO cell; ALTER TABLE calls ADD tower text;
+        ALTER TABLE calls RENAME TO voice; ALTER TABLE voice SET (cluster_by = 'model')
+        """);
+    String dump = dumpSchemas();
+    assertThat(dump)
+        .contains("'Sources'", "'It''s calls'", "'Handset'", "'Models'", "'Lookups'", "'Load'");
+    executeSql("DROP SCHEMA raw, \"Mart\" CASCADE");
+
+    CommandResult.run(new ProcessBuilder("psql", "-v", "ON_ERROR_STOP=1", cluster.getUrl()), dump)
+        .assertSuccess();
+
+    assertThat(dumpSchemas()).isEqualTo(dump);
+    copyCsv(connection, "voice", "2026-01-01,1,7,a,x\n2026-01-02,2,8,b,y\n");
+    assertThat(queryRows("TABLE \"Mart\".recent")).containsExactly("2026-01-01|1|7|a");
+    assertThat(queryRows("SELECT tower FROM \"Mart\".towers ORDER BY 1")).containsExactly("1", "2");
+  }
+
+  private String dumpSchemas() throws Exception {
+    return CommandResult.run(
+            "pg_dump",
+            "--schema-only",
+            "--no-owner",
+            "--schema=raw",
+            "--schema=\"Mart\"",
+            cluster.getUrl())
+        .assertSuccess()
+        .replaceAll("(?m)^\\\\(un)?restrict .*", "");
+  }
+
+  @Test
+  void psqlAndJdbcListViewsAndComments() throws Exception {
+    executeSql(
+        """
+        CREATE VIEW raw.models AS SELECT model FROM raw.calls; COMMENT ON VIEW raw.models IS 'Models';
+        COMMENT ON COLUMN raw.models.model IS 'Handset'; COMMENT ON SCHEMA raw IS 'Sources'
+        """);
+    String commands = "\\dn+\n\\dv+ raw.*\n\\d+ raw.models\n\\d raw.calls\n\\sv raw.models\n";
+    assertThat(
+            CommandResult.run(
+                    new ProcessBuilder("psql", "-XA", "-v", "ON_ERROR_STOP=1", cluster.getUrl()),
+                    commands)
+                .assertSuccess())
+        .contains(
+            "|Sources",
+            "raw|models|view",
+            "|Models",
+            "|Handset",
+            "\"by_subscriber\" btree (subscriber)",
+            "CREATE OR REPLACE VIEW raw.models AS");
+    DatabaseMetaData metadata = connection.getMetaData();
+    assertThat(TestCluster.readRows(metadata.getTables(null, "raw", "%", new String[] {"VIEW"})))
+        .singleElement()
+        .asString()
+        .contains("raw|models|VIEW|Models");
+    assertThat(TestCluster.readRows(metadata.getColumns(null, "raw", "models", "%")))
+        .singleElement()
+        .asString()
+        .contains("varchar|3", "Handset");
+  }
+
+  @Test
+  void loadCommandTakesAQualifiedName(@TempDir Path directory) throws Exception {
+    executeSql("ALTER TABLE raw.calls SET SCHEMA \"Mart\"");
+    Path file = Files.writeString(directory.resolve("calls.csv"), "day,tower\n2026-01-03,3\n");
+    String[] command = {
+      "load", "--url", cluster.getUrl(), "--table", "\"Mart\".calls", file.toString()
+    };
+    CommandResult.runSkipline(command).assertSuccess();
+    executeSql(
+        "ALTER TABLE \"Mart\".calls DROP model; ALTER TABLE \"Mart\".calls ALTER subscriber TYPE bigint");
+
+    CommandResult.runSkipline(command).assertSuccess();
+
+    assertThat(queryRows("SELECT tower FROM \"Mart\".calls ORDER BY 1"))
+        .containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void runningLoadCommitsAcrossChanges() throws Exception {
+    connection.setAutoCommit(false);
+    copyCsv(connection, "raw.calls", "2026-01-01,1,9,c\n");
+    cluster.executeSql(
+        """
+        ALTER TABLE raw.calls DROP model; ALTER TABLE raw.calls ALTER subscriber TYPE bigint;
+        ALTER TABLE raw.calls RENAME tower TO cell; ALTER TABLE raw.calls SET (cluster_by = 'subscriber, cell');
+        ALTER TABLE raw.calls RENAME TO voice; CREATE TABLE raw.calls (day date)
+        """);
+    connection.setAutoCommit(true);
+
+    restoreLastRemoval("raw.voice");
+    assertThat(queryRows("SELECT * FROM raw.voice WHERE subscriber = 9"))
+        .containsExactly("2026-01-01|1|9|c");
+    assertThat(queryRows("TABLE \"Mart\".towers ORDER BY 1")).containsExactly("1|2", "2|1");
+    assertThat(queryRows("TABLE raw.calls")).isEmpty();
+  }
+
+  @Test
+  void newClusterColumnsSortOldRowsAndRebuildIndexes() throws Exception {
+    String partQuery =
+        "SELECT part_id FROM system.parts WHERE table_name = 'raw.calls' AND projection_name IS NULL";
+    List<String> partIds = queryRows(partQuery);
+    executeSql("ALTER TABLE raw.calls SET (cluster_by = 'model')");
+    String lookup = "SELECT * FROM raw.calls WHERE subscriber = 8";
+    assertThat(queryRows(lookup)).containsExactly("2026-01-02|2|8|b");
+
+    cluster.waitUntilResult(
+        "SELECT indisvalid::int FROM pg_index WHERE indexrelid = 'raw.by_subscriber'::regclass",
+        "1");
+    cluster.waitUntilResult(
+        "SELECT pending_merges FROM system.compaction WHERE table_name = 'raw.calls'", "0");
+
+    assertThat(queryRows(partQuery)).hasSameSizeAs(partIds).doesNotContainAnyElementsOf(partIds);
+    assertThat(queryRows(lookup)).containsExactly("2026-01-02|2|8|b");
+    assertThat(queryRows("EXPLAIN " + lookup)).anyMatch(line -> line.contains("raw.by_subscriber"));
+  }
+
+  @Test
+  void droppedSchemaReturnsWithItsTable() throws Exception {
+    executeSql("COMMENT ON TABLE raw.calls IS 'Calls'; ALTER TABLE raw.calls DROP model");
+    executeSql("DROP SCHEMA raw, \"Mart\" CASCADE");
+
+    restoreLastRemoval("raw.calls");
+    restoreLastRemoval("raw.calls");
+
+    assertThat(
+            queryRows(
+                "SELECT model, obj_description('raw.calls'::regclass) FROM raw.calls ORDER BY 1"))
+        .containsExactly("a|Calls", "b|Calls");
+    assertThat(queryRows("TABLE \"Mart\".towers")).hasSize(2);
+  }
+
+  @Test
+  void preparedStatementFollowsTheName() throws Exception {
+    executeSql("CREATE VIEW raw.chosen AS SELECT subscriber FROM raw.calls WHERE tower = 1");
+    try (PreparedStatement statement =
+        connection.prepareStatement("SELECT * FROM raw.chosen WHERE subscriber > ?")) {
+      statement.unwrap(PGStatement.class).setPrepareThreshold(-1);
+      statement.setInt(1, 0);
+      assertThat(TestCluster.readRows(statement.executeQuery())).containsExactly("7");
+      cluster.executeSql(
+          "CREATE OR REPLACE VIEW raw.chosen AS SELECT subscriber FROM raw.calls WHERE tower = 2");
+      assertThat(TestCluster.readRows(statement.executeQuery())).containsExactly("8");
+      cluster.executeSql(
+          "DROP VIEW raw.chosen; ALTER TABLE raw.calls ALTER subscriber TYPE bigint; CREATE VIEW raw.chosen AS SELECT subscriber * 1000000000 AS subscriber, model FROM raw.calls WHERE tower = 2");
+      assertThat(TestCluster.readRows(statement.executeQuery())).containsExactly("8000000000|b");
+    }
+  }
+
+  private void restoreLastRemoval(String table) throws SQLException {
+    executeSql(
+        "RESTORE REMOVAL "
+            + queryRows(
+                    "SELECT max(removal_id) FROM system.removals WHERE table_name = '"
+                        + table
+                        + "'")
+                .getFirst());
+  }
+
+  private void executeSql(String sql) throws SQLException {
+    TestCluster.executeSql(connection, sql);
+  }
+
+  private List<String> queryRows(String sql) throws SQLException {
+    return TestCluster.queryRows(connection, sql);
+  }
+}
