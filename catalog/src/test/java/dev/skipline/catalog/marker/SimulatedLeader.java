@@ -2,6 +2,7 @@ package dev.skipline.catalog.marker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ForwardingList;
 import com.google.common.collect.Maps;
 import dev.skipline.catalog.TestCatalog;
 import dev.skipline.catalog.marker.SimulatedGroup.Member;
@@ -46,7 +47,14 @@ final class SimulatedLeader implements LeaderLog {
             writer,
             member.announcements,
             new CatalogCommand.Initialize(
-                "cluster-" + simulation.createId(), TestCatalog.ADMINISTRATOR, 3));
+                "cluster-" + simulation.createId(), TestCatalog.ADMINISTRATOR, 3),
+            // The operator may change an option without a restart.
+            new ForwardingList<>() {
+              @Override
+              protected List<NodeAddress> delegate() {
+                return member.configuredMembers;
+              }
+            });
   }
 
   /** Commits {@code command}, and passes its value on once it is marked, unless it was rejected. */
@@ -71,7 +79,7 @@ final class SimulatedLeader implements LeaderLog {
 
   /** Follows {@code CatalogLeader.setMembers}; the change may stop at the joint configuration. */
   void setMembers(List<NodeAddress> members, Runnable onCompletion) {
-    history.checkVerified();
+    history.checkMemberChange(members);
     waiters.add(
         new Waiter(
             writer.announceMembers(members),
