@@ -15,6 +15,8 @@ public record RelationName(@Nullable String schema, String name) {
 
   public static final String CATALOG_SCHEMA = "pg_catalog";
 
+  public static final String TEMPORARY_SCHEMA = Namespace.TEMPORARY_SCHEMA;
+
   public static RelationName ofStoredName(String storedName, Namespace namespace) {
     return new RelationName(
         namespace.getSchemaName(storedName), namespace.getLocalName(storedName));
@@ -45,6 +47,10 @@ public record RelationName(@Nullable String schema, String name) {
   public String formatSql() {
     return (schema == null ? "" : Identifiers.quoteIdentifier(schema) + ".")
         + Identifiers.quoteIdentifier(name);
+  }
+
+  public boolean isTemporary() {
+    return TEMPORARY_SCHEMA.equals(schema);
   }
 
   @Override

@@ -8,7 +8,7 @@ import dev.skipline.sql.SqlStatement;
 record AlterColumnTypeTask(SqlStatement.AlterColumnType action) implements TableActionTask {
   @Override
   public PendingDefinition resolveChange(TableSchema table, DefinitionContext context) {
-    var column = new SqlStatement.ColumnDefinition(action.name(), action.typeName());
+    var column = new SqlStatement.ColumnDefinition(action.name(), action.typeName(), false);
     return context.prepareNamespaceChange(
         new SchemaChange.WidenColumn(
             table.id(),

@@ -33,6 +33,8 @@ record AlterRelationTask(SqlStatement.AlterRelation statement) implements Defini
       case SqlStatement.RenameRelation(String newName) ->
           prepareRename(name, name.withName(newName), context);
       case SqlStatement.SetSchema(String schemaName) -> {
+        RelationFinder.checkPermanent(name.schema(), "SET SCHEMA");
+        RelationFinder.checkPermanent(schemaName, "SET SCHEMA");
         if (relation.kind() == RelationKind.INDEX) {
           throw SqlException.of(
               SqlState.WRONG_OBJECT_TYPE,

@@ -17,7 +17,8 @@ record CommentOnColumnTask(SqlStatement.CommentOnColumn statement) implements De
 
   @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
-    CatalogRelation relation = new RelationFinder(context).getRelation(statement.relation(), null);
+    CatalogRelation relation =
+        new RelationFinder(context).getCommentedRelation(statement.relation(), null);
     if (relation.kind() == RelationKind.INDEX) {
       throw SqlException.of(
           SqlState.WRONG_OBJECT_TYPE,

@@ -15,7 +15,7 @@ record CommentOnRelationTask(SqlStatement.CommentOnRelation statement) implement
   @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     CatalogRelation relation =
-        new RelationFinder(context).getRelation(statement.name(), statement.kind());
+        new RelationFinder(context).getCommentedRelation(statement.name(), statement.kind());
     return context.prepareNamespaceChange(
         new SchemaChange.CommentOnRelation(
             relation.getFullName().getStoredName(), Namespace.WHOLE_RELATION, statement.comment()));

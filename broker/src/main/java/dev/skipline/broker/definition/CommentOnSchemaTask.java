@@ -13,6 +13,7 @@ record CommentOnSchemaTask(SqlStatement.CommentOnSchema statement) implements De
   @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     RelationFinder.checkUserSchema(statement.name());
+    RelationFinder.checkPermanent(statement.name(), "COMMENT");
     return context.prepareNamespaceChange(
         new SchemaChange.CommentOnSchema(statement.name(), statement.comment()));
   }

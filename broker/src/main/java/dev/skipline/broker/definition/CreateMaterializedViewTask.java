@@ -1,5 +1,7 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
@@ -27,15 +29,21 @@ record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
   private SchemaChange bindRollup(RelationName name, DefinitionContext context) {
     SchemaChange.CreateProjection change =
         RollupBinder.bindDefinition(statement, name.getStoredName(), context.processor());
-    if (!context.supportsNamespaces()) {
-      return change;
-    }
-    // A column may be renamed before the change commits.
+
     TableSchema table =
         context
             .processor()
             .getTable(
                 SqlParser.parseViewText(statement.queryText()).references().getFirst().name());
+    if (name.isTemporary() || table.isTemporary()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "materialized views must not be temporary or use temporary tables");
+    }
+    if (!context.supportsNamespaces()) {
+      return change;
+    }
+    // A column may be renamed before the change commits.
     return new SchemaChange.CreateProjection(
         table.id(), ((Projection.Rollup) change.projection()).recordSourceColumns(table.columns()));
   }

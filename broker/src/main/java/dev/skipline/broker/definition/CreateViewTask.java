@@ -1,10 +1,12 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.View;
 import dev.skipline.planner.binder.ViewDefinitionBinder;
 import dev.skipline.sql.RelationKind;
 import dev.skipline.sql.RelationName;
+import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlStatement;
 
 /** CREATE [OR REPLACE] VIEW. */
@@ -18,6 +20,11 @@ record CreateViewTask(SqlStatement.CreateView statement) implements DefinitionTa
   public PendingDefinition resolveChange(DefinitionContext context) {
     RelationName name = new RelationCreator(context).resolveNewName(statement.name());
     View view = ViewDefinitionBinder.bindDefinition(statement, context.processor());
+    RelationFinder.checkPermanent(name.schema(), "CREATE VIEW");
+    if (view.sources().stream()
+        .anyMatch(source -> source.schemaName().equals(Namespace.TEMPORARY_SCHEMA))) {
+      throw SqlErrors.createUnsupportedError("a view of a temporary table");
+    }
     if (statement.replaces()) {
       var _ = new RelationFinder(context).findRelation(name, RelationKind.VIEW, true);
     }

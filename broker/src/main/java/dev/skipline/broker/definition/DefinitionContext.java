@@ -5,12 +5,12 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.SchemaChange;
-import dev.skipline.planner.database.Database;
+import dev.skipline.planner.database.SessionDatabase;
 import java.util.Collection;
 import java.util.List;
 
 /** The snapshot, user and database of a {@link DefinitionTask}. */
-record DefinitionContext(QueryProcessor processor, Database database) {
+record DefinitionContext(QueryProcessor processor, SessionDatabase database) {
   String getUserName() {
     return processor.getUser().name();
   }

@@ -38,7 +38,7 @@ record DropRelationsTask(SqlStatement.DropRelations statement) implements Defini
       }
       TableSchema table = relation.getTableSchema();
       Integer projectionId = relation.projection() == null ? null : relation.projection().id();
-      if (cascades && context.supportsNamespaces()) {
+      if (cascades && context.supportsNamespaces() && !table.isTemporary()) {
         changes.add(new SchemaChange.DropDependentViews(table.id(), projectionId));
       }
       if (projectionId == null && statement.behavior() == SqlStatement.DropBehavior.RESTRICT) {

@@ -16,8 +16,9 @@ record DropSchemasTask(SqlStatement.DropSchemas statement) implements Definition
   @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
     statement.names().forEach(RelationFinder::checkUserSchema);
-    if (statement.names().contains(Namespace.PUBLIC_SCHEMA)) {
-      throw SqlErrors.createUnsupportedError("dropping the schema public");
+    if (statement.names().contains(Namespace.PUBLIC_SCHEMA)
+        || statement.names().contains(Namespace.TEMPORARY_SCHEMA)) {
+      throw SqlErrors.createUnsupportedError("dropping the schema public or pg_temp");
     }
     List<String> names =
         statement.names().stream()

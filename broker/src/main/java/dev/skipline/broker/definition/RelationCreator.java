@@ -1,9 +1,9 @@
 package dev.skipline.broker.definition;
 
 import dev.skipline.broker.pgcatalog.CatalogRelation;
+import dev.skipline.broker.transaction.Transaction;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
-import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.sql.RelationName;
@@ -45,6 +45,10 @@ record RelationCreator(DefinitionContext context) {
 
   /** Throws unless a new relation may have {@code name}; returns the name in its schema. */
   RelationName resolveNewName(RelationName name) {
+    if (name.isTemporary()) {
+      Transaction.checkUpgraded(context.database(), "a temporary table");
+      return name;
+    }
     String schemaName = name.schema() != null ? name.schema() : chooseSchema();
     context.getNamespace().checkSchema(schemaName);
     RelationFinder.checkUserSchema(schemaName);
@@ -64,7 +68,7 @@ record RelationCreator(DefinitionContext context) {
 
   private String chooseSchema() {
     return context.processor().getSearchPath().schemas().stream()
-        .filter(schemaName -> !Namespace.SYSTEM_SCHEMAS.contains(schemaName))
+        .filter(context.getNamespace()::hasPermanentSchema)
         .findFirst()
         .orElseThrow(() ->
             new SqlException(

@@ -8,6 +8,7 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Namespace;
 import dev.skipline.sql.RelationKind;
 import dev.skipline.sql.RelationName;
+import dev.skipline.sql.SqlErrors;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the name of an existing relation that a statement changes. */
@@ -45,8 +46,16 @@ record RelationFinder(DefinitionContext context) {
     return relation;
   }
 
-  CatalogRelation getRelation(RelationName name, @Nullable RelationKind kind) {
-    return requireNonNull(findRelation(name, kind, false));
+  CatalogRelation getCommentedRelation(RelationName name, @Nullable RelationKind kind) {
+    CatalogRelation relation = requireNonNull(findRelation(name, kind, false));
+    checkPermanent(relation.schema(), "COMMENT");
+    return relation;
+  }
+
+  static void checkPermanent(@Nullable String schemaName, String statementName) {
+    if (Namespace.TEMPORARY_SCHEMA.equals(schemaName)) {
+      throw SqlErrors.createUnsupportedError(statementName + " in the schema of temporary tables");
+    }
   }
 
   static void checkUserSchema(String name) {

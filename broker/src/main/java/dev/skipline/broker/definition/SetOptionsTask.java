@@ -2,6 +2,7 @@ package dev.skipline.broker.definition;
 
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.sql.SqlErrors;
 import dev.skipline.sql.SqlStatement;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,9 @@ record SetOptionsTask(SqlStatement.SetOptions action) implements TableActionTask
     }
     if (options.containsKey(TableDefinitions.CLUSTER_BY)) {
       context.checkSupportsNamespaces();
+      if (table.isTemporary()) {
+        throw SqlErrors.createUnsupportedError("changing cluster_by of a temporary table");
+      }
       changes.add(
           new SchemaChange.SetClusterColumns(
               table.id(), TableDefinitions.parseClusterColumns(table.columns(), options)));

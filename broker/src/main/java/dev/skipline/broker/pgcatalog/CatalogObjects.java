@@ -51,7 +51,9 @@ public final class CatalogObjects {
           "information_schema",
           13000L,
           "system",
-          13001L);
+          13001L,
+          RelationName.TEMPORARY_SCHEMA,
+          13002L);
 
   /** PostgreSQL's OIDs of the catalogs that pg_dump knows by number. */
   private static final Map<String, Long> FIXED_OIDS =

@@ -39,7 +39,7 @@ final class DefineViewEditor {
             name);
       }
     }
-    long id = replaced == null ? editor.nextId++ : replaced.id();
+    long id = replaced == null ? editor.allocateId() : replaced.id();
     editor.namespace = editor.namespace.copyWith(copy -> copy.views.put(name, view.withId(id)));
     graph.checkDepth();
   }

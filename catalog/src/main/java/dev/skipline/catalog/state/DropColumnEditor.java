@@ -36,15 +36,18 @@ final class DropColumnEditor {
           editor, new SchemaChange.DropProjection(schema.id(), projection.id()));
     }
     long removalId =
-        new RemovalEditor(editor)
-            .addRemoval(Removal.Kind.DROP_COLUMN, schema, List.of(), List.of());
+        schema.isTemporary()
+            ? 0
+            : new RemovalEditor(editor)
+                .addRemoval(Removal.Kind.DROP_COLUMN, schema, List.of(), List.of());
     ColumnRules.changeColumns(
         editor,
         schema.id(),
         copy -> {
           copy.columns.remove(column);
           if (removalId != 0) {
-            copy.history = requireNonNull(copy.history).withDroppedColumn(removalId, column);
+            copy.history =
+                requireNonNull(copy.history).withDroppedColumn(removalId, column.allowNulls());
           }
         });
   }

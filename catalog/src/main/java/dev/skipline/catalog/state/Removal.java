@@ -35,6 +35,8 @@ public record Removal(
     REPLACEMENT,
     @Tag(4)
     RETENTION,
+    @Tag(100)
+    TRUNCATE,
     /** It has no parts: the values stay in the table, which lists the column in its history. */
     @Tag(120)
     DROP_COLUMN

@@ -20,7 +20,7 @@ final class WidenColumnEditor {
   static void applyChange(StateEditor editor, SchemaChange.WidenColumn change) {
     TableSchema schema = editor.getTable(change.tableId()).schema();
     Column column = ColumnRules.getColumn(schema, change.columnId());
-    Column widened = new Column(column.id(), column.name(), change.type(), change.fractionDigits());
+    Column widened = column.withType(change.type(), change.fractionDigits());
     Optional<String> reader =
         Stream.concat(
                 new ViewGraph(editor)

@@ -37,6 +37,9 @@ public record Namespace(
 
   public static final String PUBLIC_SCHEMA = "public";
 
+  /** The schema of a session's temporary tables. No other name begins with pg_. */
+  public static final String TEMPORARY_SCHEMA = "pg_temp";
+
   /** The schemas of the relations that brokers compute. */
   public static final Set<String> SYSTEM_SCHEMAS =
       Set.of("pg_catalog", "information_schema", "system");
@@ -58,7 +61,14 @@ public record Namespace(
   }
 
   public boolean hasSchema(String name) {
-    return name.equals(PUBLIC_SCHEMA) || schemas.contains(name) || SYSTEM_SCHEMAS.contains(name);
+    return hasPermanentSchema(name)
+        || name.equals(TEMPORARY_SCHEMA)
+        || SYSTEM_SCHEMAS.contains(name);
+  }
+
+  /** Whether {@code name} is that of a schema for tables and views that all sessions share. */
+  public boolean hasPermanentSchema(String name) {
+    return name.equals(PUBLIC_SCHEMA) || schemas.contains(name);
   }
 
   /** Throws INVALID_SCHEMA_NAME unless the schema exists. */
@@ -75,7 +85,11 @@ public record Namespace(
   /** Returns the existing or dropped schema of the relation with {@code storedName}. */
   public String getSchemaName(String storedName) {
     String prefix = storedName.substring(0, Math.max(0, storedName.indexOf('.')));
-    return schemas.contains(prefix) || droppedSchemas.contains(prefix) ? prefix : PUBLIC_SCHEMA;
+    return schemas.contains(prefix)
+            || droppedSchemas.contains(prefix)
+            || prefix.equals(TEMPORARY_SCHEMA)
+        ? prefix
+        : PUBLIC_SCHEMA;
   }
 
   /** Returns {@code storedName} without its schema. */

@@ -2,6 +2,9 @@ package dev.skipline.core.schema;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.vector.Vector;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -45,6 +48,26 @@ public record TableSchema(
       int retentionDays) {
     this(
         id, name, epoch, columns, timeColumnId, clusterColumnIds, projections, retentionDays, null);
+  }
+
+  public boolean isTemporary() {
+    return name.startsWith(Namespace.TEMPORARY_SCHEMA + ".");
+  }
+
+  /**
+   * Throws if {@code column} is NOT NULL and one of its values is NULL, as all are without {@code
+   * values}.
+   */
+  public void checkNotNull(Column column, @Nullable Vector values, int rowCount) {
+    for (int row = 0; column.rejectsNulls() && row < rowCount; row++) {
+      if (values == null || values.isNull(row)) {
+        throw SqlException.of(
+            SqlState.NOT_NULL_VIOLATION,
+            "null value in column \"%s\" of relation \"%s\" violates not-null constraint",
+            column.name(),
+            name);
+      }
+    }
   }
 
   /** Returns the greatest column ID that the table has used. */

@@ -2,6 +2,7 @@ package dev.skipline.integration.client;
 
 import static dev.skipline.integration.TestCluster.copyCsv;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.integration.CommandResult;
 import dev.skipline.integration.TestCluster;
@@ -183,6 +184,29 @@ class NamespaceClientTest {
                 "SELECT model, obj_description('raw.calls'::regclass) FROM raw.calls ORDER BY 1"))
         .containsExactly("a|Calls", "b|Calls");
     assertThat(queryRows("TABLE \"Mart\".towers")).hasSize(2);
+  }
+
+  @Test
+  void temporaryTableHidesANameButNotFromViews() throws Exception {
+    executeSql(
+        """
+        SET search_path = raw; CREATE VIEW models AS SELECT model FROM calls;
+        CREATE TEMP TABLE cohort AS SELECT 1 AS id, 2 AS extra; ALTER TABLE cohort RENAME TO calls;
+        ALTER TABLE calls DROP extra; ALTER TABLE calls RENAME id TO model; ALTER TABLE calls ALTER model TYPE bigint
+        """);
+    assertThat(queryRows("SELECT model FROM calls")).containsExactly("1");
+    assertThat(queryRows("TABLE models ORDER BY 1")).containsExactly("a", "b");
+    for (String sql :
+        List.of(
+            "CREATE VIEW leaked AS TABLE calls",
+            "CREATE VIEW pg_temp.leaked AS SELECT 1",
+            "COMMENT ON TABLE calls IS 'Mine'",
+            "ALTER TABLE calls SET SCHEMA public",
+            "ALTER TABLE raw.calls SET SCHEMA pg_temp")) {
+      assertThatThrownBy(() -> executeSql(sql), "%s", sql).hasMessageContaining("not supported");
+    }
+    executeSql("DROP TABLE calls CASCADE");
+    assertThat(queryRows("TABLE calls")).hasSize(2);
   }
 
   @Test

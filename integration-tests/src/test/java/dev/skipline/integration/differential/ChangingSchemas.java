@@ -25,6 +25,8 @@ final class ChangingSchemas {
   enum Change {
     CREATE_TABLE,
     LOAD,
+    INSERT_SELECT,
+    SWAP_TABLE,
     ADD_COLUMN,
     DROP_COLUMN,
     RENAME_COLUMN,
@@ -69,6 +71,11 @@ final class ChangingSchemas {
     return switch (change) {
       case CREATE_TABLE -> createTable();
       case LOAD -> addLoad(table);
+      case INSERT_SELECT ->
+          session.compareStatement(
+              "INSERT INTO %s (%s) SELECT min(%s) %% 100 FROM %s"
+                  .formatted(table, column, chooseColumn(relation), relation));
+      case SWAP_TABLE -> swapTable(table, column);
       case ADD_COLUMN ->
           session.compareStatement(alter + " ADD " + random.chooseOne(COLUMN_NAMES) + " smallint");
       case DROP_COLUMN ->
@@ -155,6 +162,23 @@ final class ChangingSchemas {
     return true;
   }
 
+  /** Replaces a table with a changed copy in one transaction. */
+  private boolean swapTable(String table, String column) {
+    String sql =
+        """
+        BEGIN; CREATE TABLE %1$s_new AS TABLE %1$s; ALTER TABLE %1$s_new RENAME %3$s TO swapped;
+        INSERT INTO %1$s_new (swapped) VALUES (2); ALTER TABLE %1$s_new RENAME swapped TO %3$s;
+        ALTER TABLE %1$s RENAME TO %2$s_old; ALTER TABLE %1$s_new RENAME TO %2$s;
+        DROP TABLE %1$s_old CASCADE; %4$s
+        """;
+    return session.compareStatement(
+        sql.formatted(
+            table,
+            table.substring(table.indexOf('.') + 1),
+            column,
+            random.chooseOne("COMMIT", "ROLLBACK")));
+  }
+
   private String generateViewQuery(String first, String second) {
     String column = chooseColumn(first);
     String other = chooseColumn(second);
@@ -175,7 +199,9 @@ final class ChangingSchemas {
     String loadId =
         random.chooseOne(
             session.querySkipline(
-                "SELECT load_id FROM system.loads WHERE table_name = '" + table + "' ORDER BY 1"));
+                "SELECT load_id FROM system.loads WHERE NOT removed AND table_name = '"
+                    + table
+                    + "' ORDER BY row_count, load_version"));
     session.executeOnSkipline("ALTER TABLE " + table + " DROP LOAD '" + loadId + "'");
     String removalId = findLastRemoval();
     for (int count = 0; count < 2; count++) {
