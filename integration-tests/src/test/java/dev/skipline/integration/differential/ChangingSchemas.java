@@ -98,7 +98,7 @@ final class ChangingSchemas {
         yield session.compareStatement(alter + " ALTER " + column + " TYPE " + wider);
       }
       case SET_CLUSTER_COLUMNS ->
-          session.compareStatements("", alter + " SET (cluster_by = '" + column + "')");
+          session.compareStatement("{" + alter + " SET (cluster_by = '" + column + "')}");
       case CREATE_INDEX -> {
         String sql =
             "CREATE INDEX index_%d ON %s (%s)".formatted(random.drawInt(0, 999_999), table, column);
@@ -108,7 +108,7 @@ final class ChangingSchemas {
         String rest =
             "VIEW %s AS SELECT %s AS p, sum(%s) AS q, count(*) AS r FROM %s GROUP BY 1"
                 .formatted(chooseName(), column, chooseColumn(table), table);
-        yield session.compareStatements("CREATE " + rest, "CREATE MATERIALIZED " + rest);
+        yield session.compareStatement("CREATE {MATERIALIZED} " + rest);
       }
       case CREATE_VIEW ->
           session.compareStatement(
@@ -126,9 +126,7 @@ final class ChangingSchemas {
       case DROP_RELATION -> {
         String rest = relation + random.chooseOne(" RESTRICT", " CASCADE");
         String kind = listRelations("r").contains(relation) ? "TABLE " : "VIEW ";
-        yield session.compareStatements(
-            "DROP " + kind + rest,
-            "DROP " + (isRollup(relation) ? "MATERIALIZED " : "") + kind + rest);
+        yield session.compareStatement("DROP " + (isRollup(relation) ? "{MATERIALIZED} " : "") + kind + rest);
       }
       case RESTORE_LOAD -> restoreLoad(table);
       case RESTORE_COLUMN -> restoreColumn(table, column);
@@ -138,7 +136,7 @@ final class ChangingSchemas {
   private boolean createTable() throws IOException, SQLException {
     String table = chooseName();
     String sql = "CREATE TABLE " + table + " (day date, p smallint, q smallint, r integer)";
-    return session.compareStatements(sql, sql + " WITH (time_column = 'day', cluster_by = 'p')")
+    return session.compareStatement(sql + " {WITH (time_column = 'day', cluster_by = 'p')}")
         && addLoad(table);
   }
 

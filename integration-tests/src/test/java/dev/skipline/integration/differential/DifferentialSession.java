@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -80,27 +81,24 @@ final class DifferentialSession implements AutoCloseable {
     executeOnSkipline(sql);
   }
 
-  /** Runs a statement without rows on both systems, and asserts that they end alike. */
+  /**
+   * Compares the row count or SQLSTATE of a statement, and returns whether it succeeds on
+   * PostgreSQL. Only Skipline gets the text between braces.
+   */
   boolean compareStatement(String sql) {
-    return compareStatements(sql, sql);
+    String expected = executeUpdate(postgres, sql.replaceAll("\\{.*?}", ""));
+    String actual = executeUpdate(skipline.get(Mode.CACHED), sql.replaceAll("[{}]", ""));
+    assertThat(actual.split(":", 2)[0])
+        .as("%s%n%s", sql, actual)
+        .isEqualTo(expected.split(":", 2)[0]);
+    return expected.startsWith("rows");
   }
 
-  /** Returns whether the statements succeeded. */
-  boolean compareStatements(String postgresSql, String skiplineSql) {
-    SQLException expected = tryStatement(postgres, postgresSql);
-    SQLException actual = tryStatement(skipline.get(Mode.CACHED), skiplineSql);
-    assertThat(actual == null ? null : actual.getSQLState())
-        .as("%s%n  PostgreSQL: %s%n  Skipline: %s", skiplineSql, expected, actual)
-        .isEqualTo(expected == null ? null : expected.getSQLState());
-    return expected == null;
-  }
-
-  private static SQLException tryStatement(Connection connection, String sql) {
-    try {
-      TestCluster.executeSql(connection, sql);
-      return null;
+  private static String executeUpdate(Connection connection, String sql) {
+    try (Statement statement = connection.createStatement()) {
+      return "rows " + statement.executeUpdate(sql);
     } catch (SQLException failure) {
-      return failure;
+      return failure.getSQLState() + ": " + failure.getMessage();
     }
   }
 
