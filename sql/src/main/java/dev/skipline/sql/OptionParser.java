@@ -59,8 +59,17 @@ final class OptionParser {
       tokens.expect("=");
     }
     boolean isDefault = tokens.accept("default") || (hasKeywordSyntax && tokens.accept("local"));
-    String value = isDefault ? null : String.join(", ", tokens.readList(() -> parseValue(tokens)));
+    String value = isDefault ? null : String.join(", ", tokens.readList(() -> name.equals("search_path") ? parseSchemaName(tokens) : parseValue(tokens)));
     return new SqlStatement.SetSetting(name, value, local, "SET");
+  }
+
+  /** Keeps the letter case of a quoted name. A string that is empty or a list stays as it is. */
+  private static String parseSchemaName(TokenStream tokens) {
+    boolean isString = tokens.isAt(Token.Kind.STRING);
+    String name = parseValue(tokens);
+    return isString && (name.isEmpty() || name.contains(",") || name.contains("\""))
+        ? name
+        : Identifiers.quoteIdentifier(name);
   }
 
   static String parseSettingName(TokenStream tokens) {

@@ -56,7 +56,7 @@ class NamespaceClientTest {
         COMMENT ON COLUMN calls.model IS 'Handset'; COMMENT ON VIEW a_models IS 'Models';
         COMMENT ON INDEX by_subscriber IS 'Lookups'; COMMENT ON MATERIALIZED VIEW "Mart".towers IS 'Load';
         ALTER TABLE calls RENAME tower TO cell; ALTER TABLE calls ADD tower text;
-        ALTER TABLE calls RENAME TO voice; ALTER TABLE voice SET (cluster_by = 'model')
+        ALTER TABLE calls RENAME TO voice; ALTER TABLE voice SET (cluster_by = 'subscriber')
         """);
     String dump = dumpSchemas();
     assertThat(dump)
@@ -210,7 +210,17 @@ class NamespaceClientTest {
   }
 
   @Test
-  void preparedStatementFollowsTheName() throws Exception {
+  void cachedPlanResultDoesNotOutliveASwapOfNames() throws Exception {
+    executeSql("SET search_path = raw; SET skipline.distribution = always; CREATE TABLE spare AS TABLE calls WITH NO DATA");
+    String sql = "SELECT source, count(DISTINCT tower) FROM (SELECT 1 AS source, tower FROM calls UNION ALL SELECT 2, tower FROM spare) both_tables GROUP BY 1";
+    assertThat(queryRows(sql)).containsExactly("1|2");
+
+    executeSql("ALTER TABLE calls RENAME TO other; ALTER TABLE spare RENAME TO calls; ALTER TABLE other RENAME TO spare");
+
+    assertThat(queryRows(sql)).containsExactly("2|2");
+  }
+
+  @Test void preparedStatementFollowsTheName() throws Exception {
     executeSql("CREATE VIEW raw.chosen AS SELECT subscriber FROM raw.calls WHERE tower = 1");
     try (PreparedStatement statement =
         connection.prepareStatement("SELECT * FROM raw.chosen WHERE subscriber > ?")) {

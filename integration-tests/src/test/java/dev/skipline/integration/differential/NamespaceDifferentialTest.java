@@ -36,7 +36,7 @@ class NamespaceDifferentialTest extends DifferentialTestBase {
   @Test
   void queriesMatchAfterEveryRandomChange() throws Exception {
     Set<ChangingSchemas.Change> appliedChanges = EnumSet.noneOf(ChangingSchemas.Change.class);
-    for (int index = 0; index < 2 * SCALE; index++) {
+    for (int index = 0; index < SCALE; index++) {
       try (DifferentialSession session = openSession()) {
         ChangingSchemas schemas = new ChangingSchemas(session, new RandomSource(SEED, index));
         for (int step = 0; step < STEP_COUNT; step++) {

@@ -111,7 +111,7 @@ TABLE merged
 TABLE lateral_rows
 TABLE counted
 TABLE named
-SET search_path = "Staff", sales
+SET search_path TO 'Staff', SALES
 SELECT indexdef, obj_description('purchases_by_shop'::regclass) FROM pg_indexes WHERE tablename = 'purchases'
 -- Columns.
 ALTER TABLE purchases DROP note
