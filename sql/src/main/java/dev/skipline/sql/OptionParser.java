@@ -59,7 +59,13 @@ final class OptionParser {
       tokens.expect("=");
     }
     boolean isDefault = tokens.accept("default") || (hasKeywordSyntax && tokens.accept("local"));
-    String value = isDefault ? null : String.join(", ", tokens.readList(() -> name.equals("search_path") ? parseSchemaName(tokens) : parseValue(tokens)));
+    String value =
+        isDefault
+            ? null
+            : String.join(
+                ", ",
+                tokens.readList(() ->
+                    name.equals("search_path") ? parseSchemaName(tokens) : parseValue(tokens)));
     return new SqlStatement.SetSetting(name, value, local, "SET");
   }
 

@@ -211,16 +211,20 @@ class NamespaceClientTest {
 
   @Test
   void cachedPlanResultDoesNotOutliveASwapOfNames() throws Exception {
-    executeSql("SET search_path = raw; SET skipline.distribution = always; CREATE TABLE spare AS TABLE calls WITH NO DATA");
-    String sql = "SELECT source, count(DISTINCT tower) FROM (SELECT 1 AS source, tower FROM calls UNION ALL SELECT 2, tower FROM spare) both_tables GROUP BY 1";
+    executeSql(
+        "SET search_path = raw; SET skipline.distribution = always; CREATE TABLE spare AS TABLE calls WITH NO DATA");
+    String sql =
+        "SELECT source, count(DISTINCT tower) FROM (SELECT 1 AS source, tower FROM calls UNION ALL SELECT 2, tower FROM spare) both_tables GROUP BY 1";
     assertThat(queryRows(sql)).containsExactly("1|2");
 
-    executeSql("ALTER TABLE calls RENAME TO other; ALTER TABLE spare RENAME TO calls; ALTER TABLE other RENAME TO spare");
+    executeSql(
+        "ALTER TABLE calls RENAME TO other; ALTER TABLE spare RENAME TO calls; ALTER TABLE other RENAME TO spare");
 
     assertThat(queryRows(sql)).containsExactly("2|2");
   }
 
-  @Test void preparedStatementFollowsTheName() throws Exception {
+  @Test
+  void preparedStatementFollowsTheName() throws Exception {
     executeSql("CREATE VIEW raw.chosen AS SELECT subscriber FROM raw.calls WHERE tower = 1");
     try (PreparedStatement statement =
         connection.prepareStatement("SELECT * FROM raw.chosen WHERE subscriber > ?")) {

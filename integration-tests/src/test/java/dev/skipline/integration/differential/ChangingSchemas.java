@@ -126,7 +126,8 @@ final class ChangingSchemas {
       case DROP_RELATION -> {
         String rest = relation + random.chooseOne(" RESTRICT", " CASCADE");
         String kind = listRelations("r").contains(relation) ? "TABLE " : "VIEW ";
-        yield session.compareStatement("DROP " + (isRollup(relation) ? "{MATERIALIZED} " : "") + kind + rest);
+        yield session.compareStatement(
+            "DROP " + (isRollup(relation) ? "{MATERIALIZED} " : "") + kind + rest);
       }
       case RESTORE_LOAD -> restoreLoad(table);
       case RESTORE_COLUMN -> restoreColumn(table, column);
