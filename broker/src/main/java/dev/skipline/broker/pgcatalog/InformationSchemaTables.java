@@ -27,7 +27,9 @@ public final class InformationSchemaTables {
             "schemata",
             "catalog_name name, schema_name name, schema_owner name",
             session ->
-                session.getCatalog().getSchemaOids().keySet().stream()
+                session
+                    .getCatalog()
+                    .streamSchemaNames()
                     .map(
                         name -> createRow(RelationName.DATABASE, name, CatalogObjects.OWNER_NAME))),
         ComputedTable.define(

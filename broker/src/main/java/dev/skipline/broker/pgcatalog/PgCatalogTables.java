@@ -170,8 +170,7 @@ public final class PgCatalogTables {
             "pg_namespace",
             "oid oid, nspname name, nspowner oid = 6171, nspacl text[]",
             catalog ->
-                catalog.getSchemaOids().entrySet().stream()
-                    .map(schema -> createRow(schema.getValue(), schema.getKey()))),
+catalog.streamSchemaNames().map(name -> createRow(catalog.getSchemaOids().get(name), name))),
         defineTable(
             "pg_description",
             "objoid oid, classoid oid, objsubid int, description text",

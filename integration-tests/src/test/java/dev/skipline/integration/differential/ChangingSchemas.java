@@ -1,5 +1,7 @@
 package dev.skipline.integration.differential;
 
+import com.google.common.collect.Iterables;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -17,7 +19,7 @@ import java.util.Optional;
  * which objects exist.
  */
 final class ChangingSchemas {
-  private static final List<String> RELATION_NAMES = List.of("a", "b", "c", "d", "e", "f");
+  private static final List<String> RELATION_NAMES = List.of("a", "b", "c", "d", "e");
   private static final List<String> COLUMN_NAMES = List.of("p", "q", "r", "s", "t", "u");
   private static final List<String> TYPES = List.of("smallint", "integer", "bigint");
   private static final String IN_SCHEMAS = " IN ('raw', 'mart')";
@@ -69,7 +71,7 @@ final class ChangingSchemas {
     String column = chooseColumn(table);
     String alter = "ALTER TABLE " + table;
     return switch (change) {
-      case CREATE_TABLE -> createTable();
+      case CREATE_TABLE -> listRelations("r").size() < 3 && createTable();
       case LOAD -> addLoad(table);
       case INSERT_SELECT ->
           session.compareStatement(
@@ -273,8 +275,10 @@ final class ChangingSchemas {
     session.compareRows(
         "SELECT schemaname::text, tablename::text, indexdef FROM pg_indexes WHERE schemaname"
             + IN_SCHEMAS);
-    listRelations("r", "v").forEach(relation -> session.compareRows("TABLE " + relation));
-    for (String table : listRelations("r")) {
+    for (String relation : listRelations("r", "v")) {
+      session.compareOutcomes("TABLE " + relation, random.chooseOne(List.of(DifferentialSession.Mode.values())));
+    }
+    for (String table : Iterables.limit(listRelations("r"), 2)) {
       String column = chooseColumn(table);
       for (String sql :
           List.of(

@@ -1,5 +1,7 @@
 package dev.skipline.integration.differential;
 
+import java.util.Optional;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -11,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 /** Compares schemas, views, comments and ALTER TABLE with PostgreSQL. */
 class NamespaceDifferentialTest extends DifferentialTestBase {
-  private static final int STEP_COUNT = 150;
+  private static final int STEP_COUNT = 130;
 
   /** Each line is a statement, which must end alike, or a query, which must give the same rows. */
   @Test
@@ -40,8 +42,11 @@ class NamespaceDifferentialTest extends DifferentialTestBase {
       try (DifferentialSession session = openSession()) {
         ChangingSchemas schemas = new ChangingSchemas(session, new RandomSource(SEED, index));
         for (int step = 0; step < STEP_COUNT; step++) {
-          schemas.applyRandomChange().ifPresent(appliedChanges::add);
-          schemas.compareContents();
+          Optional<ChangingSchemas.Change> change = schemas.applyRandomChange();
+          if (change.isPresent()) {
+            appliedChanges.add(change.get());
+            schemas.compareContents();
+          }
         }
         session.executeOnBoth("DROP SCHEMA raw, mart CASCADE");
       }

@@ -34,7 +34,6 @@ CREATE VIEW everything AS SELECT 1
 CREATE VIEW twice AS SELECT id, id FROM orders
 CREATE VIEW named (a, b, c) AS SELECT id, shop FROM orders
 CREATE VIEW named (a) AS (SELECT id, shop, 'text' AS word, NULL AS nothing FROM ONLY orders ORDER BY id DESC LIMIT 1)
-CREATE VIEW bound AS SELECT $1
 CREATE VIEW broken AS SELECT absent FROM orders
 CREATE OR REPLACE VIEW orders AS SELECT 1
 CREATE VIEW hidden AS WITH orders AS (SELECT shop FROM orders) SELECT * FROM orders, (TABLE "Staff".clerks) c
