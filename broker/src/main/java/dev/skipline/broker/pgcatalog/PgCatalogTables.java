@@ -170,7 +170,9 @@ public final class PgCatalogTables {
             "pg_namespace",
             "oid oid, nspname name, nspowner oid = 6171, nspacl text[]",
             catalog ->
-catalog.streamSchemaNames().map(name -> createRow(catalog.getSchemaOids().get(name), name))),
+                catalog
+                    .streamSchemaNames()
+                    .map(name -> createRow(catalog.getSchemaOids().get(name), name))),
         defineTable(
             "pg_description",
             "objoid oid, classoid oid, objsubid int, description text",

@@ -1,11 +1,10 @@
 package dev.skipline.integration.differential;
 
-import com.google.common.collect.Iterables;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -276,7 +275,8 @@ final class ChangingSchemas {
         "SELECT schemaname::text, tablename::text, indexdef FROM pg_indexes WHERE schemaname"
             + IN_SCHEMAS);
     for (String relation : listRelations("r", "v")) {
-      session.compareOutcomes("TABLE " + relation, random.chooseOne(List.of(DifferentialSession.Mode.values())));
+      session.compareOutcomes(
+          "TABLE " + relation, random.chooseOne(List.of(DifferentialSession.Mode.values())));
     }
     for (String table : Iterables.limit(listRelations("r"), 2)) {
       String column = chooseColumn(table);
