@@ -76,12 +76,14 @@ final class ViewFormatter {
     List<Column> columns = relation.columns().get();
     Map<Integer, Column> readColumns = Maps.uniqueIndex(source.columns(), Column::id);
     return (relation.kind() == RelationKind.TABLE || relation.view() != null)
-        && (View.hashColumnNames(columns) != source.columnNamesHash())
+        && View.hashColumnNames(columns) != source.columnNamesHash()
         && columns.stream()
-            .anyMatch(column ->
-                readColumns.get(column.id()) instanceof Column read
-                    ? !read.name().equals(column.name())
-                    : source.isReadByPosition() || identifiers.contains(column.name()));
+            .anyMatch(column -> {
+              Column read = readColumns.get(column.id());
+              return read != null
+                  ? !read.name().equals(column.name())
+                  : source.isReadByPosition() || identifiers.contains(column.name());
+            });
   }
 
   private static String formatSubquery(View.Source source, CatalogRelation relation) {

@@ -41,6 +41,7 @@ CREATE VIEW merged AS SELECT * FROM (SELECT id FROM orders) a JOIN "Staff".order
 CREATE VIEW aliased AS SELECT k, l FROM orders o (k, l)
 CREATE VIEW outer_name AS SELECT clerk, (SELECT max(shop) FROM orders WHERE length(clerk) = 3) FROM "Staff".orders
 CREATE VIEW lateral_rows AS SELECT clerk, n FROM "Staff".orders s, LATERAL (SELECT shop AS n FROM orders o WHERE o.id = s.id) l
+CREATE VIEW lateral_join AS SELECT j.id, j.doubled FROM "Staff".orders s, (orders o JOIN LATERAL (SELECT 2 * s.id AS doubled) l ON true) j
 CREATE VIEW counted AS WITH RECURSIVE r (n) AS (SELECT min(id) FROM orders UNION ALL SELECT n + 1 FROM r WHERE n < 3) TABLE r
 CREATE VIEW largest AS SELECT id FROM orders WHERE id = (SELECT max(id) FROM orders)
 CREATE VIEW own_tables AS SELECT tablename::text FROM pg_tables WHERE schemaname = 'sales'
@@ -108,6 +109,7 @@ TABLE outer_name
 TABLE aliased
 TABLE merged
 TABLE lateral_rows
+TABLE lateral_join
 TABLE counted
 TABLE named
 SET search_path TO 'Staff', SALES
@@ -127,7 +129,7 @@ ALTER TABLE purchases ALTER weight TYPE double precision
 ALTER TABLE purchases ALTER at TYPE timestamptz
 ALTER TABLE purchases DROP id CASCADE
 SELECT viewname::text FROM pg_views WHERE schemaname IN ('sales', 'Staff')
-DROP VIEW merged, counted, largest
+DROP VIEW merged, counted, largest, lateral_join
 ALTER TABLE purchases ALTER number TYPE numeric(12)
 ALTER TABLE purchases ADD id int
 COPY purchases VALUES (123456789012, 12345678.25, 'longer text', 'abcde', 0.1, '2026-01-01 20:00:00.25Z', 5)

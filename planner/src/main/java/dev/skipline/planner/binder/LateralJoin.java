@@ -74,7 +74,7 @@ final class LateralJoin {
       throw SqlErrors.createUnsupportedError("USING with a LATERAL reference");
     }
     FromBinder.checkDistinctRelations(left, checked);
-    context.recordReads(checked.columns(), true);
+
     List<DataType> types = Lists.transform(checked.columns(), column -> column.value().type());
     var _ = correlation.checkQuery((pass, resolver) -> bindMatches(pass, resolver, types));
     Function<List<@Nullable Object>, Batch> results =
@@ -115,6 +115,9 @@ final class LateralJoin {
               values.next(),
               column.stringType(),
               column.qualifiedOnly()));
+      if (context.view != null) {
+        context.view.recordCopy(column, columns.getLast());
+      }
     }
     List<ColumnReference> leftOutputs = left.plan().outputs();
     Relation joined =

@@ -127,6 +127,11 @@ public final class ViewDefinitionBinder implements ViewScope {
   }
 
   @Override
+  public void recordCopy(Relation.NamedColumn column, Relation.NamedColumn copy) {
+    columnsByValue.computeIfAbsent(copy.value(), _ -> columnsByValue.get(column.value()));
+  }
+
+  @Override
   public void recordRead(Relation.NamedColumn column, boolean isByPosition) {
     if (columnsByValue.get(column.value())
         instanceof SourceColumn(SourceBuilder source, int index)) {

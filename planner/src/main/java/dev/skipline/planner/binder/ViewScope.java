@@ -12,4 +12,7 @@ interface ViewScope {
 
   /** Notes that the text reads {@code column}, by its name or by its position. */
   default void recordRead(Relation.NamedColumn column, boolean isByPosition) {}
+
+  /** Notes that a read of {@code copy} is one of {@code column}. */
+  default void recordCopy(Relation.NamedColumn column, Relation.NamedColumn copy) {}
 }
