@@ -164,19 +164,18 @@ final class ChangingSchemas {
 
   /** Replaces a table with a changed copy in one transaction. */
   private boolean swapTable(String table, String column) {
-    String sql =
+    return session.compareStatement(
         """
         BEGIN; CREATE TABLE %1$s_new AS TABLE %1$s; ALTER TABLE %1$s_new RENAME %3$s TO swapped;
         INSERT INTO %1$s_new (swapped) VALUES (2); ALTER TABLE %1$s_new RENAME swapped TO %3$s;
         ALTER TABLE %1$s RENAME TO %2$s_old; ALTER TABLE %1$s_new RENAME TO %2$s;
         DROP TABLE %1$s_old CASCADE; %4$s
-        """;
-    return session.compareStatement(
-        sql.formatted(
-            table,
-            table.substring(table.indexOf('.') + 1),
-            column,
-            random.chooseOne("COMMIT", "ROLLBACK")));
+        """
+            .formatted(
+                table,
+                table.substring(table.indexOf('.') + 1),
+                column,
+                random.chooseOne("COMMIT", "ROLLBACK")));
   }
 
   private String generateViewQuery(String first, String second) {
@@ -223,8 +222,9 @@ final class ChangingSchemas {
   /** The table is rewritten while the column is dropped. PostgreSQL keeps the column. */
   private boolean restoreColumn(String table, String column) throws SQLException {
     String dependents =
-        "SELECT objid FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid WHERE attrelid = '%s'::regclass AND attname = '%s'";
-    if (!listValues(dependents.formatted(table, column)).isEmpty() || !prepareDrop(table, column)) {
+        "SELECT objid FROM pg_depend JOIN pg_attribute ON attrelid = refobjid AND attnum = refobjsubid WHERE attrelid = '%s'::regclass AND attname = '%s'"
+            .formatted(table, column);
+    if (!listValues(dependents).isEmpty() || !prepareDrop(table, column)) {
       return false;
     }
     session.executeOnSkipline("ALTER TABLE " + table + " DROP " + column);
