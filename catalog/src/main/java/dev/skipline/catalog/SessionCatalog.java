@@ -193,6 +193,7 @@ public final class SessionCatalog implements Catalog {
     switch (change) {
       case SchemaChange.ChangeAll(var changes) -> changes.forEach(this::checkRemovalsCommitted);
       case SchemaChange.PurgeRemoval(long removalId) -> checkRemovalCommitted(removalId);
+      case SchemaChange.RestoreColumn(long removalId) -> checkRemovalCommitted(removalId);
       case SchemaChange.RestoreTable(long removalId) -> checkRemovalCommitted(removalId);
       default -> {}
     }

@@ -257,7 +257,25 @@ class LearningTest {
                 executeSql(
                     connection,
                     "ROLLBACK; INSERT INTO events SELECT * FROM events WHERE account = 1001")));
-    // MORE
+    sequences.add(() ->
+        verifyChanges(
+            () ->
+                cluster.executeSql(
+                    "ALTER TABLE events RENAME kind TO old_kind; ALTER TABLE events RENAME plan TO kind; ALTER TABLE events RENAME old_kind TO plan"),
+            () ->
+                cluster.executeSql(
+                    "ALTER TABLE events RENAME plan TO old_kind; ALTER TABLE events RENAME kind TO plan; ALTER TABLE events RENAME old_kind TO kind")));
+    sequences.add(() ->
+        verifyChanges(
+            () -> changeColumn("ALTER amount TYPE bigint", "amount"),
+            () -> changeColumn("ALTER account TYPE bigint", "account")));
+    sequences.add(() ->
+        verifyChanges(
+            () -> {
+              changeColumn("DROP COLUMN device", "device");
+              restoreLastRemoval();
+            },
+            () -> changeColumn("SET (cluster_by = 'site, plan')", "account")));
     Collections.shuffle(sequences, random);
     for (ThrowingCallable sequence : sequences) {
       sequence.call();
@@ -267,6 +285,15 @@ class LearningTest {
       assertThat(listProjections("name")).isEmpty();
       restoreLastRemoval();
     });
+  }
+
+  /** Runs an action of ALTER TABLE, which must drop what has been learned of {@code column}. */
+  private static void changeColumn(String action, String column) throws Exception {
+    String sql =
+        "SELECT name FROM system.learned_projections WHERE definition LIKE '%" + column + "%'";
+    List<String> names = cluster.queryRows(sql);
+    cluster.executeSql("ALTER TABLE events " + action);
+    assertThat(listProjections("name")).doesNotContainAnyElementsOf(names);
   }
 
   /**

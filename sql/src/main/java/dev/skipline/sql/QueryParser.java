@@ -10,8 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class QueryParser {
   private final TokenStream tokens;
 
-  /** Where the text has the names of FROM items that lack a schema. */
-  final NavigableSet<Integer> unqualifiedNameOffsets = new TreeSet<>();
+  final List<ViewText.Reference> references = new ArrayList<>();
 
   private final ExpressionParser expressions;
   private final Map<String, Integer> referenceCounts = new HashMap<>();
 
-  private int relationCount;
   private int queryDepth;
 
   /** Whether the next SELECT of the outermost query may have INTO. */
@@ -46,7 +42,7 @@ final class QueryParser {
 
   /** Returns how many references to relations have been parsed. */
   int getRelationCount() {
-    return relationCount;
+    return references.size();
   }
 
   /** Parses a query, SELECT INTO or WITH ... INSERT. */
@@ -227,11 +223,9 @@ final class QueryParser {
   }
 
   private RelationName parseTableReference() {
-    relationCount++;
-    int offset = tokens.peekToken(0).start();
+
     RelationName name = tokens.readRelationName();
     if (name.schema() == null) {
-      unqualifiedNameOffsets.add(offset);
       referenceCounts.merge(name.name(), 1, Integer::sum);
     }
     return name;
@@ -279,8 +273,12 @@ final class QueryParser {
           new QueryBody.Values(
               tokens.readList(() -> tokens.readParenthesizedList(expressions::parseExpression))));
     }
+    int start = tokens.peekToken(0).start();
     if (tokens.accept("table")) {
-      return Query.ofTable(parseTableReference(), List.of());
+      RelationName name = parseTableReference();
+      references.add(
+          new ViewText.Reference(name, start, tokens.peekToken(-1).end(), true, null, List.of()));
+      return Query.ofTable(name, List.of());
     }
     tokens.rejectKeywords("insert", "update", "delete", "merge");
     return parseParenthesizedQuery();
@@ -382,10 +380,17 @@ final class QueryParser {
   }
 
   private FromItem parseAliasedItem() {
+    Token first = tokens.peekToken(0);
     FromItem item = parseFromPrimary();
-    return tokens.accept("as") || tokens.isAtIdentifier()
-        ? new FromItem.Aliased(item, tokens.readIdentifier(), tokens.readOptionalColumnList())
-        : item;
+    String alias = tokens.accept("as") || tokens.isAtIdentifier() ? tokens.readIdentifier() : null;
+    List<String> columnNames = alias == null ? List.of() : tokens.readOptionalColumnList();
+    // A name in parentheses has already been recorded.
+    if (item instanceof FromItem.Named(RelationName name) && !first.getSymbol().equals("(")) {
+      references.add(
+          new ViewText.Reference(
+              name, first.start(), tokens.peekToken(-1).end(), false, alias, columnNames));
+    }
+    return alias == null ? item : new FromItem.Aliased(item, alias, columnNames);
   }
 
   private FromItem parseFromPrimary() {

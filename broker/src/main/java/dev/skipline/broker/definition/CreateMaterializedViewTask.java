@@ -1,13 +1,14 @@
 package dev.skipline.broker.definition;
 
-import dev.skipline.broker.query.QueryProcessor;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
+import dev.skipline.core.schema.TableSchema;
 import dev.skipline.planner.binder.RollupBinder;
 import dev.skipline.sql.RelationName;
+import dev.skipline.sql.SqlParser;
 import dev.skipline.sql.SqlStatement;
-import dev.skipline.storage.part.Table;
 
 /** CREATE MATERIALIZED VIEW. */
 record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
@@ -22,21 +23,28 @@ record CreateMaterializedViewTask(SqlStatement.CreateMaterializedView statement)
   public PendingDefinition resolveChange(DefinitionContext context) {
     return new RelationCreator(context)
         .prepareCreation(
-            statement.name(), statement.ifNotExists(), name -> bindView(name, context.processor()));
+            statement.name(), statement.ifNotExists(), name -> bindRollup(name, context));
   }
 
-  private SchemaChange bindView(RelationName name, QueryProcessor processor) {
-    SchemaChange change = RollupBinder.bindDefinition(statement, processor);
-    if (name.isTemporary()
-        || processor.getSnapshot().getTables().values().stream()
-            .map(Table::schema)
-            .anyMatch(table ->
-                table.isTemporary()
-                    && table.id() == ((SchemaChange.CreateProjection) change).tableId())) {
+  private SchemaChange bindRollup(RelationName name, DefinitionContext context) {
+    SchemaChange.CreateProjection change =
+        RollupBinder.bindDefinition(statement, name.getStoredName(), context.processor());
+
+    TableSchema table =
+        context
+            .processor()
+            .getTable(
+                SqlParser.parseViewText(statement.queryText()).references().getFirst().name());
+    if (name.isTemporary() || table.isTemporary()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "materialized views must not be temporary or use temporary tables");
     }
-    return change;
+    if (!context.supportsNamespaces()) {
+      return change;
+    }
+    // A column may be renamed before the change commits.
+    return new SchemaChange.CreateProjection(
+        table.id(), ((Projection.Rollup) change.projection()).recordSourceColumns(table.columns()));
   }
 }

@@ -52,7 +52,12 @@ public final class InformationSchemaTables {
                 session
                     .getCatalog()
                     .streamRelations(RelationKind.VIEW)
-                    .map(view -> createRow(RelationName.DATABASE, view.schema(), view.name()))),
+                    .map(view ->
+                        createRow(
+                            RelationName.DATABASE,
+                            view.schema(),
+                            view.name(),
+                            session.getCatalog().formatQuery(view)))),
         ComputedTable.define(
             SCHEMA,
             "columns",

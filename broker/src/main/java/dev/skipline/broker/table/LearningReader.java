@@ -1,8 +1,5 @@
 package dev.skipline.broker.table;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
 import dev.skipline.broker.cache.SynopsisAggregates;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -31,6 +28,8 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link TableReader} and records what its scans cost. If it fails with a learned

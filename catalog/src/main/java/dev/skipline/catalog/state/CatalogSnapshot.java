@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Maps;
 import dev.skipline.core.schema.LearnedProjection;
 import dev.skipline.core.schema.LearningSettings;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -44,6 +45,7 @@ public record CatalogSnapshot(
     RecoveryInfo recovery,
     int featureLevel,
     @Nullable List<Integer> skippedNodeIds,
+    @Nullable Namespace namespace,
     @Nullable LearningSettings learning) {
   public CatalogSnapshot {
     pendingWrites = requireNonNullElse(pendingWrites, Map.of());
@@ -113,6 +115,7 @@ public record CatalogSnapshot(
         state.recovery(),
         state.featureLevel(),
         state.skippedNodeIds().isEmpty() ? null : List.copyOf(state.skippedNodeIds()),
+        state.namespace().equals(Namespace.INITIAL) ? null : state.namespace(),
         state.learning().equals(LearningSettings.DEFAULT) ? null : state.learning());
   }
 
@@ -156,7 +159,8 @@ public record CatalogSnapshot(
         recovery,
         results,
         featureLevel,
-        skippedNodeIds == null ? TreePSet.empty() : TreePSet.from(skippedNodeIds));
+        skippedNodeIds == null ? TreePSet.empty() : TreePSet.from(skippedNodeIds),
+        requireNonNullElse(namespace, Namespace.INITIAL));
   }
 
   private static Map<Integer, PartSet> groupParts(List<Part> parts) {

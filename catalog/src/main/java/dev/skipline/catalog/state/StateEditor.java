@@ -1,11 +1,10 @@
 package dev.skipline.catalog.state;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Sets;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.LearningSettings;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -49,6 +48,7 @@ final class StateEditor {
   PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions;
   LearningSettings learning;
   WorkloadSettings workloads;
+  Namespace namespace;
   private String clusterId;
   private int replicaCount;
   private int featureLevel;
@@ -92,6 +92,7 @@ final class StateEditor {
     rowRevisions = previous.rowRevisions();
     learning = previous.learning();
     workloads = previous.workloads();
+    namespace = previous.namespace();
   }
 
   /** Returns the value of the command's result, or throws its rejection. */
@@ -188,7 +189,11 @@ final class StateEditor {
       return 1;
     }
     new SchemaEditor(this)
-        .applyChange(new SchemaChange.DropProjection(command.tableId(), command.projectionId()));
+        .applyChange(
+            new SchemaChange.ChangeAll(
+                List.of(
+                    new SchemaChange.DropDependentViews(command.tableId(), command.projectionId()),
+                    new SchemaChange.DropProjection(command.tableId(), command.projectionId()))));
     return 0;
   }
 
@@ -233,7 +238,7 @@ final class StateEditor {
 
   /** Returns the table with the changes of this entry so far, or throws UNDEFINED_TABLE. */
   Table getTable(long tableId) {
-    return requireNonNull(tables.get(previous.getTable(tableId).schema().name()));
+    return CatalogState.getTable(tables, tableId);
   }
 
   /** Returns the live or retained part with the changes of this entry so far. */
@@ -365,6 +370,7 @@ final class StateEditor {
         recovery,
         results,
         featureLevel,
-        skippedNodeIds);
+        skippedNodeIds,
+        namespace);
   }
 }

@@ -2,6 +2,7 @@ package dev.skipline.core.schema;
 
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.type.DataType;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,26 @@ public record Column(
 
   public boolean rejectsNulls() {
     return notNull != null && notNull;
+  }
+
+  public static @Nullable Column findById(List<Column> columns, int id) {
+    return columns.stream().filter(column -> column.id == id).findFirst().orElse(null);
+  }
+
+  public static @Nullable Column findByName(List<Column> columns, String name) {
+    return columns.stream().filter(column -> column.name.equals(name)).findFirst().orElse(null);
+  }
+
+  public Column withName(String newName) {
+    return new Column(id, newName, type, fractionDigits, notNull);
+  }
+
+  public Column withType(DataType newType, @Nullable Integer newFractionDigits) {
+    return new Column(id, name, newType, newFractionDigits, notNull);
+  }
+
+  public Column allowNulls() {
+    return new Column(id, name, type, fractionDigits, null);
   }
 
   public Expression.ColumnReference toReference() {

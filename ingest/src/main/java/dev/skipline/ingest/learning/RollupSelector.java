@@ -190,7 +190,7 @@ final class RollupSelector {
         boolean isCheap =
             createDesign(hourly).groupShare <= TINY_GROUP_SHARE
                 && !LearningCosts.collectsValues(template);
-        templates.add(sortKeys(isCheap ? hourly : template));
+        templates.add(sortKeys(isCheap ? hourly : template).removeDerivedAggregates(table));
       }
     }
     return templates;

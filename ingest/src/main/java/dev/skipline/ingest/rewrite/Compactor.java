@@ -176,7 +176,8 @@ public final class Compactor {
                 .partsByProjection()
                 .forEach((projectionId, parts) -> {
                   List<Part> merged =
-                      CompactionPolicy.selectMerge(
+                      CompactionPolicy.selectRewrite(
+                          table.schema(),
                           parts.getDayParts(day).stream().filter(isMergeable).toList(),
                           Duration.ofNanos(nowNanos - activity.changeNanos)
                               .multipliedBy(CLOCK_RATE),

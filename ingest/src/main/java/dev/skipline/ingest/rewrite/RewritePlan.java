@@ -305,7 +305,7 @@ public final class RewritePlan {
         newParts.keySet().stream().map(Target::projectionId).collect(Collectors.toSet());
     TableSchema schema =
         state.getTable(job.getSchema().id()).createBuildSchema(projectionIds::contains);
-    Shuffle shuffle = new Shuffle(job, schema);
+    Shuffle shuffle = new Shuffle(job, schema.withRestorableColumns());
     newParts.forEach((target, content) -> {
       List<Part> reused = built.partsByDerivation.get(new Derivation(target, content));
       Projection.Rollup rollup = findAggregatedRollup(schema, target, content);

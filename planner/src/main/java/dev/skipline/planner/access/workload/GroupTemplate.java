@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys what its predicate and groups need of the columns other than time: a column, or a
  *     <i>derived key</i>, an expression that may have far fewer values than its columns
+ * @param aggregates begin with {@code count(*)}
  * @param bucketMicros the widest of {@link #BUCKET_WIDTHS} that it does not look into other than by
  *     its time range
  */
@@ -108,6 +109,24 @@ public record GroupTemplate(
 
   public GroupTemplate withBucket(long newBucketMicros) {
     return new GroupTemplate(tableId, keys, aggregates, newBucketMicros);
+  }
+
+  /** Returns the template without the aggregates that follow from its keys and other aggregates. */
+  public GroupTemplate removeDerivedAggregates(Table table) {
+    GroupTemplate result = this;
+    for (AggregateCall call : aggregates.subList(1, aggregates.size()).reversed()) {
+      GroupTemplate smaller =
+          new GroupTemplate(
+              tableId,
+              keys,
+              result.aggregates.stream().filter(other -> !other.equals(call)).toList(),
+              bucketMicros);
+      if (smaller.createMatcher(table).rewriteGroups(new ScanOutput.Groups(List.of(), aggregates))
+          != null) {
+        result = smaller;
+      }
+    }
+    return result;
   }
 
   /** Returns the template with the keys and aggregates of both, and this one's bucket. */
