@@ -52,6 +52,9 @@ final class Advisor {
   /** A search that finds nothing is followed by a pause of this many times its duration. */
   private static final int IDLE_SEARCH_FACTOR = 50;
 
+  /** The pause is at most this many times the threshold, and at most the following. */
+  private static final int MAX_PAUSE_THRESHOLDS = 10;
+
   private static final Duration MAX_SEARCH_PAUSE = Duration.ofSeconds(10);
   private static final Duration REJECTION_PERIOD = Duration.ofHours(1);
 
@@ -91,8 +94,14 @@ final class Advisor {
       return hasChanged;
     } finally {
       long endNanos = System.nanoTime();
+      double maxPauseNanos =
+          MAX_PAUSE_THRESHOLDS * catalog.getCachedState().learning().getThresholdNanos();
       searchNanos.put(
-          tableId, endNanos + (hasChanged ? 0 : IDLE_SEARCH_FACTOR * (endNanos - startNanos)));
+          tableId,
+          endNanos
+              + (hasChanged
+                  ? 0
+                  : Math.min(IDLE_SEARCH_FACTOR * (endNanos - startNanos), (long) maxPauseNanos)));
     }
   }
 
