@@ -6,22 +6,24 @@ import dev.skipline.broker.routing.Router;
 import dev.skipline.broker.scan.RemotePartStorage;
 import dev.skipline.broker.session.BrokerPeers;
 import dev.skipline.broker.stage.GroupExchange;
+import dev.skipline.broker.table.SuspendedProjections;
 import dev.skipline.broker.topgroups.TopGroupsHistory;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
+import dev.skipline.catalog.SessionCatalog;
 import dev.skipline.catalog.files.FileClient;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.schema.SchemaChange;
-import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.Cancellation;
 import dev.skipline.engine.spill.SpillSpace;
 import dev.skipline.ingest.coordinator.LoadCoordinator;
+import dev.skipline.ingest.learning.WorkloadReporter;
 import dev.skipline.planner.database.Database;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.planner.database.SessionDatabase;
 import dev.skipline.planner.database.Snapshot;
-import dev.skipline.planner.database.TableLoad;
 import dev.skipline.planner.database.VirtualTable;
 import dev.skipline.rpc.NodeConfig;
 import dev.skipline.rpc.RpcClient;
@@ -29,8 +31,7 @@ import dev.skipline.rpc.RpcServer;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +49,8 @@ public final class Broker implements Database, AutoCloseable {
   private final ResultCache resultCache;
   private final TopGroupsHistory topGroupsHistory = new TopGroupsHistory();
   private final PlanCosts planCosts = new PlanCosts();
+  private final WorkloadReporter workload;
+  private final SuspendedProjections suspensions = new SuspendedProjections();
 
   private Broker(NodeConfig config, SpillSpace spillSpace) throws IOException {
     long heapBytes = Runtime.getRuntime().maxMemory();
@@ -63,6 +66,7 @@ public final class Broker implements Database, AutoCloseable {
     // Statements may take half of the heap, and the garbage collector needs room beyond the caches.
     storage = new RemotePartStorage(router, new GroupExchange(router), heapBytes / 6);
     resultCache = new ResultCache(heapBytes * 3 / 16);
+    workload = new WorkloadReporter(catalog);
     loads =
         new LoadCoordinator(
             catalog, client, server, config.address(), config.dataDirectory().resolve("temporary"));
@@ -99,53 +103,38 @@ public final class Broker implements Database, AutoCloseable {
   }
 
   public List<VirtualTable> getSystemTables() {
-    return new SystemTables(catalog, new FileClient(client)).listTables();
+    return Stream.of(
+            new SystemTables(catalog, new FileClient(client)).listTables(),
+            new LearningTables(catalog).listTables())
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override
   public Snapshot openSnapshot(QueryContext context) {
-    CatalogLease lease = Cancellation.awaitBlockingRead(catalog::readState, CatalogLease::close);
-    return new BrokerSnapshot(lease, storage, resultCache, planCosts, topGroupsHistory);
+    return createSnapshot(Cancellation.awaitBlockingRead(catalog::readState, CatalogLease::close));
+  }
+
+  Snapshot createSnapshot(CatalogLease lease) {
+    return new BrokerSnapshot(
+        lease, storage, resultCache, planCosts, topGroupsHistory, workload.getLog(), suspensions);
   }
 
   @Override
   public void changeSchema(SchemaChange change, QueryContext context) {
-    context.checkCancellation();
-    catalog.changeSchema(change, context.listAuthorizations());
-    if (change instanceof SchemaChange.CreateProjection creation) {
-      loads.awaitProjection(creation.tableId(), creation.projection().name(), context);
-    }
+    openSession().changeSchema(change, context);
   }
 
   @Override
-  public TableLoad beginLoad(
-      TableSchema table, @Nullable String loadId, List<String> replacedLoadIds) {
-    return loads.beginLoad(table, loadId, replacedLoadIds);
-  }
-
-  @Override
-  public Consumer<QueryContext> prepareLoadRemoval(TableSchema table, String loadId) {
-    return loads.prepareLoadRemoval(table, loadId);
-  }
-
-  @Override
-  public boolean awaitRelation(String name, QueryContext context) {
-    return loads.awaitRelation(name, context);
-  }
-
-  @Override
-  public void discardLostFiles(TableSchema table, QueryContext context) {
-    loads.discardLostFiles(table, context);
-  }
-
-  @Override
-  public void restoreRemoval(long removalId, QueryContext context) {
-    loads.restoreRemoval(removalId, context);
+  public SessionDatabase openSession() {
+    SessionCatalog view = new SessionCatalog(catalog);
+    return new BrokerSession(this, view, loads.withCatalog(view));
   }
 
   @Override
   public void close() {
     server.close();
+    workload.close();
     catalog.close();
     client.close();
   }

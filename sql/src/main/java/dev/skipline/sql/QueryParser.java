@@ -10,8 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,15 +18,61 @@ import org.jspecify.annotations.Nullable;
 final class QueryParser {
   private final TokenStream tokens;
 
-  /** Where the text has the names of FROM items that lack a schema. */
-  final NavigableSet<Integer> unqualifiedNameOffsets = new TreeSet<>();
+  final List<ViewText.Reference> references = new ArrayList<>();
 
   private final ExpressionParser expressions;
   private final Map<String, Integer> referenceCounts = new HashMap<>();
 
+  private int queryDepth;
+
+  /** Whether the next SELECT of the outermost query may have INTO. */
+  private boolean allowsInto;
+
+  /** Makes the statement of an outermost query that is part of INSERT or SELECT INTO. */
+  private Function<Query, SqlStatement> statementFactory = query -> query;
+
   QueryParser(TokenStream tokens) {
     this.tokens = tokens;
     this.expressions = new ExpressionParser(tokens, this);
+  }
+
+  Node parseExpression() {
+    return expressions.parseExpression();
+  }
+
+  /** Returns how many references to relations have been parsed. */
+  int getRelationCount() {
+    return references.size();
+  }
+
+  /** Parses a query, SELECT INTO or WITH ... INSERT. */
+  SqlStatement parseQueryStatement() {
+    allowsInto = true;
+    statementFactory = query -> query;
+    Query query = parseQuery();
+    allowsInto = false;
+    return statementFactory.apply(query);
+  }
+
+  private Query parseInsertSource() {
+    allowsInto = false;
+    SqlStatement.Insert insert = new WriteParser(tokens, this).parseInsert();
+    statementFactory =
+        query -> new SqlStatement.Insert(insert.table(), insert.columnNames(), query, true);
+    return insert.query();
+  }
+
+  private void parseInto() {
+    boolean isAllowed = allowsInto && queryDepth == 1;
+    if (tokens.accept("into")) {
+      if (!isAllowed) {
+        throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT ... INTO is not allowed here");
+      }
+      RelationName name = new WriteParser(tokens, this).parseIntoTarget();
+      statementFactory =
+          query -> new SqlStatement.CreateTableAs(name, false, List.of(), Map.of(), query, true);
+    }
+    allowsInto &= !isAllowed;
   }
 
   boolean isAtQuery() {
@@ -40,6 +85,7 @@ final class QueryParser {
 
   Query parseQuery() {
     tokens.enterNesting();
+    queryDepth++;
     List<Query.CommonTable> commonTables = List.of();
     if (tokens.accept("with")) {
       if (tokens.accept("recursive")) {
@@ -49,7 +95,11 @@ final class QueryParser {
         commonTables = tokens.readList(this::parseCommonTable);
       }
     }
-    Query query = continueQuery(parseTerm());
+    Query query =
+        allowsInto && queryDepth == 1 && tokens.accept("insert")
+            ? parseInsertSource()
+            : continueQuery(parseTerm());
+    queryDepth--;
     tokens.exitNesting();
     if (commonTables.isEmpty()) {
       return query;
@@ -173,10 +223,9 @@ final class QueryParser {
   }
 
   private RelationName parseTableReference() {
-    int offset = tokens.peekToken(0).start();
+
     RelationName name = tokens.readRelationName();
     if (name.schema() == null) {
-      unqualifiedNameOffsets.add(offset);
       referenceCounts.merge(name.name(), 1, Integer::sum);
     }
     return name;
@@ -224,8 +273,12 @@ final class QueryParser {
           new QueryBody.Values(
               tokens.readList(() -> tokens.readParenthesizedList(expressions::parseExpression))));
     }
+    int start = tokens.peekToken(0).start();
     if (tokens.accept("table")) {
-      return Query.ofTable(parseTableReference(), List.of());
+      RelationName name = parseTableReference();
+      references.add(
+          new ViewText.Reference(name, start, tokens.peekToken(-1).end(), true, null, List.of()));
+      return Query.ofTable(name, List.of());
     }
     tokens.rejectKeywords("insert", "update", "delete", "merge");
     return parseParenthesizedQuery();
@@ -241,7 +294,7 @@ final class QueryParser {
         !distinct && (tokens.isAt("from") || tokens.isAt("where") || tokens.isAt(")"))
             ? List.of()
             : tokens.readList(this::parseSelectItem);
-    tokens.rejectKeywords("into");
+    parseInto();
     FromItem from = tokens.accept("from") ? parseFromList() : null;
     Node where = tokens.accept("where") ? expressions.parseExpression() : null;
     QueryBody.GroupBy groupBy =
@@ -327,10 +380,17 @@ final class QueryParser {
   }
 
   private FromItem parseAliasedItem() {
+    Token first = tokens.peekToken(0);
     FromItem item = parseFromPrimary();
-    return tokens.accept("as") || tokens.isAtIdentifier()
-        ? new FromItem.Aliased(item, tokens.readIdentifier(), tokens.readOptionalColumnList())
-        : item;
+    String alias = tokens.accept("as") || tokens.isAtIdentifier() ? tokens.readIdentifier() : null;
+    List<String> columnNames = alias == null ? List.of() : tokens.readOptionalColumnList();
+    // A name in parentheses has already been recorded.
+    if (item instanceof FromItem.Named(RelationName name) && !first.getSymbol().equals("(")) {
+      references.add(
+          new ViewText.Reference(
+              name, first.start(), tokens.peekToken(-1).end(), false, alias, columnNames));
+    }
+    return alias == null ? item : new FromItem.Aliased(item, alias, columnNames);
   }
 
   private FromItem parseFromPrimary() {

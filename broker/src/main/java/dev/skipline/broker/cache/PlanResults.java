@@ -51,7 +51,8 @@ public final class PlanResults {
   /** The shared value that tells every broker to compute the result itself. */
   private static final byte[] NOT_SHARED = {};
 
-  private record Definition(long semanticsVersion, Plan plan) {}
+  /** A plan names its tables, and a name can pass to another table. */
+  private record Definition(long semanticsVersion, Plan plan, List<Long> tableIds) {}
 
   private final Function<String, Table> tables;
   private final PartStorage storage;
@@ -59,6 +60,7 @@ public final class PlanResults {
   private final PlanCosts costs;
   private final QueryContext context;
   private final List<FileId> partIds = new ArrayList<>();
+  private final List<Long> tableIds = new ArrayList<>();
   private long rowCount;
 
   /** A hash of the tables, columns and sizes of the scans. */
@@ -161,10 +163,10 @@ public final class PlanResults {
     return context.getStatistics().getCount(Counter.STORAGE_CPU_NANOS) - startCpuNanos;
   }
 
-  private static ResultCache.Plan digestPlan(Plan plan) {
+  private ResultCache.Plan digestPlan(Plan plan) {
     var definition =
         new Definition(
-            SemanticsVersion.CACHE_VERSION, nameArrays(plan, SharedArrays.createNamer()));
+            SemanticsVersion.CACHE_VERSION, nameArrays(plan, SharedArrays.createNamer()), tableIds);
     return new ResultCache.Plan(
         TaskMemory.callScoped(
             () -> Hashing.sha256().hashBytes(RecordCodec.encode(Definition.class, definition))));
@@ -193,6 +195,7 @@ public final class PlanResults {
   private boolean collectParts(Plan plan) {
     if (plan instanceof Plan.RemoteScan scan) {
       Table table = tables.apply(scan.table());
+      tableIds.add(table.schema().id());
       for (Part part :
           new PartPruner(table, storage, context)
               .listParts(

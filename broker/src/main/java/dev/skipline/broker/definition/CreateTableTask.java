@@ -1,6 +1,7 @@
 package dev.skipline.broker.definition;
 
 import com.google.common.collect.Lists;
+import dev.skipline.broker.transaction.Transaction;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Column;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** CREATE TABLE. */
 record CreateTableTask(SqlStatement.CreateTable statement) implements DefinitionTask {
   private static final String TIME_COLUMN = "time_column";
-  private static final String CLUSTER_BY = "cluster_by";
 
   @Override
   public String getCommandTag() {
@@ -28,6 +28,9 @@ record CreateTableTask(SqlStatement.CreateTable statement) implements Definition
 
   @Override
   public PendingDefinition resolveChange(DefinitionContext context) {
+    if (statement.columns().stream().anyMatch(SqlStatement.ColumnDefinition::isNotNull)) {
+      Transaction.checkUpgraded(context.database(), "NOT NULL");
+    }
     return new RelationCreator(context)
         .prepareCreation(statement.name(), statement.ifNotExists(), this::bindTable);
   }
@@ -41,12 +44,14 @@ record CreateTableTask(SqlStatement.CreateTable statement) implements Definition
               columns.size() + 1,
               column.name(),
               TableDefinitions.getStoredType(column),
-              TableDefinitions.findFractionDigits(column)));
+              TableDefinitions.findFractionDigits(column),
+              column.isNotNull() ? true : null));
     }
     Identifiers.checkDistinctColumns(Lists.transform(columns, Column::name));
     Map<String, String> options = statement.options();
     TableDefinitions.checkOptions(
-        options, List.of(TIME_COLUMN, CLUSTER_BY, TableDefinitions.RETENTION_DAYS));
+        options,
+        List.of(TIME_COLUMN, TableDefinitions.CLUSTER_BY, TableDefinitions.RETENTION_DAYS));
     List<Column> timeColumns = resolveOptionColumns(columns, options.get(TIME_COLUMN));
     if (timeColumns.size() > 1
         || timeColumns.stream().anyMatch(column -> !column.type().kind().isDateTime())) {
@@ -55,12 +60,11 @@ record CreateTableTask(SqlStatement.CreateTable statement) implements Definition
           "time_column must name one date, timestamp or timestamptz column");
     }
     Integer timeColumnId = timeColumns.isEmpty() ? null : timeColumns.getFirst().id();
-    List<Integer> clusterColumnIds =
-        TableDefinitions.listKeyIds(resolveOptionColumns(columns, options.get(CLUSTER_BY)));
+    List<Integer> clusterColumnIds = TableDefinitions.parseClusterColumns(columns, options);
     return new SchemaChange.CreateTable(
         new TableSchema(
             0,
-            name.name(),
+            name.getStoredName(),
             0,
             columns,
             timeColumnId,

@@ -9,6 +9,7 @@ import dev.skipline.broker.pgcatalog.ColumnOrigin;
 import dev.skipline.broker.pgcatalog.ComputedTable;
 import dev.skipline.broker.pgcatalog.UtilityFunctions;
 import dev.skipline.broker.settings.Setting;
+import dev.skipline.broker.statement.ParsedStatement;
 import dev.skipline.broker.statement.RunningStatement;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
@@ -16,9 +17,11 @@ import dev.skipline.core.expression.Expression.Constant;
 import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.schema.User;
+import dev.skipline.core.schema.View;
 import dev.skipline.core.schema.WorkloadSettings;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.vector.Batch;
@@ -41,13 +44,17 @@ import dev.skipline.planner.plan.PlanContext;
 import dev.skipline.sql.Query;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SearchPath;
+import dev.skipline.sql.SqlParser;
+import dev.skipline.sql.ViewText;
 import dev.skipline.storage.part.Table;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +70,8 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   private final ExpressionFactory factory;
   private final Map<String, BrokerFunction> functions = new HashMap<>();
   private final DeclaredNumerics declaredNumerics = new DeclaredNumerics();
+  private final Map<String, ViewText> viewTexts = new HashMap<>();
+  private final Set<Long> resolvedTableIds = new HashSet<>();
   private final Instant statementTime;
   private @Nullable CatalogObjects catalog;
 
@@ -83,7 +92,7 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
         statement
             .getSettings()
             .getSearchPath()
-            .resolveSchemas(statement.getUser().name(), CatalogObjects.NAMESPACE_OIDS::containsKey);
+            .resolveSchemas(statement.getUser().name(), snapshot.getNamespace()::hasSchema);
     executes = mode != StageScheduler.Mode.EXPLAIN;
     scheduler =
         new StageScheduler(
@@ -115,14 +124,24 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     public BatchCursor openCursor() {
       return scheduler.openPlan(plan, memory);
     }
+
+    /** Returns the rows in any order, for {@code TableLoad.appendRows}. */
+    public BatchCursor openForLoad() {
+      return scheduler.openPlan(plan, true, memory);
+    }
   }
 
   public PlannedQuery planQuery(Query query, List<Constant> parameters) {
+    return planQuery(pass -> pass.bindQuery(query), parameters);
+  }
+
+  public PlannedQuery planQuery(
+      Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
 
     QueryStatistics statistics = statement.getContext().getStatistics();
     long startNanos =
         System.nanoTime() - statistics.getCount(QueryStatistics.Counter.PLANNING_NANOS);
-    PlannedQuery planned = buildPlan(pass -> pass.bindQuery(query), parameters);
+    PlannedQuery planned = buildPlan(binder, parameters);
     // The elapsed time already includes the pruning for subqueries and small join inputs.
     statistics.addCount(
         QueryStatistics.Counter.PLANNING_NANOS,
@@ -154,21 +173,22 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
   }
 
   /** See {@code Session.resolveParameters}. */
-  public List<Constant> resolveParameters(Query query, List<Constant> values) {
+  public List<Constant> resolveParameters(
+      Function<BindContext, BoundQuery> binder, List<Constant> values) {
     Parameters literals = Parameters.ofLiterals(values);
-    var _ = new BindContext(this, literals).bindQuery(query);
+    var _ = binder.apply(new BindContext(this, literals));
     List<Constant> resolved = literals.convertLiterals(getFactory());
-    var _ = new BindContext(this, Parameters.ofLiterals(resolved)).bindQuery(query);
+    var _ = binder.apply(new BindContext(this, Parameters.ofLiterals(resolved)));
     return resolved;
   }
 
-  public BoundQuery describeQuery(Query query, Parameters parameters) {
+  public BoundQuery describeQuery(Function<BindContext, BoundQuery> binder, Parameters parameters) {
 
     boolean infersTypes = parameters.hasUnknownTypes();
-    BoundQuery bound = new BindContext(this, parameters).bindQuery(query);
+    BoundQuery bound = binder.apply(new BindContext(this, parameters));
     // A parameter's first use may precede the one that decides its type.
     return infersTypes
-        ? describeQuery(query, Parameters.ofTypes(parameters.listTypes(), 0))
+        ? describeQuery(binder, Parameters.ofTypes(parameters.listTypes(), 0))
         : bound;
   }
 
@@ -197,10 +217,38 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
     for (RelationName candidate : searchPath.listCandidates(name)) {
       NamedRelation relation = findInSchema(candidate);
       if (relation != null) {
+        recordTable(relation);
         return relation;
       }
     }
     return null;
+  }
+
+  private void recordTable(NamedRelation relation) {
+    if (relation instanceof NamedRelation.Stored stored) {
+      resolvedTableIds.add(stored.table().schema().id());
+    } else if (relation instanceof NamedRelation.MaterializedView view) {
+      resolvedTableIds.add(view.table().schema().id());
+    }
+  }
+
+  /** Binds a query without running any part of it, and returns the tables that it reads. */
+  public Set<Long> collectReadTableIds(
+      Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
+    resolvedTableIds.clear();
+    var _ = checkQuery(binder, parameters);
+    return Set.copyOf(resolvedTableIds);
+  }
+
+  /** Like {@link #describeQuery}, for a statement whose parameters have values. */
+  public BoundQuery checkQuery(
+      Function<BindContext, BoundQuery> binder, List<Constant> parameters) {
+    return binder.apply(
+        new BindContext(
+            this,
+            parameters.isEmpty()
+                ? Parameters.ofTypes(List.of(), 0)
+                : Parameters.ofLiterals(parameters)));
   }
 
   private @Nullable NamedRelation findInSchema(RelationName name) {
@@ -209,17 +257,29 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
       return new NamedRelation.Computed(
           name, computed.columns(), () -> readComputedTable(computed));
     }
-    if (!name.isPublic()) {
+    Namespace namespace = snapshot.getNamespace();
+    if (!name.isStorable(namespace)) {
       return null;
     }
-    Table table = snapshot.getTables().get(name.name());
+    View view = namespace.views().get(name.getStoredName());
+    if (view != null) {
+      ViewText text = viewTexts.computeIfAbsent(name.getStoredName(), _ -> parseView(view));
+      return new NamedRelation.StoredView(name, view, text, namespace);
+    }
+    Table table = snapshot.getTables().get(name.getStoredName());
     return table != null ? new NamedRelation.Stored(name, table) : findMaterializedView(name);
+  }
+
+  private ViewText parseView(View view) {
+    getMemory().reserveBytes(ParsedStatement.estimateBytes(view.queryText()));
+    return SqlParser.parseViewText(view.queryText());
   }
 
   private @Nullable NamedRelation findMaterializedView(RelationName name) {
     for (Table table : snapshot.getTables().values()) {
       for (Projection projection : table.schema().projections()) {
-        if (projection instanceof Projection.Rollup rollup && rollup.name().equals(name.name())) {
+        if (projection instanceof Projection.Rollup rollup
+            && rollup.name().equals(name.getStoredName())) {
           return new NamedRelation.MaterializedView(name, table, rollup);
         }
       }
@@ -229,8 +289,12 @@ public final class QueryProcessor implements BindingEnvironment, CatalogSession 
 
   /** Returns the definition of a table, or throws. */
   public TableSchema getTable(RelationName name) {
-    if (findRelation(name) instanceof NamedRelation.Stored stored) {
+    NamedRelation relation = findRelation(name);
+    if (relation instanceof NamedRelation.Stored stored) {
       return stored.table().schema();
+    }
+    if (relation instanceof NamedRelation.StoredView) {
+      throw SqlException.of(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a view, not a table", name);
     }
     throw SqlException.of(SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist", name);
   }

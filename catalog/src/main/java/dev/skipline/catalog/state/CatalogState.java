@@ -2,6 +2,8 @@ package dev.skipline.catalog.state;
 
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.LearningSettings;
+import dev.skipline.core.schema.Namespace;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.User;
 import dev.skipline.core.schema.WorkloadSettings;
@@ -11,6 +13,7 @@ import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -29,9 +32,9 @@ import org.pcollections.TreePSet;
  * @param clusterId empty until the cluster is initialized
  * @param replicaCount the replicas that every new file needs
  * @param loadVersion grows whenever the rows of any table change
- * @param nextId the next ID of a table, write or removal
+ * @param nextId the next ID of a table, view, write or removal
  * @param nextProjectionId the next projection ID, unique among all tables
- * @param tables by name
+ * @param tables by stored name
  * @param loads by table ID, then load ID
  * @param openWrites the table ID of each write that has neither committed nor aborted
  * @param pendingWrites by write ID, for some of the open writes
@@ -57,11 +60,13 @@ public record CatalogState(
     PSortedMap<Long, PendingWrite> pendingWrites,
     RetainedPartSet retained,
     PSortedMap<Long, PSortedMap<Integer, Long>> rowRevisions,
+    LearningSettings learning,
     WorkloadSettings workloads,
     RecoveryInfo recovery,
     RecentResults recentResults,
     int featureLevel,
-    PSortedSet<Integer> skippedNodeIds) {
+    PSortedSet<Integer> skippedNodeIds,
+    Namespace namespace) {
   public static final int DEFAULT_REPLICA_COUNT = 3;
   private static final int MAX_REPLICA_COUNT = 9;
 
@@ -95,11 +100,13 @@ public record CatalogState(
           TreePMap.empty(),
           RetainedPartSet.EMPTY,
           TreePMap.empty(),
+          LearningSettings.DEFAULT,
           WorkloadSettings.EMPTY,
           RecoveryInfo.EMPTY,
           RecentResults.EMPTY,
           0,
-          TreePSet.empty());
+          TreePSet.empty(),
+          Namespace.INITIAL);
 
   /**
    * Returns the state after {@code entry}. A rejected command changes only the position and the
@@ -110,6 +117,9 @@ public record CatalogState(
       return this;
     }
     try {
+      if (entry.command() instanceof CatalogCommand.CommitTransaction(var steps)) {
+        return TransactionRules.commitSteps(this, entry, steps);
+      }
       StateEditor editor = new StateEditor(this, entry);
       return editor.buildAccepted(editor.applyCommand());
     } catch (RuntimeException rejection) {
@@ -169,12 +179,14 @@ public record CatalogState(
         TreePMap.empty(),
         retained,
         rowRevisions,
+        learning,
         workloads,
         recovery,
         recentResults,
         featureLevel,
         skippedNodeIds.plusAll(
-            IntStream.range(nextNodeId, nextNodeId + SKIPPED_ID_COUNT).boxed().toList()));
+            IntStream.range(nextNodeId, nextNodeId + SKIPPED_ID_COUNT).boxed().toList()),
+        namespace);
   }
 
   /** Returns the last ID of {@link #getLineage} without building it. */
@@ -186,6 +198,11 @@ public record CatalogState(
     List<String> incarnationIds = new ArrayList<>(recovery.restoreIds());
     incarnationIds.addFirst(clusterId);
     return new Lineage(incarnationIds, recovery.replacedClusterId());
+  }
+
+  /** Returns whether queries are recorded and learned projections are built. */
+  public boolean isLearning() {
+    return learning.isEnabled() && featureLevel >= LearningSettings.FEATURE_LEVEL;
   }
 
   /** Returns whether the catalog has no table and never had a row, so a restore may replace it. */
@@ -211,6 +228,10 @@ public record CatalogState(
   }
 
   public @Nullable Table findTable(long tableId) {
+    return findTable(tables, tableId);
+  }
+
+  static @Nullable Table findTable(Map<String, Table> tables, long tableId) {
     for (Table table : tables.values()) {
       if (table.schema().id() == tableId) {
         return table;
@@ -221,7 +242,11 @@ public record CatalogState(
 
   /** Returns the table, or throws UNDEFINED_TABLE. */
   public Table getTable(long tableId) {
-    Table table = findTable(tableId);
+    return getTable(tables, tableId);
+  }
+
+  static Table getTable(Map<String, Table> tables, long tableId) {
+    Table table = findTable(tables, tableId);
     if (table == null) {
       throw SqlException.of(SqlState.UNDEFINED_TABLE, "table with ID %d was dropped", tableId);
     }

@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  *       projection a subset of them, and no part holds a removed load.
  * </ul>
  *
+ * <p>The commit discards the learned parts of each day whose row revision it increments, so a
+ * writer that removes or restores rows ignores them.
+ *
  * @param load the load whose rows {@code addedParts} introduce, under load number {@code writeId}
  * @param removedLoadIds loads whose rows the commit removes
  * @param readyProjectionId a projection whose backfill the commit completes
@@ -246,6 +249,11 @@ public record Commit(
       copy.retainedParts = retainedParts.stream().map(confirmPart).toList();
       copy.confirmedPosition = position;
     });
+  }
+
+  /** Returns this commit without the precondition that its replicas have stayed up. */
+  public Commit withoutConfirmation() {
+    return copyWith(copy -> copy.confirmedPosition = null);
   }
 
   public List<StoredFile> listNewFiles() {

@@ -14,9 +14,10 @@ final class CreateProjectionEditor {
   static void applyChange(StateEditor editor, SchemaChange.CreateProjection change) {
     Table table = editor.getTable(change.tableId());
     Projection projection = change.projection();
-    int id = editor.nextProjectionId++;
+    int id = editor.allocateProjectionId();
     TableRules.checkNameIsFree(editor, projection.name());
     TableSchema schema = table.schema();
+    ColumnRules.checkProjection(schema, projection);
     boolean ready = table.getParts(Projection.BASE_ID).getPartsByDay().isEmpty();
     List<Projection> projections = new ArrayList<>(schema.projections());
     projections.add(projection.copyWith(id, projection.name(), ready));

@@ -20,10 +20,12 @@ final class RemovalEditor {
   }
 
   /**
-   * Takes over {@code parts}, whose replicas are assigned, after the load version has grown.
+   * Takes over {@code removedParts}, whose replicas are assigned, after the load version has grown.
    * Returns the removal's ID, or 0 without a grace period.
    */
-  long addRemoval(Removal.Kind kind, TableSchema schema, List<LoadRecord> loads, List<Part> parts) {
+  long addRemoval(
+      Removal.Kind kind, TableSchema schema, List<LoadRecord> loads, List<Part> removedParts) {
+    List<Part> parts = new LearningEditor(editor).releaseLearnedParts(schema.id(), removedParts);
     long removalId = 0;
     if (retainsRows()) {
       removalId = editor.nextId++;
@@ -53,7 +55,15 @@ final class RemovalEditor {
         copy.projections.replaceAll(projection ->
             projection instanceof Projection.Rollup
                 ? new Projection.Rollup(
-                    projection.id(), projection.name(), false, List.of(), List.of(), "", null, 0)
+                    projection.id(),
+                    projection.name(),
+                    false,
+                    List.of(),
+                    List.of(),
+                    "",
+                    null,
+                    0,
+                    null)
                 : projection));
   }
 
@@ -108,6 +118,8 @@ final class RemovalEditor {
       editor.retained = editor.retained.deleteRemoval(removal);
       if (removal.kind() == Removal.Kind.DROP_TABLE) {
         purgeTable(removal.schema().id());
+      } else if (removal.kind() == Removal.Kind.DROP_COLUMN) {
+        ColumnRules.releaseDroppedColumns(editor, removal.schema().id());
       }
     }
   }

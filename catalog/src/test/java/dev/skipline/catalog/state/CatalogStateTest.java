@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.catalog.TestCatalog;
+import dev.skipline.core.expression.AggregateCall;
+import dev.skipline.core.schema.LearnedProjection;
+import dev.skipline.core.schema.LearningSettings;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.SchemaChange;
 import dev.skipline.storage.part.FileId;
@@ -66,6 +69,47 @@ class CatalogStateTest {
   }
 
   @Test
+  void truncateRevisesRowsAndSparesLaterLoads() {
+    commitLoad("a", BASE);
+    long tableId = catalog.getTable().schema().id();
+    assertRejected(
+        new CatalogCommand.ChangeSchema(new SchemaChange.TruncateTable(tableId, 0)),
+        "committed after");
+    assertThat(listParts(BASE)).hasSize(1);
+
+    catalog.changeSchema(new SchemaChange.TruncateTable(tableId, 1));
+    assertThat(listParts(BASE)).isEmpty();
+    assertThat(catalog.getState().getRowRevision(tableId, DAY)).isEqualTo(1);
+    assertThat(catalog.getState().retained().listParts(tableId)).hasSize(1);
+    assertRejected(prepareLoad("a", "content", BASE), "was removed");
+  }
+
+  @Test
+  void transactionIsOneVersionOrNothing() {
+    commitLoad("a", BASE);
+    long tableId = catalog.getTable().schema().id();
+    long reservedId = catalog.submitCommand(new CatalogCommand.ReserveIds(false, 1));
+    List<CatalogCommand> steps =
+        List.of(
+            new CatalogCommand.WithReservedIds(
+                reservedId, 0, new CatalogCommand.ChangeSchema(TestCatalog.createTable("other"))),
+            prepareLoad("b", "content", BASE),
+            new CatalogCommand.ChangeSchema(new SchemaChange.TruncateTable(tableId, 1)),
+            prepareLoad("c", "content", BASE));
+    CatalogState before = catalog.getState();
+    assertRejected(
+        new CatalogCommand.CommitTransaction(
+            List.of(steps.get(0), steps.get(1), prepareLoad("a", "content", BASE))),
+        "another transaction");
+    assertThat(catalog.getState().tables()).isEqualTo(before.tables());
+
+    assertThat(catalog.submitCommand(new CatalogCommand.CommitTransaction(steps))).isEqualTo(2);
+    assertThat(catalog.getState().getTable(reservedId).schema().name()).isEqualTo("other");
+    assertThat(listParts(BASE)).hasSize(1);
+    assertThat(catalog.getState().retained().listParts(tableId)).hasSize(2);
+  }
+
+  @Test
   void abortedWriteCannotCommit() {
     Commit late = prepareLoad("a", "content", BASE);
     catalog.submitCommand(new CatalogCommand.AbortWrite(late.writeId()));
@@ -95,6 +139,53 @@ class CatalogStateTest {
 
     assertThat(catalog.getTable().schema().projections().getFirst().ready()).isTrue();
     assertThat(catalog.getState().loadVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void learnedRollupMayLagButNeverOutlivesItsRows() {
+    long first = commitLoad("a", BASE);
+    Commit concurrentLoad = prepareLoad("b", "content", BASE);
+    long tableId = catalog.getTable().schema().id();
+    Projection.Rollup rollup =
+        Projection.Rollup.create("", List.of(), List.of(AggregateCall.COUNT_ROWS), "", null);
+    catalog.changeSchema(
+        new SchemaChange.CreateLearnedProjection(
+            tableId,
+            new LearnedProjection(
+                rollup, LearnedProjection.ALL_DAYS, 1, LearnedProjection.Mode.AUTOMATIC, null)));
+    int learnedId = catalog.getTable().learnedProjections().getFirst().id();
+    long second = concurrentLoad.writeId();
+    assertRejected(prepareRewrite(List.of(), learnedId, 1, second), "has a load that day");
+    catalog.submitCommand(concurrentLoad);
+    catalog.submitCommand(prepareRewrite(List.of(), learnedId, 1, first));
+    assertRejected(prepareRewrite(List.of(), learnedId, 1, first, second), "already covers");
+
+    Commit concurrentBuild = prepareRewrite(List.of(), learnedId, 1, second);
+    Part outdated = listParts(learnedId).getFirst();
+    catalog.submitCommand(
+        prepareRemoval(listParts(BASE).subList(0, 1)).withRemovedLoads(List.of("a")));
+    assertThat(listParts(learnedId)).isEmpty();
+    assertThat(catalog.getState().getNodeFiles(1).collectTombstonedFiles())
+        .contains(outdated.getId());
+    assertRejected(concurrentBuild, "were removed or restored");
+
+    catalog.changeSchema(
+        new SchemaChange.AlterLearnedProjection(
+            tableId, learnedId, LearnedProjection.Mode.PINNED, null));
+    catalog.changeSchema(
+        new SchemaChange.DropLearnedProjection(
+            tableId, learnedId, LearnedProjection.Mode.AUTOMATIC));
+    catalog.changeSchema(new SchemaChange.SetLearning(LearningSettings.Field.ENABLED, 0));
+    CatalogState decoded =
+        CatalogCodec.decodeRecord(
+                CatalogSnapshot.class,
+                CatalogCodec.encodeRecord(CatalogSnapshot.of(catalog.getState())))
+            .toState();
+    assertThat(decoded.getTable(tableId).learnedProjections())
+        .hasSize(1)
+        .isEqualTo(catalog.getTable().learnedProjections());
+    assertThat(decoded.learning().isEnabled()).isFalse();
+    assertRejected(concurrentBuild.withRowRevisions(catalog.getState()), "does not exist");
   }
 
   @Test

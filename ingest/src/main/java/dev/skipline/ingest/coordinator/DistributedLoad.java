@@ -11,11 +11,13 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.schema.ColumnHistory;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.formats.InputOptions;
 import dev.skipline.formats.InputReport;
 import dev.skipline.formats.InputSplitter;
+import dev.skipline.ingest.worker.HeldRowSorter;
 import dev.skipline.ingest.worker.Shuffle;
 import dev.skipline.ingest.worker.SplitUploader;
 import dev.skipline.ingest.worker.ThreadPriority;
@@ -24,10 +26,11 @@ import dev.skipline.ingest.worker.WriteProtocol;
 import dev.skipline.ingest.worker.WriteProtocol.ContentDigest;
 import dev.skipline.ingest.worker.WriteProtocol.FileDigest;
 import dev.skipline.ingest.worker.WriteProtocol.SortedInput;
+import dev.skipline.planner.database.CopyLoad;
 import dev.skipline.planner.database.QueryContext;
-import dev.skipline.planner.database.TableLoad;
 import dev.skipline.rpc.NodeAddress;
 import dev.skipline.storage.part.Part;
+import dev.skipline.worker.read.HeldRows;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -38,6 +41,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  * shard pass theirs to stream 0, and the shards to shard 0, which builds the parts and commits
  * them.
  */
-final class DistributedLoad implements TableLoad {
+final class DistributedLoad implements CopyLoad {
   /** The buffers that an input keeps while it waits for its client. */
   private static final long IDLE_INPUT_BYTES = 2 << 20;
 
@@ -78,7 +82,7 @@ final class DistributedLoad implements TableLoad {
   private long reportedRowCount;
   private boolean isUsable = true;
 
-  /** Whether another transaction whose runs this one has received has a row that is not blank. */
+  /** Whether the runs of a query, or of another transaction, have a row that is not blank. */
   private boolean hasReceivedContent;
 
   /** What is left for COMMIT after AWAIT_SHARDS. */
@@ -149,6 +153,17 @@ final class DistributedLoad implements TableLoad {
     }
     long rowCount = Math.max(0, shuffle.getRowCount() - reportedRowCount);
     reportedRowCount += rowCount;
+    isUsable = true;
+    return rowCount;
+  }
+
+  /**
+   * Adds the rows that storage nodes hold; the next input reports them too. Returns their count.
+   */
+  long appendHeldRows(HeldRows rows, List<Column> columns, QueryContext context) {
+    beginOperation();
+    long rowCount = new HeldRowSorter(job, shuffle).sortRows(rows, columns, context);
+    hasReceivedContent |= rowCount > 0;
     isUsable = true;
     return rowCount;
   }
@@ -285,6 +300,7 @@ final class DistributedLoad implements TableLoad {
   @Override
   public long commit(QueryContext context) {
     beginOperation();
+    checkCommitsAlone();
     return (remainingStep != null ? remainingStep : prepareCommit(false, context))
         .finishCommit(context);
   }
@@ -295,6 +311,7 @@ final class DistributedLoad implements TableLoad {
    * @param needsConfirmation whether the client has yet to send COMMIT
    */
   private CommitStep prepareCommit(boolean needsConfirmation, QueryContext context) {
+    checkCommitsAlone();
     shuffle.awaitSorts(context);
     inputs.finishReports(context);
     LoadExchange exchange = createExchange();
@@ -312,6 +329,16 @@ final class DistributedLoad implements TableLoad {
         return resolveFailure(exchange, SqlException.from(failure));
       }
     };
+  }
+
+  /** Another transaction may commit the rows of this one. */
+  private void checkCommitsAlone() {
+    if (topology.estimateStreamCount() > 1
+        && coordinator.catalog.stagesChanges(job.getSchema().id())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a load with SHARD or STREAM must be the only change of its transaction, which cannot read it, and needs a permanent table");
+    }
   }
 
   private LoadExchange createExchange() {
@@ -485,7 +512,11 @@ final class DistributedLoad implements TableLoad {
     return new SortedInput(
         job.getWriteId(),
         List.of(
-            schema.columns().stream().map(Column::id).toList(),
+            // Runs of two schemas may differ in their types or sort order.
+            Stream.concat(
+                    schema.columns().stream().map(Column::id),
+                    Stream.ofNullable(schema.history()).map(ColumnHistory::lastColumnId))
+                .toList(),
             schema.projections().stream().map(Projection::id).toList()),
         digests,
         inputDigests,

@@ -1,5 +1,7 @@
 package dev.skipline.server.node;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ticker;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogProtocol;
@@ -27,6 +29,7 @@ import dev.skipline.core.error.FatalErrors;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.User;
+import dev.skipline.ingest.learning.Learner;
 import dev.skipline.ingest.rewrite.RewriteScheduler;
 import dev.skipline.rpc.Empty;
 import dev.skipline.rpc.NodeAddress;
@@ -61,6 +64,7 @@ public final class CatalogNode implements AutoCloseable {
   private final List<NodeAddress> catalogMembers;
   private volatile @Nullable CatalogLeader leader;
   private @Nullable RewriteScheduler rewrites;
+  private @Nullable Learner learner;
 
   private CatalogNode(NodeConfig config, User administrator, int replicaCount) throws IOException {
     this.administrator = administrator;
@@ -101,6 +105,8 @@ public final class CatalogNode implements AutoCloseable {
     server.registerBlocking(CatalogProtocol.LIST_BROKERS, _ -> getLeader().listBrokers());
     server.registerBlocking(CatalogProtocol.GET_HEALTH, _ -> getLeader().getClusterHealth());
 
+    server.registerBlocking(Learner.ADD_REPORT, report -> getLearner().addReport(report));
+    server.registerBlocking(Learner.GET_REPORT, _ -> getLearner().createReport());
     MetricsSampler sampler = new MetricsSampler();
     server.registerBlocking(
         CatalogProtocol.GET_MEMBER_REPORT,
@@ -221,6 +227,11 @@ public final class CatalogNode implements AutoCloseable {
     return new CatalogCommand.Initialize(UUID.randomUUID().toString(), administrator, replicaCount);
   }
 
+  private synchronized Learner getLearner() {
+    var _ = getLeader();
+    return requireNonNull(learner);
+  }
+
   private @Nullable CatalogLeader findLeader() {
     CatalogLeader current = leader;
     return current != null && current.getTerm().isCurrent() ? current : updateLeader();
@@ -245,6 +256,10 @@ public final class CatalogNode implements AutoCloseable {
                   createInitialization(),
                   catalogMembers);
       leader = current;
+      if (learner != null) {
+        learner.close();
+      }
+      learner = null;
       if (rewrites != null) {
         rewrites.close();
       }
@@ -254,6 +269,7 @@ public final class CatalogNode implements AutoCloseable {
         CatalogClient catalog =
             new CatalogClient(rpc, catalogMembers, term.member().getAppliedLog().state());
         rewrites = new RewriteScheduler(rpc, catalog);
+        learner = new Learner(rpc, catalog);
       }
     }
     return current;
