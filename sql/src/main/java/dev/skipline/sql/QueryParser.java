@@ -282,7 +282,10 @@ final class QueryParser {
     if (tokens.accept("table")) {
       return Query.ofTable(parseTableReference(), List.of());
     }
-    tokens.rejectKeywords("insert", "update", "delete", "merge");
+    if (tokens.isAt("insert")) {
+      throw SqlErrors.createUnsupportedError("INSERT inside another statement");
+    }
+    tokens.rejectKeywords("update", "delete", "merge");
     return parseParenthesizedQuery();
   }
 

@@ -91,8 +91,7 @@ public record InsertExecutor(
                     outputs, processor.getDeclaredNumerics(), create.columnNames()),
                 create.options()));
     int stagedCount = database.getStagedCount();
-    database.stageChanges(
-        statement.getLoadVersion(), () -> executor.commitChanges(statement.getContext()));
+    transaction.stageCreation(() -> executor.commitChanges(statement.getContext()), statement.getLoadVersion());
     if (!create.hasData() || database.getStagedCount() == stagedCount) {
       return "CREATE TABLE AS";
     }

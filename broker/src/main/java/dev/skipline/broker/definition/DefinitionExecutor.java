@@ -1,5 +1,6 @@
 package dev.skipline.broker.definition;
 
+import dev.skipline.sql.RelationKind;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.pgcatalog.CatalogRelation;
@@ -82,6 +83,8 @@ public final class DefinitionExecutor {
           SqlStatement.DropWorkloadGroup _,
           SqlStatement.PurgeRemovals _ ->
           DefinitionKind.ADMINISTRATION;
+      case SqlStatement.AlterTable alter when alter.action() instanceof SqlStatement.AddColumn || alter.action() instanceof SqlStatement.SetOptions -> DefinitionKind.AMENDMENT;
+      case SqlStatement.DropRelations drop when drop.kind() == RelationKind.INDEX || drop.kind() == RelationKind.MATERIALIZED_VIEW -> DefinitionKind.AMENDMENT;
       default -> DefinitionKind.METADATA;
     };
   }

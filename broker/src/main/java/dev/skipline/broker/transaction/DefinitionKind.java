@@ -5,6 +5,12 @@ public enum DefinitionKind {
   /** Changes only the definitions of relations. It commits with its transaction. */
   METADATA,
 
+  /**
+   * Like {@link #METADATA}, and discards no rows. Outside a block it commits before a {@link #REWRITE}
+   * that follows, so that a script can replace an index while loads go on.
+   */
+  AMENDMENT,
+
   /** Changes users or settings of the cluster. Outside a block it commits at once. */
   ADMINISTRATION,
 

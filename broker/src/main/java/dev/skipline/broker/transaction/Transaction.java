@@ -72,6 +72,7 @@ public final class Transaction {
   private SettingState settings;
   private final SessionDatabase database;
   private final PendingChanges changes;
+ private boolean hasMetadataChange;
   private final Set<RelationName> insertTargets = new HashSet<>();
 
   /** The settings of the latest COPY or INSERT since the last load ended; null without one. */
@@ -189,14 +190,23 @@ public final class Transaction {
   public void addDefinition(
       Consumer<QueryContext> action, DefinitionKind kind, long loadVersion, QueryContext context) {
     boolean isInBlock = status != TransactionStatus.IDLE;
-    if (!isInBlock
-        && changes.isEmpty()
-        && (kind != DefinitionKind.METADATA || !database.supportsStaging())) {
+    hasMetadataChange |= kind == DefinitionKind.METADATA;
+    if (!isInBlock && kind == DefinitionKind.REWRITE && !hasMetadataChange && changes.listLoadSettings().isEmpty()) {
+      var _ = changes.commitChanges(context);
+    }
+    boolean commitsAtOnce = kind == DefinitionKind.REWRITE || kind == DefinitionKind.ADMINISTRATION || !database.supportsStaging();
+    if (!isInBlock && commitsAtOnce && changes.isEmpty()) {
       action.accept(context);
     } else {
       changes.addDefinition(
           action, loadVersion, isInBlock && kind != DefinitionKind.REWRITE, context);
     }
+  }
+
+  /** Stages the CREATE TABLE of a statement that goes on to add rows. */
+  public void stageCreation(Runnable action, long loadVersion) {
+    hasMetadataChange = true;
+    database.stageChanges(loadVersion, action);
   }
 
   /** Lets the next snapshot include the pending definition. */
@@ -341,6 +351,7 @@ public final class Transaction {
     savepoints.clear();
     cursors.endTransaction(keepsSettings);
     hasImplicitChange = false;
+ hasMetadataChange = false;
     releaseSnapshot();
     discardChanges(PendingChanges.Mark.START);
   }

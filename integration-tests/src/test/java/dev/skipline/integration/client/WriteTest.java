@@ -313,9 +313,9 @@ class WriteTest {
   }
 
   @Test
-  void computedNumericsKeepTheirScale() throws SQLException {
+  void computedColumnsKeepTheirValues() throws SQLException {
     String query =
-        "SELECT sum(id::bigint) a, round(avg(id), 2) b, -sum(id * 0.25) * 1.5 c, coalesce(max(id * 0.5), 0) d, sum(sum(id::bigint)) OVER () e FROM numbers";
+        "SELECT sum(id::bigint) a, round(avg(id), 2) b, -sum(id * 0.25) * 1.5 c, coalesce(max(id * 0.5), 0) d, sum(sum(id::bigint)) OVER () e, 'numbers'::regclass f FROM numbers";
     executeSql(admin, "CREATE TABLE totals AS " + query);
     assertThat(queryRows(admin, "TABLE totals")).isEqualTo(queryRows(admin, query));
     assertFails(admin, "0A000", "SELECT sum(id::bigint) / 3 INTO ratios FROM numbers");

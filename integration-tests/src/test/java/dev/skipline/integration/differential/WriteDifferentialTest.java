@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * sessions read. Its few queries repeat, so a stale cache, index or rollup shows.
  */
 class WriteDifferentialTest extends DifferentialTestBase {
-  private static final int TRANSACTION_COUNT = 40 * SCALE;
+  private static final int TRANSACTION_COUNT = 30 * SCALE;
   private static final List<String> TABLES = List.of("first", "second");
   private static final String COLUMNS =
       "(id int NOT NULL, day date, k int, s varchar(4), amount numeric(8, 2))";

@@ -1,5 +1,6 @@
 package dev.skipline.planner.binder;
 
+import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
@@ -72,7 +73,9 @@ public final class AssignmentBinder {
     for (Expression value : values) {
       Column target = targets.get(coerced.size());
       try {
-        coerced.add(context.coerceToType(value, target.type()));
+        // The text of a regclass is its name.
+        Expression source = target.type().kind() == TypeKind.TEXT ? context.objectIdentifiers.convertToName(value) : value;
+        coerced.add(context.coerceToType(source, target.type()));
       } catch (SqlException failure) {
         throw failure.getState() != SqlState.DATATYPE_MISMATCH
             ? failure
