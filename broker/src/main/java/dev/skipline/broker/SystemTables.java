@@ -11,6 +11,7 @@ import dev.skipline.catalog.maintenance.CompactionPolicy;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.OverwriteHistory;
 import dev.skipline.catalog.state.PartSets;
 import dev.skipline.catalog.state.Removal;
 import dev.skipline.core.schema.Column;
@@ -250,6 +251,14 @@ record SystemTables(CatalogClient catalog, FileClient files) {
             "file_count",
             DataType.BIGINT,
             row -> row.readOrigin(origin -> (long) origin.fileCount()))
+        .addColumn(
+            "overwritten_row_count",
+            DataType.BIGINT,
+            row ->
+                row.load().getOverwrites().applied().stream()
+                    .map(OverwriteHistory.Overwrite::removedRowCount)
+                    .reduce(Long::sum)
+                    .orElse(null))
         .buildTable("loads", SystemTables::streamLoads);
   }
 

@@ -9,6 +9,8 @@ import dev.skipline.broker.statement.StatementResult;
 import dev.skipline.broker.transaction.Transaction;
 import dev.skipline.core.schema.Column;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.core.schema.User;
+import dev.skipline.ingest.coordinator.OverwriteOptions;
 import dev.skipline.planner.database.TableLoad;
 import dev.skipline.sql.SqlStatement;
 import java.io.InputStream;
@@ -36,7 +38,9 @@ public final class CopyFromResult implements StatementResult.CopyIn {
         .getContext()
         .addAuthorization(
             statement.authorizeChange(
-                LoadSettings.of(statement.getSettings()).getRequiredPrivilege()));
+                OverwriteOptions.isOverwrite(copy.options())
+                    ? User.Privilege.ADMIN
+                    : LoadSettings.of(statement.getSettings()).getRequiredPrivilege()));
     table = processor.getTable(copy.table());
     statement.releaseSnapshot();
     columns = TableDefinitions.resolveColumns(table.columns(), copy.columnNames());

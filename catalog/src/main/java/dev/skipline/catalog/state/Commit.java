@@ -49,6 +49,8 @@ import org.jspecify.annotations.Nullable;
  * @param discardsLostRows whether the added parts lack rows of the removed ones that were lost
  * @param confirmedPosition every replica of a new file had its copy at some time after this
  *     position; null in the entries of earlier releases
+ * @param overwrite the range whose rows it removes; {@code retainedParts} then has those of the
+ *     parts that it divides
  */
 @Tag(1)
 public record Commit(
@@ -66,7 +68,8 @@ public record Commit(
     @Nullable Long restoredRemovalId,
     Map<Integer, Long> rowRevisions,
     boolean discardsLostRows,
-    @Nullable Long confirmedPosition)
+    @Nullable Long confirmedPosition,
+    @Nullable RangeOverwrite overwrite)
     implements CatalogCommand {
 
   /**
@@ -189,6 +192,7 @@ public record Commit(
         null,
         Map.of(),
         false,
+        null,
         null);
   }
 
@@ -218,6 +222,10 @@ public record Commit(
 
   public Commit withRetention() {
     return copyWith(copy -> copy.retention = true);
+  }
+
+  public Commit withOverwrite(RangeOverwrite newOverwrite) {
+    return copyWith(copy -> copy.overwrite = newOverwrite);
   }
 
   public Commit withRetainedParts(List<Part> parts) {
@@ -279,7 +287,8 @@ public record Commit(
         copy.restoredRemovalId,
         copy.rowRevisions,
         copy.discardsLostRows,
-        copy.confirmedPosition);
+        copy.confirmedPosition,
+        copy.overwrite);
   }
 
   /** The components that a copy may change. */
@@ -295,5 +304,6 @@ public record Commit(
     Map<Integer, Long> rowRevisions = rowRevisions();
     boolean discardsLostRows = discardsLostRows();
     @Nullable Long confirmedPosition = confirmedPosition();
+    @Nullable RangeOverwrite overwrite = overwrite();
   }
 }

@@ -42,12 +42,14 @@ final class CommitEditor {
   private final Commit commit;
   private final Table table;
   private final RemovalEditor removals;
+  private final OverwriteEditor overwrites;
 
   CommitEditor(StateEditor editor, Commit commit) {
     this.editor = editor;
     this.commit = commit;
     table = editor.previous.getTable(commit.tableId());
     removals = new RemovalEditor(editor);
+    overwrites = new OverwriteEditor(editor, commit, table);
   }
 
   /** Returns the load version that first held the commit's rows. */
@@ -78,20 +80,31 @@ final class CommitEditor {
     Map<Integer, Set<Long>> restoredLoadsByDay = new TreeMap<>();
     if (restoration != null) {
       checkRestoration(restoration);
+      overwrites.checkRestoration(restoration);
       added.addAll(restoration.restoredParts());
       restoration
           .groupSourcesByDay()
           .forEach((day, parts) -> restoredLoadsByDay.put(day, Part.collectLoadNumbers(parts)));
       restoredLoadsByDay.values().forEach(numbers -> numbers.retainAll(restoration.loadNumbers()));
     }
-    checkAddedCoverage(removed, added);
+    if (restoration != null && restoration.revertsOverwrite()) {
+      // The restored base rows join other rows of their loads and days.
+      checkAddedCoverage(
+          removed,
+          added.stream().filter(part -> part.projectionId() != Projection.BASE_ID).toList());
+      checkProjectionsReplaced(restoration.listSources(), removed);
+    } else {
+      checkAddedCoverage(removed, added);
+    }
     Table changed = replaceParts(removed, added);
     List<LoadRecord> removedLoads = loads.resolveRemovedLoads();
     Set<Long> removedNumbers = Set.copyOf(listLoadNumbers(removedLoads));
 
     Set<Integer> revisedDays = new TreeSet<>(restoredLoadsByDay.keySet());
     removedLoads.forEach(load -> revisedDays.addAll(load.listDays(table)));
-    if (commit.retention() || commit.discardsLostRows()) {
+    boolean dividesLoads =
+        commit.retention() || commit.discardsLostRows() || commit.overwrite() != null;
+    if (dividesLoads) {
       removed.forEach(part -> revisedDays.add(part.day()));
     }
     Set<Integer> days = new TreeSet<>(revisedDays);
@@ -104,8 +117,8 @@ final class CommitEditor {
       checkBaseRows(changed, day, removedNumbers, restoredLoadsByDay.getOrDefault(day, Set.of()));
       checkProjectionCoverage(changed, projections, day);
     }
-    if ((commit.retention() || commit.discardsLostRows()) && editor.entry.hasRulesVersion(2)) {
-      checkProjectionsReplaced(removed);
+    if (dividesLoads && editor.entry.hasRulesVersion(2)) {
+      checkProjectionsReplaced(PartSets.selectParts(removed, Projection.BASE_ID), removed);
     }
 
     editor.putTable(changed);
@@ -123,10 +136,17 @@ final class CommitEditor {
     loads.recordLoads(removedLoads, restoredLoads);
     loads.recordOutcomes(editor.loadVersion);
     if (restoration != null) {
+      overwrites.recordRevertedOverwrites(restoration);
+      if (restoration.revertsOverwrite()) {
+        overwrites.revertOverwrite(restoration, removed, removedLoads);
+        return editor.loadVersion;
+      }
       removals.finishRestoration(restoration, commit.retainedParts());
       loads.recordRestoredStrayRows(restoration);
     }
-    if (commit.retention() && !removed.isEmpty()) {
+    if (commit.overwrite() != null) {
+      overwrites.applyOverwrite(removed, changed, restoration);
+    } else if (commit.retention() && !removed.isEmpty()) {
       retainExpiredRows(removed, loads);
     } else if (removedLoads.isEmpty() || loads.isReload()) {
       // A reload has all rows of the incomplete load, so there is nothing to restore.
@@ -164,6 +184,7 @@ final class CommitEditor {
     // A load that was restored meanwhile revives retained parts that the commit derived again.
     checkPrecondition(
         !editor.entry.hasRulesVersion(2)
+            || restoration.revertsOverwrite()
             || Collections.disjoint(
                 collectCoverage(restoration.restoredParts()), collectCoverage(commit.addedParts())),
         "the restorable parts of removal %d have changed",
@@ -307,9 +328,9 @@ final class CommitEditor {
    * Coverage by load does not show that a load lost only some rows of a day. Every projection part
    * with that load must be replaced, including one that a backfill added after the commit's plan.
    */
-  private void checkProjectionsReplaced(List<Part> removed) {
+  private void checkProjectionsReplaced(List<Part> changedBaseParts, List<Part> removed) {
     Set<CoveredLoad> removedCoverage = collectCoverage(removed);
-    for (Part base : PartSets.selectParts(removed, Projection.BASE_ID)) {
+    for (Part base : changedBaseParts) {
       for (Projection projection : table.schema().projections()) {
         checkPrecondition(
             base.loadNumbers().stream()
@@ -341,7 +362,12 @@ final class CommitEditor {
     }
     Set<Long> expected = collectLoadNumbers(table, Projection.BASE_ID, day);
     Set<Long> actual = collectLoadNumbers(changed, Projection.BASE_ID, day);
-    if (commit.discardsLostRows()) {
+    expected.removeAll(removedLoads);
+    expected.addAll(restoredLoads);
+    if (commit.load() != null) {
+      actual.remove(commit.writeId());
+    }
+    if (commit.discardsLostRows() || commit.overwrite() != null) {
       checkPrecondition(
           expected.containsAll(actual),
           "day %d would hold loads %s beyond %s",
@@ -349,11 +375,6 @@ final class CommitEditor {
           actual,
           expected);
       return;
-    }
-    expected.removeAll(removedLoads);
-    expected.addAll(restoredLoads);
-    if (commit.load() != null) {
-      actual.remove(commit.writeId());
     }
     checkPrecondition(
         actual.equals(expected), "day %d would hold loads %s instead of %s", day, actual, expected);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.Projection;
 import dev.skipline.storage.part.Part;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -164,7 +165,7 @@ final class LoadEditor {
         });
   }
 
-  private static void updateLoads(
+  static void updateLoads(
       StateEditor editor, long tableId, Set<Long> loadNumbers, UnaryOperator<LoadRecord> update) {
     PSortedMap<String, LoadRecord> loads =
         editor.loads.getOrDefault(tableId, editor.previous.getLoads(tableId));
@@ -234,27 +235,33 @@ final class LoadEditor {
         commit.addedParts().stream()
             .filter(part -> part.loadNumbers().contains(commit.writeId()))
             .toList();
+    OverwriteRules.checkReplacement(
+        editor.previous.getTable(commit.tableId()).schema(),
+        replacedLoads,
+        PartSets.selectParts(parts, Projection.BASE_ID));
     return new LoadRecord(
-        load.loadId(),
-        commit.writeId(),
-        load.digest(),
-        editor.loadVersion,
-        PartSets.countBaseRows(parts),
-        CatalogState.countBytes(parts),
-        editor.entry.timeMillis(),
-        parts.stream().map(Part::day).distinct().sorted().toList(),
-        false,
-        load.lastColumnId(),
-        List.of(),
-        false,
-        load.uniqueFile() == null ? null : load.uniqueFile().digest(),
-        load.origin(),
-        0,
-        null,
-        editor.entry.hasRulesVersion(1)
-            ? List.copyOf(LoadRecord.collectRoots(replacedLoads))
-            : List.of(),
-        Map.of(),
-        load.files());
+            load.loadId(),
+            commit.writeId(),
+            load.digest(),
+            editor.loadVersion,
+            PartSets.countBaseRows(parts),
+            CatalogState.countBytes(parts),
+            editor.entry.timeMillis(),
+            parts.stream().map(Part::day).distinct().sorted().toList(),
+            false,
+            load.lastColumnId(),
+            List.of(),
+            false,
+            load.uniqueFile() == null ? null : load.uniqueFile().digest(),
+            load.origin(),
+            0,
+            null,
+            editor.entry.hasRulesVersion(1)
+                ? List.copyOf(LoadRecord.collectRoots(replacedLoads))
+                : List.of(),
+            Map.of(),
+            load.files(),
+            null)
+        .withOverwrites(OverwriteHistory.inheritFrom(replacedLoads));
   }
 }

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *     the stray rows that it took from this load. Removals that no longer exist may have the ID 0.
  * @param files null if no input had a name, or if it was committed below {@link
  *     LoadedFiles#FEATURE_LEVEL}
+ * @param overwrites null if no range overwrite concerns it
  */
 public record LoadRecord(
     String loadId,
@@ -59,7 +60,8 @@ public record LoadRecord(
     @Nullable String legacyDigest,
     List<Long> rootNumbers,
     Map<Long, Integer> expiredStrayDays,
-    @Nullable LoadedFiles files) {
+    @Nullable LoadedFiles files,
+    @Nullable OverwriteHistory overwrites) {
   public LoadRecord {
     rootNumbers = requireNonNullElse(rootNumbers, List.of());
     expiredStrayDays = requireNonNullElse(expiredStrayDays, Map.of());
@@ -138,6 +140,7 @@ public record LoadRecord(
     return expiredStrayDays.values().stream().anyMatch(day -> day >= firstDay)
         || days.stream()
             .filter(day -> day >= firstDay && !Part.isStrayDay(day))
+            .filter(day -> !getOverwrites().emptiedDays().contains(day))
             .anyMatch(day ->
                 base.getDayParts(day).stream()
                     .noneMatch(part -> part.loadNumbers().contains(loadNumber)));
@@ -153,6 +156,39 @@ public record LoadRecord(
   /** Returns the digest that an earlier release stored under this ID, if any. */
   public @Nullable String findLegacyDigest() {
     return origin == null ? digest : legacyDigest;
+  }
+
+  public OverwriteHistory getOverwrites() {
+    return requireNonNullElse(overwrites, OverwriteHistory.EMPTY);
+  }
+
+  /** Returns whether a range overwrite has removed some of its rows. */
+  public boolean hasOverwrittenRows() {
+    return !getOverwrites().removedBy().isEmpty();
+  }
+
+  LoadRecord withOverwrites(OverwriteHistory history) {
+    return new LoadRecord(
+        loadId,
+        loadNumber,
+        digest,
+        loadVersion,
+        rowCount,
+        byteCount,
+        commitTimeMillis,
+        days,
+        removed,
+        lastColumnId,
+        supersededDigests,
+        incomplete,
+        fileDigest,
+        origin,
+        restoreVersion,
+        legacyDigest,
+        rootNumbers,
+        expiredStrayDays,
+        files,
+        history.equals(OverwriteHistory.EMPTY) ? null : history);
   }
 
   List<Long> listRoots() {
@@ -265,6 +301,7 @@ public record LoadRecord(
         legacyDigest,
         rootNumbers,
         expiredStrayDays,
-        files);
+        files,
+        overwrites);
   }
 }

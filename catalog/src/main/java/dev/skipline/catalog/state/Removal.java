@@ -34,12 +34,19 @@ public record Removal(
     @Tag(3)
     REPLACEMENT,
     @Tag(4)
-    RETENTION
+    RETENTION,
+    @Tag(140)
+    OVERWRITE;
+
+    /** Returns whether it removes some rows of loads that stay live. */
+    boolean keepsLoads() {
+      return this == RETENTION || this == OVERWRITE;
+    }
   }
 
   /** Returns the numbers of the table's loads that are live once this removal is restored. */
   public Set<Long> collectRestorableLoads(CatalogState state) {
-    return (kind == Kind.RETENTION ? state.getLoads(schema.id()).values() : loads)
+    return (kind.keepsLoads() ? state.getLoads(schema.id()).values() : loads)
         .stream()
             .filter(load -> !load.removed())
             .map(LoadRecord::loadNumber)
@@ -48,6 +55,14 @@ public record Removal(
 
   /** Returns the live loads that stand in for the removed ones, which a restore removes. */
   public List<LoadRecord> listSuccessors(CatalogState state) {
+    if (kind == Kind.OVERWRITE) {
+      return state.getLoads(schema.id()).values().stream()
+          .filter(load ->
+              !load.removed()
+                  && load.getOverwrites().applied().stream()
+                      .anyMatch(overwrite -> overwrite.loadVersion() == loadVersion))
+          .toList();
+    }
     if (kind != Kind.REPLACEMENT) {
       return List.of();
     }

@@ -68,7 +68,7 @@ final class RemovalEditor {
     restoration.mixedParts().forEach(editor::releasePart);
     restoration.discardedParts().forEach(editor::releasePart);
     List<Part> remaining = new ArrayList<>(restoration.remainingParts());
-    if (removal.kind() == Removal.Kind.RETENTION) {
+    if (removal.kind().keepsLoads()) {
       retainedParts.forEach(editor::assignPart);
       remaining.addAll(retainedParts);
     }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /**
  * How the retained parts of a removal other than a dropped table return to their table. Rows that
- * retention removed stay retained if their load has since been removed too.
+ * retention or an overwrite removed stay retained if their load has since been removed too.
  *
  * @param loadNumbers the loads whose rows return
  * @param restoredParts parts that become live as they are
@@ -61,8 +61,17 @@ public record Restoration(
 
   /** Returns the base parts that hold the returning rows, by day. */
   public Map<Integer, List<Part>> groupSourcesByDay() {
+    return listSources().stream()
+        .collect(Collectors.groupingBy(Part::day, TreeMap::new, Collectors.toList()));
+  }
+
+  List<Part> listSources() {
     return Stream.concat(
             PartSets.selectParts(restoredParts, Projection.BASE_ID).stream(), mixedParts.stream())
-        .collect(Collectors.groupingBy(Part::day, TreeMap::new, Collectors.toList()));
+        .toList();
+  }
+
+  boolean revertsOverwrite() {
+    return removal.kind() == Removal.Kind.OVERWRITE;
   }
 }

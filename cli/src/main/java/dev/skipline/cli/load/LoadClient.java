@@ -2,6 +2,7 @@ package dev.skipline.cli.load;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.cli.client.ConnectionUrl;
 import java.io.IOException;
 import java.sql.Connection;
@@ -90,7 +91,9 @@ public final class LoadClient {
 
   /** Returns whether the same load may succeed later, or may even have been committed. */
   static boolean isRetryable(SQLException failure) {
-    return RETRYABLE_STATES.matcher(String.valueOf(failure.getSQLState())).matches();
+    return RETRYABLE_STATES.matcher(String.valueOf(failure.getSQLState())).matches()
+        // Only the user can decide to overwrite the rows of a concurrent load too.
+        && !RangeOverwrite.isConflict(failure.getMessage());
   }
 
   Listener getListener() {

@@ -9,6 +9,7 @@ import dev.skipline.cli.load.FileLister.ListedFile;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +57,14 @@ public final class LoadCommand implements Callable<Integer> {
       paramLabel = "ID",
       description = "Removes the rows of this load in the same commit. May be repeated.")
   private List<String> replacedLoadIds = new ArrayList<>();
+
+  @Option(
+      names = "--replace-range",
+      arity = "2",
+      paramLabel = "TIME",
+      description =
+          "Removes all rows from the first time up to, but not including, the second, in the same commit. All new rows must be in that range.")
+  private List<String> replacedTimes = new ArrayList<>();
 
   @Option(
       names = "--per-file",
@@ -120,6 +129,10 @@ public final class LoadCommand implements Callable<Integer> {
     checkArgument(
         !isPerFile || replacedLoadIds.isEmpty(), "--replace cannot be combined with --per-file");
     checkArgument(
+        replacedTimes.isEmpty()
+            || (replacedTimes.size() == 2 && !isPerFile && replacedLoadIds.isEmpty()),
+        "--replace-range cannot be repeated, or combined with --per-file or --replace");
+    checkArgument(
         shardIndex >= 0 && shardIndex < shardCount,
         "--shard must be at least 0 and less than --shards");
     checkArgument(
@@ -160,6 +173,14 @@ public final class LoadCommand implements Callable<Integer> {
       }
     }
     commonOptions.put("report_repetition", "true");
+    if (!replacedTimes.isEmpty()) {
+      commonOptions.put("replace_start", replacedTimes.getFirst());
+      commonOptions.put("replace_end", replacedTimes.getLast());
+      try (Connection broker = new LoadClient(List.of(url)).connectToBroker(0)) {
+        commonOptions.put(
+            "snapshot_version", String.valueOf(OverwriteClient.readSnapshotVersion(broker)));
+      }
+    }
     try (LoadProgress progress = new LoadProgress(totalBytes)) {
       LoadClient client =
           new LoadClient(List.of(url), commonOptions, reading.collectCsvOptions(), progress);
@@ -222,6 +243,9 @@ public final class LoadCommand implements Callable<Integer> {
               progress.getElapsedSeconds(),
               id,
               result.loadVersion()));
+      if (!replacedTimes.isEmpty()) {
+        progress.printLine(System.out, OverwriteClient.describeRowCounts(client, table, id));
+      }
       return 0;
     } catch (SQLException failure) {
       if (isAlreadyLoaded(failure)) {

@@ -58,6 +58,8 @@ public enum SqlState {
   BAD_COPY_FILE_FORMAT("22P04"),
   @Tag(27)
   UNIQUE_VIOLATION("23505"),
+  @Tag(140)
+  CHECK_VIOLATION("23514"),
   @Tag(28)
   ACTIVE_SQL_TRANSACTION("25001"),
   @Tag(29)

@@ -6,6 +6,7 @@ import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryReservation;
@@ -77,6 +78,7 @@ final class DistributedLoad implements TableLoad {
   private List<String> legacyClientZones = List.of();
 
   private DuplicatePolicy duplicatePolicy = DuplicatePolicy.NONE;
+  private @Nullable RangeOverwrite overwrite;
   private long reportedRowCount;
   private boolean isUsable = true;
 
@@ -129,6 +131,8 @@ final class DistributedLoad implements TableLoad {
             "a COPY with AWAIT_SHARDS must follow another COPY of stream 0");
       }
       remainingStep = prepareCommit(true, context);
+    } else {
+      setOverwrite(options);
     }
     isUsable = true;
   }
@@ -170,6 +174,7 @@ final class DistributedLoad implements TableLoad {
       QueryContext context) {
     job.checkWritable();
     setTopology(LoadTopology.removeOptions(options));
+    OverwriteOptions.removeOptions(options);
     boolean isUnique = InputOptions.removeBoolean(options, "unique_file");
     setDuplicatePolicy(DuplicatePolicy.removeOptions(options), isUnique);
     InputOptions inputOptions = InputOptions.parse(options);
@@ -197,6 +202,10 @@ final class DistributedLoad implements TableLoad {
     InputReport report = new InputReport(inputOptions.fileName());
     Map<String, String> contentOptions = new TreeMap<>(options);
     contentOptions.keySet().removeAll(TRANSPORT_OPTIONS);
+    if (overwrite != null) {
+      contentOptions.put(
+          "replace_range", overwrite.range().start() + " " + overwrite.range().end());
+    }
     PermittedInput input = new PermittedInput(clientInput, coordinator.inputPermits, context);
     String columnIds = " " + columns.stream().map(Column::id).toList();
     DigestingStream content =
@@ -243,6 +252,22 @@ final class DistributedLoad implements TableLoad {
       shuffle.awaitSorts(context);
       inputs.finishReports(context);
     }
+  }
+
+  /** Takes the snapshot of an overwrite before the client is asked for its first input. */
+  private void setOverwrite(Map<String, String> options) {
+    RangeOverwrite requested =
+        OverwriteOptions.parseOptions(
+            options, job.getSchema(), coordinator.catalog.getCachedState());
+    if (requested != null
+        && (!replacedLoads.loadIds().isEmpty() || options.containsKey("unique_id_prefix"))) {
+      throw OverwriteOptions.createOptionError(
+          "a range overwrite cannot be combined with the replacement of loads or UNIQUE_ID_PREFIX");
+    }
+    overwrite =
+        inputs.getDigests().isEmpty()
+            ? requested
+            : OverwriteOptions.mergeOverwrites(overwrite, requested);
   }
 
   private void setTopology(LoadTopology statementTopology) {
@@ -352,6 +377,7 @@ final class DistributedLoad implements TableLoad {
       return commitContext -> exchange.awaitCommit(streams.getFirst().writeId(), commitContext);
     }
     streams.forEach(this::addRuns);
+    mergeOverwrites(streams);
     if (topology.shard().count() > 1 && !needsConfirmation) {
       throw WriteProtocol.createUnconfirmedShardError();
     }
@@ -395,6 +421,7 @@ final class DistributedLoad implements TableLoad {
 
   private long commitShards(LoadExchange exchange, List<SortedInput> shards, QueryContext context) {
     shards.forEach(this::addRuns);
+    mergeOverwrites(shards);
     List<FileDigest> files = listFiles(shards);
     LoadInputs.checkDistinct(files);
     List<ContentDigest> shardDigests = ContentDigests.listDigests(shards);
@@ -423,13 +450,17 @@ final class DistributedLoad implements TableLoad {
             files,
             // The legacy digests of equal files in two partitions are equal.
             inputs.hasPartitionValues() ? List.of(digest) : contentDigests,
-            replacedLoads.loadIds());
+            replacedLoads.loadIds(),
+            overwrite != null);
     if (duplicatePolicy.idPrefix() != null) {
       // The commit checks this too, but only after the parts are built.
       var _ = duplicates.checkLoad(exchange.readState(), load);
     }
     authorizations.forEach(context::addAuthorization);
     List<Part> parts = shuffle.buildParts((_, _) -> List.of(job.getWriteId()), true, context);
+    if (overwrite != null) {
+      OverwriteOptions.checkRows(overwrite.range(), job.getSchema(), parts);
+    }
     if (parts.isEmpty()) {
       checkReplacesNoLoad();
     }
@@ -437,7 +468,11 @@ final class DistributedLoad implements TableLoad {
         .isolateLoads(replacedLoads, context);
     return new LoadCommitter(coordinator.catalog, job, context)
         .commitLoad(
-            load.withOrigin(describeOrigin(parts, context)), parts, replacedLoads, duplicates);
+            load.withOrigin(describeOrigin(parts, context)),
+            parts,
+            replacedLoads,
+            duplicates,
+            overwrite);
   }
 
   /** Keeps the empty output of a failed export from removing loads. */
@@ -493,7 +528,13 @@ final class DistributedLoad implements TableLoad {
         Map.copyOf(brokersByWriteId),
         position.index() == 0 ? List.of() : List.copyOf(fileNames),
         List.copyOf(authorizations),
-        needsConfirmation);
+        needsConfirmation,
+        overwrite);
+  }
+
+  private void mergeOverwrites(List<SortedInput> members) {
+    members.forEach(
+        member -> overwrite = OverwriteOptions.mergeOverwrites(overwrite, member.overwrite()));
   }
 
   private void addRuns(SortedInput input) {

@@ -34,6 +34,7 @@ final class DuplicateCheck {
     REPLACING,
     PRESENT,
     LOST,
+    OVERWRITTEN,
     EXPIRED,
     OTHER_OPTIONS,
     NEW_PARTITION_COLUMN,
@@ -47,6 +48,7 @@ final class DuplicateCheck {
   private final List<FileDigest> files;
   private final List<String> contentDigests;
   private final List<String> replacedLoadIds;
+  private final boolean isOverwrite;
 
   /**
    * @param files the named inputs that have rows
@@ -57,7 +59,9 @@ final class DuplicateCheck {
       LossRecovery recovery,
       List<FileDigest> files,
       List<String> contentDigests,
-      List<String> replacedLoadIds) {
+      List<String> replacedLoadIds,
+      boolean isOverwrite) {
+    this.isOverwrite = isOverwrite;
     this.policy = policy;
     this.recovery = recovery;
     this.files = files;
@@ -77,7 +81,11 @@ final class DuplicateCheck {
           original.loadId());
     }
     throw new SqlException(
-        SqlState.DUPLICATE_FILE, "the content is already loaded under the same load ID");
+        SqlState.DUPLICATE_FILE,
+        "the content is already loaded under the same load ID"
+            + (original.hasOverwrittenRows()
+                ? ", and a range with its rows was overwritten later"
+                : ""));
   }
 
   /** Checks {@code load} in {@code state}, and returns it with the precondition for its commit. */
@@ -130,6 +138,11 @@ final class DuplicateCheck {
     for (LoadRecord load : state.getLoads(recovery.tableId()).values()) {
       List<FileMatcher.Match> matches =
           load.loadId().startsWith(idPrefix) ? matcher.findMatches(load) : List.of();
+      if (isOverwrite
+          && !contentDigests.contains(LoadDigests.computeContentDigest(load.digest()))) {
+        // An overwrite removes the earlier rows of its files, so only its own repetition matters.
+        continue;
+      }
       boolean hasExpiredRows = !matches.isEmpty() && load.lacksRows(table, Long.MIN_VALUE);
       for (FileMatcher.Match match : matches) {
         Status status = classifyMatch(match, hasExpiredRows, loadId);
@@ -164,6 +177,9 @@ final class DuplicateCheck {
     }
     if (!hasSameRows) {
       return match.lacksPartitionColumn() ? Status.NEW_PARTITION_COLUMN : Status.OTHER_OPTIONS;
+    }
+    if (load.hasOverwrittenRows()) {
+      return Status.OVERWRITTEN;
     }
     return load.incomplete() ? Status.LOST : hasExpiredRows ? Status.EXPIRED : Status.PRESENT;
   }
@@ -243,6 +259,9 @@ final class DuplicateCheck {
   private static String describeProblem(Finding finding, String loadId) {
     return switch (finding.status) {
       case LOST -> "which has lost rows; send all of its files with its ID as --load-id";
+      case OVERWRITTEN ->
+          "from which a range overwrite removed rows; restore its removal (see system.removals), or use --replace-range"
+              + " with a new --load-id";
       case EXPIRED ->
           "from which retention removed rows; use --allow-identical-files to add all rows again,"
               + " or --replace with its ID so that the remaining ones are not doubled";

@@ -7,12 +7,15 @@ import dev.skipline.catalog.files.MissingFile;
 import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.OverwriteRules;
+import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.catalog.state.Removal;
 import dev.skipline.catalog.state.Restoration;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
+import dev.skipline.ingest.rewrite.RangeRewriter;
 import dev.skipline.ingest.rewrite.Retention;
 import dev.skipline.ingest.rewrite.RewritePlan;
 import dev.skipline.ingest.worker.WriteJob;
@@ -27,6 +30,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits a new load, the removal of loads or the restoration of removed rows. When a concurrent
@@ -57,10 +61,12 @@ final class LoadCommitter {
       Commit.NewLoad load,
       List<Part> loadParts,
       RemovalTargets replacedLoads,
-      DuplicateCheck duplicates) {
+      DuplicateCheck duplicates,
+      @Nullable RangeOverwrite overwrite) {
     try {
-      return commitWithRetries(
-          state -> prepareLoad(state, duplicates.checkLoad(state, load), loadParts, replacedLoads));
+      return commitWithRetries(state ->
+          prepareLoad(
+              state, duplicates.checkLoad(state, load), loadParts, replacedLoads, overwrite));
     } catch (SqlException failure) {
       boolean isRefusal =
           failure.getState() == SqlState.UNIQUE_VIOLATION
@@ -81,9 +87,14 @@ final class LoadCommitter {
       CatalogState state,
       Commit.NewLoad newLoad,
       List<Part> loadParts,
-      RemovalTargets replacedLoads) {
+      RemovalTargets replacedLoads,
+      @Nullable RangeOverwrite overwrite) {
     List<Part> parts = adaptToSchema(state, loadParts);
     LoadRecord original = state.getLoads(job.getSchema().id()).get(newLoad.loadId());
+    // The repetition of a committed overwrite must keep the rows that were loaded since.
+    if (overwrite != null && (original == null || !newLoad.matchesDigest(original.digest()))) {
+      return createRewriter(state).prepareOverwrite(overwrite, _ -> true, parts).withLoad(newLoad);
+    }
     Commit.NewLoad load =
         original != null && Retention.lacksKeptRows(getTable(state), original)
             ? newLoad.withReloadOfExpiredRows()
@@ -133,7 +144,9 @@ final class LoadCommitter {
   void restoreRemoval(long removalId, RemovalTargets successors) {
     commitWithRetries(state -> {
       Restoration restoration = Restoration.of(state, removalId);
-      if (!successors.loads().isEmpty()) {
+      OverwriteRules.checkRestoration(state, restoration);
+      if (!successors.loads().isEmpty()
+          || OverwriteRules.findRepetition(state, restoration.removal()) != null) {
         new LossRecovery(catalog, job.getClient(), successors.tableId())
             .checkRetainedRows(state, restoration.removal());
       }
@@ -150,7 +163,9 @@ final class LoadCommitter {
         context.checkCancellation();
         return job.commitWrite(commit, context);
       } catch (SqlException failure) {
-        if (failure.getState() != SqlState.SERIALIZATION_FAILURE || attempt == MAX_ATTEMPTS) {
+        if (failure.getState() != SqlState.SERIALIZATION_FAILURE
+            || RangeOverwrite.isConflict(failure.getMessage())
+            || attempt == MAX_ATTEMPTS) {
           throw failure;
         }
       }
@@ -230,12 +245,23 @@ final class LoadCommitter {
   }
 
   private Commit prepareRestoration(CatalogState state, Restoration restoration) {
+    if (restoration.removal().kind() == Removal.Kind.OVERWRITE) {
+      return createRewriter(state).prepareReversal(restoration);
+    }
     TableSchema schema = getTable(state).schema();
     List<Part> parts =
         new ArrayList<>(
             RewritePlan.planRestoredProjections(schema, restoration)
                 .buildParts(job, state, builtParts, context));
     Removal removal = restoration.removal();
+    OverwriteRules.Repetition repetition = OverwriteRules.findRepetition(state, removal);
+    if (repetition != null) {
+      return createRewriter(state)
+          .prepareOverwrite(
+              new RangeOverwrite(repetition.overwrite().range(), state.loadVersion()),
+              repetition.loadNumbers()::contains,
+              parts);
+    }
     if (removal.kind() != Removal.Kind.RETENTION) {
       return prepareRemoval(
           state, removal.listSuccessors(state).stream().map(LoadRecord::loadId).toList(), parts);
@@ -250,6 +276,10 @@ final class LoadCommitter {
       CatalogState state, List<Part> parts, Predicate<Long> isSelected) {
     return RewritePlan.planExtraction(parts, isSelected)
         .buildParts(job, state, builtParts, context);
+  }
+
+  private RangeRewriter createRewriter(CatalogState state) {
+    return new RangeRewriter(job, state, builtParts, context);
   }
 
   private Table getTable(CatalogState state) {

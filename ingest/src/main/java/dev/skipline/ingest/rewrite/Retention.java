@@ -3,7 +3,6 @@ package dev.skipline.ingest.rewrite;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import dev.skipline.catalog.CatalogClient;
 import dev.skipline.catalog.CatalogLease;
@@ -15,7 +14,6 @@ import dev.skipline.core.schema.Projection;
 import dev.skipline.core.schema.TableSchema;
 import dev.skipline.core.type.Timestamps;
 import dev.skipline.core.type.TypeKind;
-import dev.skipline.ingest.worker.PartFiles;
 import dev.skipline.ingest.worker.WriteJob;
 import dev.skipline.planner.database.QueryContext;
 import dev.skipline.rpc.RpcClient;
@@ -30,6 +28,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -233,19 +232,8 @@ public final class Retention {
       List<Part> parts,
       Set<Long> selectedLoads,
       UnaryOperator<Part> restrictTimes) {
-    List<Part> sources =
-        parts.stream().map(restrictTimes).filter(part -> part.minTime() <= part.maxTime()).toList();
-    RewritePlan plan = new RewritePlan();
-    plan.derivePart(
-        Projection.BASE_ID,
-        sources,
-        Sets.intersection(Part.collectLoadNumbers(sources), selectedLoads));
-    List<Part> copies = new ArrayList<>();
-    for (Part copy : plan.buildParts(job, state, context)) {
-      Set<Long> loadNumbers = PartFiles.findLoads(client, state, copy, copy.loadNumbers());
-      copies.add(copy.withSegments(copy.segments(), loadNumbers.stream().sorted().toList()));
-    }
-    return copies;
+    return new RangeRewriter(job, state, new RewritePlan.BuiltParts(), context)
+        .copyRows(parts, part -> Stream.of(restrictTimes.apply(part)), selectedLoads::contains);
   }
 
   private static int findFirstKeptDay(TableSchema schema) {

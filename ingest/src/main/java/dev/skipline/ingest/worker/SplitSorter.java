@@ -113,8 +113,8 @@ final class SplitSorter {
                   segment,
                   () -> {
                     sortRanges(
-                        Part.isStrayDay(rows.days().day())
-                            ? StoredSource.openStrayRows(
+                        selectsTimes(rows)
+                            ? StoredSource.openTimeRange(
                                 segment,
                                 rows,
                                 schema.getColumn(requireNonNull(schema.timeColumnId())))
@@ -126,6 +126,12 @@ final class SplitSorter {
       }
     }
     return new SortResult(rowCount, runs, findings);
+  }
+
+  private static boolean selectsTimes(SegmentRows rows) {
+    int day = rows.days().day();
+    return Part.isStrayDay(day)
+        || (rows.projectionId() == Projection.BASE_ID && day != Part.NO_DAY);
   }
 
   private void sortGroups(WriteProtocol.AggregatedRows rows) throws IOException {

@@ -43,8 +43,8 @@ final class StoredSource implements ColumnSource {
     return createRows(segment, rows.file().byteCount(), selectRows(segment, rows));
   }
 
-  /** Returns the rows of a stray part's segment that {@code rows} selects by load and by time. */
-  static RangedRows openStrayRows(Segment segment, WriteProtocol.SegmentRows rows, Column time) {
+  /** Returns the rows of a segment that {@code rows} selects by load and by time. */
+  static RangedRows openTimeRange(Segment segment, WriteProtocol.SegmentRows rows, Column time) {
     int[][] rowsByChunk = selectRows(segment, rows);
     for (int chunk = 0; chunk < rowsByChunk.length; chunk++) {
       long[] times = readLongs(segment, chunk, time);

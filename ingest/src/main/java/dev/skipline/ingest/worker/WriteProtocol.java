@@ -1,6 +1,7 @@
 package dev.skipline.ingest.worker;
 
 import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
@@ -105,8 +106,8 @@ public final class WriteProtocol {
   /**
    * A segment on the node.
    *
-   * @param days the day and times of the segment's part; of a stray part, only the rows within
-   *     these times are kept
+   * @param days the day and times of the segment's part; of a base or stray part, only the rows
+   *     within these times are kept
    * @param loadNumbers the loads whose rows to keep; null for all
    */
   @Tag(2)
@@ -200,6 +201,7 @@ public final class WriteProtocol {
    * @param files the inputs that have rows, and a name or the option UNIQUE_FILE
    * @param brokersByWriteId the brokers that keep the input of the runs
    * @param needsConfirmation whether its client has yet to send COMMIT
+   * @param overwrite the range that the load overwrites
    */
   public record SortedInput(
       long writeId,
@@ -211,7 +213,8 @@ public final class WriteProtocol {
       Map<Long, NodeAddress> brokersByWriteId,
       List<String> fileNames,
       List<Authorization> authorizations,
-      boolean needsConfirmation) {
+      boolean needsConfirmation,
+      @Nullable RangeOverwrite overwrite) {
     public SortedInput withoutRuns() {
       return new SortedInput(
           writeId,
@@ -223,7 +226,8 @@ public final class WriteProtocol {
           Map.of(),
           List.of(),
           List.of(),
-          needsConfirmation);
+          needsConfirmation,
+          overwrite);
     }
   }
 

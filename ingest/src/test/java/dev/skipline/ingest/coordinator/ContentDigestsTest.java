@@ -181,6 +181,7 @@ class ContentDigestsTest {
         legacyDigest,
         List.of(),
         Map.of(),
+        null,
         null);
   }
 

@@ -53,7 +53,7 @@ class FileMatcherTest {
     String digest = sumDigests(loadedFiles);
     return new LoadRecord(
         "x", 1, digest, 1, 1, 1, 0, List.of(), false, 1, List.of(), false, null, origin, 0, null,
-        List.of(), Map.of(), null);
+        List.of(), Map.of(), null, null);
   }
 
   private static List<String> findNames(List<FileDigest> newFiles, List<FileDigest> loadedFiles) {

@@ -29,6 +29,6 @@ class LegacyLoadIdsTest {
   static LoadRecord createLegacyRecord(String loadId) {
     return new LoadRecord(
         loadId, 1, "0", 1, 1, 1, 0, List.of(), false, 1, List.of(), false, null, null, 0, null,
-        List.of(), Map.of(), null);
+        List.of(), Map.of(), null, null);
   }
 }

@@ -31,7 +31,8 @@ class InputGathererTest {
             Map.of(),
             List.of(),
             List.of(),
-            needsConfirmation);
+            needsConfirmation,
+            null);
     return new GatherRequest(List.of("load"), index, 2, input, List.of(), 5000L, 0);
   }
 }

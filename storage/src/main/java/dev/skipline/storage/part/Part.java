@@ -86,13 +86,13 @@ public record Part(
   }
 
   /**
-   * Returns the source of a rewrite that copies the rows of this stray part from {@code firstTime}
-   * to {@code lastTime} into {@code strayDay}.
+   * Returns the source of a rewrite that copies the rows of this base part from {@code firstTime}
+   * to {@code lastTime} into {@code newDay}, which is its own day unless both are stray.
    */
-  public Part withTimes(int strayDay, long firstTime, long lastTime) {
+  public Part withTimes(int newDay, long firstTime, long lastTime) {
     return new Part(
         projectionId,
-        strayDay,
+        newDay,
         Math.max(minTime, firstTime),
         Math.min(maxTime, lastTime),
         rowCount,

@@ -1,0 +1,96 @@
+package dev.skipline.catalog.state;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The range overwrites that concern one load; see journal/range-overwrite.md. A replacement
+ * inherits the overwrites of the loads that it replaces.
+ *
+ * @param applied the overwrites whose new rows the load holds
+ * @param removedBy the overwrites that have removed rows of the load
+ * @param reverted the first versions of the overwrites, now removed, into whose range older rows of
+ *     the load have returned
+ * @param emptiedDays the days in which an overwrite left the load no row
+ */
+public record OverwriteHistory(
+    List<Overwrite> applied,
+    List<Overwrite> removedBy,
+    List<Long> reverted,
+    List<Integer> emptiedDays) {
+  static final OverwriteHistory EMPTY =
+      new OverwriteHistory(List.of(), List.of(), List.of(), List.of());
+
+  /**
+   * A committed overwrite.
+   *
+   * @param firstVersion the load version of its first commit; a restore may repeat it
+   * @param loadVersion that of its latest commit, and thus of its {@link Removal}
+   */
+  public record Overwrite(
+      TimeRange range, long firstVersion, long loadVersion, long removedRowCount) {}
+
+  public OverwriteHistory {
+    applied = requireNonNullElse(applied, List.of());
+    removedBy = requireNonNullElse(removedBy, List.of());
+    reverted = requireNonNullElse(reverted, List.of());
+    emptiedDays = requireNonNullElse(emptiedDays, List.of());
+  }
+
+  static OverwriteHistory inheritFrom(Collection<LoadRecord> loads) {
+    return new OverwriteHistory(
+        collectOverwrites(loads, OverwriteHistory::applied),
+        collectOverwrites(loads, OverwriteHistory::removedBy),
+        collectOverwrites(loads, OverwriteHistory::reverted),
+        List.of());
+  }
+
+  static <T> List<T> collectOverwrites(
+      Collection<LoadRecord> loads, Function<OverwriteHistory, List<T>> getList) {
+    return loads.stream()
+        .flatMap(load -> getList.apply(load.getOverwrites()).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns this history with {@code overwrite} in place of the {@code repeated} ones. */
+  OverwriteHistory addApplied(Overwrite overwrite, List<Overwrite> repeated) {
+    return new OverwriteHistory(
+        addAll(removeAll(applied, repeated), List.of(overwrite)), removedBy, reverted, emptiedDays);
+  }
+
+  OverwriteHistory removeReverted(long firstVersion) {
+    return new OverwriteHistory(
+        applied, removedBy, removeAll(reverted, List.of(firstVersion)), emptiedDays);
+  }
+
+  OverwriteHistory addReverted(List<Long> firstVersions) {
+    return new OverwriteHistory(applied, removedBy, addAll(reverted, firstVersions), emptiedDays);
+  }
+
+  OverwriteHistory recordRemoval(Overwrite overwrite, List<Integer> days) {
+    return new OverwriteHistory(
+        applied, addAll(removedBy, List.of(overwrite)), reverted, addAll(emptiedDays, days));
+  }
+
+  /** Records that the rows which the overwrite of {@code loadVersion} removed are live again. */
+  OverwriteHistory recordRestoration(long loadVersion, Collection<Integer> days) {
+    return new OverwriteHistory(
+        applied,
+        removedBy.stream().filter(overwrite -> overwrite.loadVersion() != loadVersion).toList(),
+        reverted,
+        removeAll(emptiedDays, days));
+  }
+
+  private static <T> List<T> addAll(List<T> list, List<T> added) {
+    return Stream.concat(list.stream(), added.stream()).distinct().toList();
+  }
+
+  private static <T> List<T> removeAll(List<T> list, Collection<T> removed) {
+    return list.stream().filter(element -> !removed.contains(element)).toList();
+  }
+}

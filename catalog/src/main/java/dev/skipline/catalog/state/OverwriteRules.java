@@ -1,0 +1,133 @@
+package dev.skipline.catalog.state;
+
+import static dev.skipline.catalog.state.OverwriteHistory.collectOverwrites;
+
+import dev.skipline.catalog.state.OverwriteHistory.Overwrite;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
+import dev.skipline.core.schema.TableSchema;
+import dev.skipline.storage.part.Part;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps replacements and restores from reviving or doubling the rows of an overwritten range. */
+public final class OverwriteRules {
+  /**
+   * An overwrite that a restore applies again, since the rows that it had removed have returned.
+   *
+   * @param loadNumbers the live loads with those rows
+   */
+  public record Repetition(Overwrite overwrite, Set<Long> loadNumbers) {}
+
+  private OverwriteRules() {}
+
+  /** Throws if {@code newParts} may have rows where an overwrite removed those of a load. */
+  static void checkReplacement(TableSchema schema, List<LoadRecord> replaced, List<Part> newParts) {
+    for (LoadRecord load : replaced) {
+      for (Overwrite overwrite : load.getOverwrites().removedBy()) {
+        if (overwrite.range().overlapsAny(newParts)) {
+          throw SqlException.of(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "the rows of load \"%s\" in %s were overwritten, and the times of the new rows overlap that range; replace the load with only its rows outside the range, or first restore the removal with load_version %d",
+              load.loadId(),
+              overwrite.range().formatBounds(schema),
+              overwrite.loadVersion());
+        }
+      }
+    }
+  }
+
+  /** Throws if the rows of {@code restoration} must not return in {@code state}. */
+  public static void checkRestoration(CatalogState state, Restoration restoration) {
+    Removal removal = restoration.removal();
+    for (LoadRecord load : listRemainingLoads(state, removal)) {
+      for (Overwrite overwrite : load.getOverwrites().applied()) {
+        if (supersedesRows(overwrite, restoration)) {
+          throw SqlException.of(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              "the times of removal %d overlap the range %s, which load \"%s\" has overwritten since; first restore the removal with load_version %d, or drop that load",
+              removal.id(),
+              overwrite.range().formatBounds(state.getTable(removal.schema().id()).schema()),
+              load.loadId(),
+              overwrite.loadVersion());
+        }
+      }
+    }
+    if (removal.kind() == Removal.Kind.OVERWRITE) {
+      checkNoExpiredDay(state, restoration);
+    }
+  }
+
+  /** Retention restores whole days, so none may be partly live and partly in its removal. */
+  private static void checkNoExpiredDay(CatalogState state, Restoration restoration) {
+    Removal removal = restoration.removal();
+    Set<Integer> days = restoration.groupSourcesByDay().keySet();
+    for (Removal later : state.retained().removals().tailMap(removal.id()).values()) {
+      if (later.kind() == Removal.Kind.RETENTION
+          && later.schema().id() == removal.schema().id()
+          && state.retained().listParts(later).stream()
+              .anyMatch(part ->
+                  !part.isStray()
+                      && days.contains(part.day())
+                      && !Collections.disjoint(part.loadNumbers(), restoration.loadNumbers()))) {
+        throw SqlException.of(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "retention has removed a day of removal %d since; restore or purge removal %d first",
+            removal.id(),
+            later.id());
+      }
+    }
+  }
+
+  /** Returns whether {@code overwrite} is newer than rows of {@code restoration} in its range. */
+  static boolean supersedesRows(Overwrite overwrite, Restoration restoration) {
+    Removal removal = restoration.removal();
+    if (removal.kind() == Removal.Kind.OVERWRITE
+        && overwrite.loadVersion() == removal.loadVersion()) {
+      return true;
+    }
+    // Only a removal of whole loads has their records, which show whether they are older.
+    long version = removal.kind().keepsLoads() ? overwrite.loadVersion() : overwrite.firstVersion();
+    return (version > removal.loadVersion()
+            || collectOverwrites(removal.loads(), OverwriteHistory::reverted)
+                .contains(overwrite.firstVersion()))
+        && overwrite.range().overlapsAny(restoration.listSources());
+  }
+
+  /** Returns what the restore of {@code removal} must overwrite again, or null. */
+  public static @Nullable Repetition findRepetition(CatalogState state, Removal removal) {
+    List<Repetition> repetitions = new ArrayList<>();
+    for (Overwrite overwrite : collectOverwrites(removal.loads(), OverwriteHistory::applied)) {
+      Set<Long> loadNumbers =
+          listRemainingLoads(state, removal).stream()
+              .filter(load -> load.getOverwrites().reverted().contains(overwrite.firstVersion()))
+              .map(LoadRecord::loadNumber)
+              .collect(Collectors.toSet());
+      if (!loadNumbers.isEmpty()) {
+        repetitions.add(new Repetition(overwrite, loadNumbers));
+      }
+    }
+    if (repetitions.isEmpty()) {
+      return null;
+    }
+    if (repetitions.size() > 1 || !removal.listSuccessors(state).isEmpty()) {
+      throw SqlException.of(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "rows that the loads of removal %d had overwritten were restored since, and one commit cannot remove them all; load the files again with --replace-range",
+          removal.id());
+    }
+    return repetitions.getFirst();
+  }
+
+  /** Returns the live loads that the restore of {@code removal} does not remove. */
+  private static List<LoadRecord> listRemainingLoads(CatalogState state, Removal removal) {
+    List<LoadRecord> successors = removal.listSuccessors(state);
+    return state.getLoads(removal.schema().id()).values().stream()
+        .filter(load -> !load.removed() && load.overwrites() != null && !successors.contains(load))
+        .toList();
+  }
+}

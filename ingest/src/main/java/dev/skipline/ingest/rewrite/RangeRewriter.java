@@ -1,0 +1,181 @@
+package dev.skipline.ingest.rewrite;
+
+import static dev.skipline.storage.part.Part.collectLoadNumbers;
+
+import com.google.common.collect.Sets;
+import dev.skipline.catalog.state.CatalogState;
+import dev.skipline.catalog.state.Commit;
+import dev.skipline.catalog.state.LoadRecord;
+import dev.skipline.catalog.state.RangeOverwrite;
+import dev.skipline.catalog.state.Restoration;
+import dev.skipline.catalog.state.TimeRange;
+import dev.skipline.core.schema.Projection;
+import dev.skipline.ingest.worker.PartFiles;
+import dev.skipline.ingest.worker.WriteJob;
+import dev.skipline.planner.database.QueryContext;
+import dev.skipline.storage.part.Part;
+import dev.skipline.storage.part.Table;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Builds the commit that overwrites a range of event time, or that restores the overwritten rows.
+ * The caller must hold a lease on {@code state}.
+ */
+public record RangeRewriter(
+    WriteJob job, CatalogState state, RewritePlan.BuiltParts builtParts, QueryContext context) {
+
+  /**
+   * Returns a commit that removes the selected loads' rows in the range and adds {@code newParts}.
+   * A part that lies within the range is retained without being read.
+   */
+  public Commit prepareOverwrite(
+      RangeOverwrite overwrite, Predicate<Long> isSelected, List<Part> newParts) {
+    Table table = getTable();
+    TimeRange range = overwrite.range();
+    List<Part> removed =
+        table
+            .getParts(Projection.BASE_ID)
+            .streamParts()
+            .filter(part ->
+                range.overlapsPart(part) && part.loadNumbers().stream().anyMatch(isSelected))
+            .toList();
+    List<Part> divided =
+        removed.stream()
+            .filter(part ->
+                !range.containsPart(part) || !part.loadNumbers().stream().allMatch(isSelected))
+            .toList();
+    Function<Part, Stream<Part>> selectInside =
+        part -> Stream.of(part.withTimes(part.day(), range.start(), range.end() - 1));
+    List<Part> retained = copyRows(divided, selectInside, isSelected);
+    List<Part> kept =
+        copyRows(
+            divided,
+            part ->
+                Stream.of(
+                    part.withTimes(part.day(), Long.MIN_VALUE, range.start() - 1),
+                    part.withTimes(part.day(), range.end(), Long.MAX_VALUE)),
+            _ -> true);
+    kept.addAll(copyRows(divided, selectInside, isSelected.negate()));
+
+    RewritePlan plan = new RewritePlan();
+    plan.removeParts(removed);
+    Map<Integer, List<Part>> keptByDay = groupByDay(kept);
+    groupByDay(removed)
+        .forEach((day, removedParts) -> {
+          List<Part> remaining = new ArrayList<>(listParts(Projection.BASE_ID, day));
+          remaining.removeAll(removedParts);
+          remaining.addAll(keptByDay.getOrDefault(day, List.of()));
+          plan.deriveProjections(table, day, remaining, holdsAny(collectLoadNumbers(removedParts)));
+        });
+    kept.addAll(newParts);
+    return createCommit(plan, kept).withRetainedParts(retained).withOverwrite(overwrite);
+  }
+
+  /**
+   * Returns a commit that restores the rows of an overwrite and removes the loads that replaced
+   * them. Projections are derived again, since one of their parts has all rows of a load and day.
+   */
+  public Commit prepareReversal(Restoration restoration) {
+    Table table = getTable();
+    List<LoadRecord> successors = restoration.removal().listSuccessors(state);
+    Set<Long> removedLoads =
+        successors.stream().map(LoadRecord::loadNumber).collect(Collectors.toSet());
+    Map<Integer, List<Part>> restoredByDay = restoration.groupSourcesByDay();
+    Set<Integer> days = new TreeSet<>(restoredByDay.keySet());
+    successors.forEach(load -> days.addAll(load.listDays(table)));
+
+    RewritePlan plan = new RewritePlan();
+    for (int day : days) {
+      List<Part> restored = restoredByDay.getOrDefault(day, List.of());
+      Set<Long> restoredLoads =
+          Sets.intersection(collectLoadNumbers(restored), restoration.loadNumbers());
+      List<Part> dayParts = new ArrayList<>(listParts(Projection.BASE_ID, day));
+      dayParts.addAll(restored);
+      for (int projectionId : table.schema().collectProjectionIds()) {
+        boolean isBase = projectionId == Projection.BASE_ID;
+        Set<Long> changedLoads = new HashSet<>(removedLoads);
+        if (!isBase) {
+          changedLoads.addAll(restoredLoads);
+        }
+        List<Part> replaced =
+            listParts(projectionId, day).stream().filter(holdsAny(changedLoads)).toList();
+        plan.removeParts(replaced);
+        plan.derivePart(
+            projectionId,
+            isBase ? replaced : dayParts,
+            Sets.difference(Sets.union(collectLoadNumbers(replaced), changedLoads), removedLoads));
+      }
+    }
+    Predicate<Long> isRestored = restoration.loadNumbers()::contains;
+    List<Part> retained = extractLoads(plan.getRemovedParts(), removedLoads::contains);
+    retained.addAll(extractLoads(restoration.mixedParts(), isRestored.negate()));
+    return createCommit(plan, extractLoads(restoration.mixedParts(), isRestored))
+        .withRemovedLoads(successors.stream().map(LoadRecord::loadId).toList())
+        .withRetainedParts(retained);
+  }
+
+  private Commit createCommit(RewritePlan plan, List<Part> otherAddedParts) {
+    List<Part> added = buildParts(plan);
+    added.addAll(otherAddedParts);
+    return Commit.of(job.getWriteId(), getTable().schema(), plan.getRemovedParts(), added);
+  }
+
+  /**
+   * Returns new base parts with the rows of the selected loads in the sources that {@code
+   * restrictTimes} gives for {@code parts}. Each names exactly the loads that have rows in it.
+   */
+  List<Part> copyRows(
+      List<Part> parts, Function<Part, Stream<Part>> restrictTimes, Predicate<Long> isSelected) {
+    RewritePlan plan = new RewritePlan();
+    for (List<Part> sources :
+        groupByDay(
+                parts.stream()
+                    .flatMap(restrictTimes)
+                    .filter(part -> part.minTime() <= part.maxTime())
+                    .toList())
+            .values()) {
+      plan.derivePart(
+          Projection.BASE_ID, sources, Sets.filter(collectLoadNumbers(sources), isSelected::test));
+    }
+    List<Part> copies = new ArrayList<>();
+    for (Part copy : buildParts(plan)) {
+      Set<Long> loadNumbers = PartFiles.findLoads(job.getClient(), state, copy, copy.loadNumbers());
+      copies.add(copy.withSegments(copy.segments(), loadNumbers.stream().sorted().toList()));
+    }
+    return copies;
+  }
+
+  private List<Part> extractLoads(List<Part> parts, Predicate<Long> isSelected) {
+    return buildParts(RewritePlan.planExtraction(parts, isSelected));
+  }
+
+  private List<Part> buildParts(RewritePlan plan) {
+    return new ArrayList<>(plan.buildParts(job, state, builtParts, context));
+  }
+
+  private static Predicate<Part> holdsAny(Set<Long> loadNumbers) {
+    return part -> !Collections.disjoint(loadNumbers, part.loadNumbers());
+  }
+
+  private static Map<Integer, List<Part>> groupByDay(List<Part> parts) {
+    return parts.stream().collect(Collectors.groupingBy(Part::day));
+  }
+
+  private List<Part> listParts(int projectionId, int day) {
+    return getTable().getParts(projectionId).getDayParts(day);
+  }
+
+  private Table getTable() {
+    return state.getTable(job.getSchema().id());
+  }
+}
