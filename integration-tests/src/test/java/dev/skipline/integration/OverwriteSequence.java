@@ -130,8 +130,7 @@ final class OverwriteSequence {
       return "replacement";
     }
     assertThat(state).isEqualTo(REFUSAL);
-    assertThat(model.loads)
-        .anyMatch(other -> other.lineage == load.lineage && other.rows.size() < other.input.size());
+    assertThat(rows.size()).isGreaterThan(load.rows.size());
     return "refused replacement";
   }
 

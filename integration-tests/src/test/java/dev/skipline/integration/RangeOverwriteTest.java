@@ -119,10 +119,12 @@ class RangeOverwriteTest {
       TestCluster.copyCsv(connection, "refusals", row);
       assertFails("22023", () -> copyRows(connection, "refusals", DAY_RANGE, row));
     }
-    cluster.executeSql("CREATE USER range_loader PASSWORD 'range-loader-password' LOAD");
+    cluster.executeSql("CREATE USER range_loader PASSWORD 'range-loader-password'");
+    cluster.executeSql("GRANT LOAD TO range_loader");
     try (Connection connection =
         cluster.connect(
             "broker-1", Map.of("user", "range_loader", "password", "range-loader-password"))) {
+      TestCluster.copyCsv(connection, "refusals", "");
       assertFails("42501", () -> copyRows(connection, "refusals", DAY_RANGE, row));
     }
     assertThat(listIds("refusals")).isEqualTo("1");
@@ -154,6 +156,7 @@ class RangeOverwriteTest {
   @Test
   void resendAfterRetentionDoesNotReviveOverwrittenRows() throws Exception {
     createTable("expired", "date");
+    cluster.executeSql("CREATE INDEX ON expired (id)");
     LocalDate today = LocalDate.now(ZoneOffset.UTC);
     String rows = today.minusDays(50) + ",1\n" + today + ",2\n";
     try (Connection connection = cluster.connect()) {
@@ -168,8 +171,16 @@ class RangeOverwriteTest {
       cluster.executeSql("ALTER TABLE expired SET (retention_days = 90)");
       executeSql(connection, "SET skipline.load_id = 'a'");
       assertFails("55000", () -> TestCluster.copyCsv(connection, "expired", rows));
+      cluster.executeSql(
+          "PURGE REMOVAL "
+              + cluster
+                  .queryRows(
+                      "SELECT removal_id FROM system.removals WHERE table_name = 'expired' AND cause = 'overwrite'")
+                  .getFirst());
+      executeSql(connection, "SET skipline.load_id = 'a'");
+      TestCluster.copyCsv(connection, "expired", rows);
     }
-    restoreLastRemoval("expired");
+    assertThat(cluster.queryRows("SELECT id FROM expired WHERE id IN (1, 2)")).containsExactly("1");
     assertThat(listIds("expired")).isEqualTo("1,3");
   }
 

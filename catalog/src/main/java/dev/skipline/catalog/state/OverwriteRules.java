@@ -32,11 +32,33 @@ public final class OverwriteRules {
         if (overwrite.range().overlapsAny(newParts)) {
           throw SqlException.of(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-              "the rows of load \"%s\" in %s were overwritten, and the times of the new rows overlap that range; replace the load with only its rows outside the range, or first restore the removal with load_version %d",
+              "the rows of load \"%s\" in %s were overwritten, and its replacement has rows in that range; replace the load with only its rows outside the range, or first restore the removal with load_version %d",
               load.loadId(),
               overwrite.range().formatBounds(schema),
               overwrite.loadVersion());
         }
+      }
+    }
+  }
+
+  public static List<TimeRange> listOverwrittenRanges(List<LoadRecord> loads) {
+    return collectOverwrites(loads, OverwriteHistory::removedBy).stream()
+        .map(Overwrite::range)
+        .toList();
+  }
+
+  /** Throws while overwritten rows of {@code load} are restorable, which a reload would prevent. */
+  public static void checkReload(CatalogState state, long tableId, LoadRecord load) {
+    for (Removal removal : state.retained().removals().values()) {
+      if (removal.kind() == Removal.Kind.OVERWRITE
+          && removal.schema().id() == tableId
+          && Part.collectLoadNumbers(state.retained().listParts(removal))
+              .contains(load.loadNumber())) {
+        throw SqlException.of(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "removal %d holds overwritten rows of load \"%s\"; purge it to resend only the load's other rows, or restore it to resend all",
+            removal.id(),
+            load.loadId());
       }
     }
   }

@@ -8,9 +8,11 @@ import dev.skipline.catalog.state.CatalogState;
 import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.OverwriteRules;
+import dev.skipline.catalog.state.PartSets;
 import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.catalog.state.Removal;
 import dev.skipline.catalog.state.Restoration;
+import dev.skipline.catalog.state.TimeRange;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
@@ -116,9 +118,28 @@ final class LoadCommitter {
               load.lastColumnId(),
               replacedLoads.loadIds(),
               state.getLoads(job.getSchema().id()));
-      return prepareRemoval(state, List.of(load.loadId()), parts, false).withLoad(load);
+      OverwriteRules.checkReload(state, job.getSchema().id(), original);
+      return prepareRemoval(
+              state,
+              List.of(load.loadId()),
+              excludeOverwrittenRows(state, List.of(original), parts),
+              false)
+          .withLoad(load);
     }
-    return prepareRemoval(state, removedIds, parts).withLoad(load);
+    // The catalog refuses a replacement whose time bounds overlap an overwritten range.
+    List<Part> outsideParts =
+        excludeOverwrittenRows(
+            state,
+            RemovalTargets.resolveIds(state, job.getSchema().id(), removedIds).loads(),
+            parts);
+    boolean hasAllRows = PartSets.countBaseRows(outsideParts) == PartSets.countBaseRows(parts);
+    return prepareRemoval(state, removedIds, hasAllRows ? outsideParts : parts).withLoad(load);
+  }
+
+  private List<Part> excludeOverwrittenRows(
+      CatalogState state, List<LoadRecord> replaced, List<Part> parts) {
+    List<TimeRange> ranges = OverwriteRules.listOverwrittenRanges(replaced);
+    return ranges.isEmpty() ? parts : createRewriter(state).excludeRanges(parts, ranges);
   }
 
   /** Commits the plan that {@code planDiscard} makes for a state. */

@@ -60,10 +60,7 @@ public record RangeRewriter(
     List<Part> kept =
         copyRows(
             divided,
-            part ->
-                Stream.of(
-                    part.withTimes(part.day(), Long.MIN_VALUE, range.start() - 1),
-                    part.withTimes(part.day(), range.end(), Long.MAX_VALUE)),
+            part -> Stream.of(selectBefore(part, range), selectAfter(part, range)),
             _ -> true);
     kept.addAll(copyRows(divided, selectInside, isSelected.negate()));
 
@@ -122,6 +119,47 @@ public record RangeRewriter(
     return createCommit(plan, extractLoads(restoration.mixedParts(), isRestored))
         .withRemovedLoads(successors.stream().map(LoadRecord::loadId).toList())
         .withRetainedParts(retained);
+  }
+
+  /**
+   * Returns the parts of a new load without its rows in {@code ranges}. The time bounds of no base
+   * part then overlap one of them.
+   */
+  public List<Part> excludeRanges(List<Part> loadParts, List<TimeRange> ranges) {
+    List<Part> baseParts =
+        new ArrayList<>(
+            loadParts.stream().filter(part -> part.projectionId() == Projection.BASE_ID).toList());
+    Set<Integer> changedDays = new TreeSet<>();
+    for (TimeRange range : ranges) {
+      List<Part> divided = baseParts.stream().filter(range::overlapsPart).toList();
+      divided.forEach(part -> changedDays.add(part.day()));
+      baseParts.removeAll(divided);
+      baseParts.addAll(copyRows(divided, part -> Stream.of(selectBefore(part, range)), _ -> true));
+      baseParts.addAll(copyRows(divided, part -> Stream.of(selectAfter(part, range)), _ -> true));
+    }
+    RewritePlan plan = new RewritePlan();
+    Map<Integer, List<Part>> basePartsByDay = groupByDay(baseParts);
+    for (int day : changedDays) {
+      for (Projection projection : getTable().schema().projections()) {
+        plan.derivePart(
+            projection.id(), basePartsByDay.getOrDefault(day, List.of()), Set.of(job.getWriteId()));
+      }
+    }
+    List<Part> parts = buildParts(plan);
+    parts.addAll(baseParts);
+    loadParts.stream()
+        .filter(
+            part -> part.projectionId() != Projection.BASE_ID && !changedDays.contains(part.day()))
+        .forEach(parts::add);
+    return parts;
+  }
+
+  private static Part selectBefore(Part part, TimeRange range) {
+    return part.withTimes(part.day(), Long.MIN_VALUE, range.start() - 1);
+  }
+
+  private static Part selectAfter(Part part, TimeRange range) {
+    return part.withTimes(part.day(), range.end(), Long.MAX_VALUE);
   }
 
   private Commit createCommit(RewritePlan plan, List<Part> otherAddedParts) {
