@@ -14,15 +14,21 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.postgresql.PGConnection;
 
 /** The overwrite of a range of event time. */
+@Execution(ExecutionMode.SAME_THREAD)
 class RangeOverwriteTest {
   private static final String DAY_RANGE = "REPLACE_START '2026-03-02', REPLACE_END '2026-03-03'";
   private static TestCluster cluster;
@@ -88,10 +94,43 @@ class RangeOverwriteTest {
         .contains("a range overwrite removed rows", "23505");
     assertThat(listIds("local_day")).isEqualTo("1,4,5,6,7,8,9");
 
+    // The catalog replays the overwrite, and keeps what its restore needs.
+    cluster.killAllNodes();
+    cluster.startAllNodes();
     restoreLastRemoval("local_day");
     assertThat(listIds("local_day")).isEqualTo("1,2,3,4,5,9");
     restoreLastRemoval("local_day");
     assertThat(listIds("local_day")).isEqualTo("1,4,5,6,7,8,9");
+  }
+
+  @Test
+  void shardsOverwriteOnlyWithEqualRanges(@TempDir Path directory) throws Exception {
+    createTable("sharded", "date");
+    cluster.copyCsv("sharded", "2026-03-02,1\n");
+    Path first = Files.writeString(directory.resolve("a.csv"), "ts,id\n2026-03-02,2\n");
+    Path second = Files.writeString(directory.resolve("b.csv"), "ts,id\n2026-03-02,3\n");
+    try (ExecutorService threads = Executors.newSingleThreadExecutor()) {
+      for (String end : List.of("2026-03-04", "2026-03-03")) {
+        Future<CommandResult> other = threads.submit(() -> runShard(1, end, second));
+        for (CommandResult result : List.of(runShard(0, "2026-03-03", first), other.get())) {
+          assertThat(result.output() + result.errors())
+              .contains(end.equals("2026-03-03") ? "removed 1 rows and added 2" : "the same range");
+        }
+      }
+    }
+    assertThat(listIds("sharded")).isEqualTo("2,3");
+  }
+
+  private static CommandResult runShard(int index, String end, Path file) throws Exception {
+    return runLoad(
+        "sharded",
+        "--load-id=a",
+        "--shards=2",
+        "--shard=" + index,
+        "--replace-range",
+        "2026-03-02",
+        end,
+        file);
   }
 
   @Test
@@ -101,6 +140,7 @@ class RangeOverwriteTest {
     String row = "2026-03-02,2\n";
     assertFails("22P04", () -> copyRows("refusals", DAY_RANGE, ""));
     assertFails("22P04", () -> copyRows("refusals", DAY_RANGE + ", HEADER", "ts,id\n"));
+    assertFails("22P04", () -> copyRows("refusals", DAY_RANGE, ",\n,\n"));
     for (String outside : List.of("2026-03-01,3\n", "2026-03-03,3\n", ",3\n")) {
       assertFails("23514", () -> copyRows("refusals", DAY_RANGE, row + outside));
     }
