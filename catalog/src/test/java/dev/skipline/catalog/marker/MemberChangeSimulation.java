@@ -4,9 +4,12 @@ import static dev.skipline.catalog.marker.CatalogSimulation.ignoreRefusal;
 
 import dev.skipline.catalog.marker.SimulatedGroup.Disk;
 import dev.skipline.catalog.marker.SimulatedGroup.Member;
+import dev.skipline.core.error.SqlException;
+import dev.skipline.core.error.SqlState;
 import dev.skipline.rpc.NodeAddress;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -36,6 +39,9 @@ final class MemberChangeSimulation {
   private final SimulatedGroup catalog;
   private final List<DiskCopies> copies = new ArrayList<>();
 
+  /** Removed members that have lost their directories. */
+  private final Set<NodeAddress> emptiedMembers = new HashSet<>();
+
   /** Null once the cluster has healed. */
   private @Nullable Member rolledBackMember;
 
@@ -54,7 +60,7 @@ final class MemberChangeSimulation {
     copyDisks();
     for (int round = 0; round < ROUND_COUNT; round++) {
       for (int count = 1 + random.nextInt(3); count > 0; count--) {
-        changeMembers();
+        changeMembers(1, 4);
         healCluster();
         if (random.nextInt(3) == 0) {
           restartCluster(false);
@@ -65,6 +71,37 @@ final class MemberChangeSimulation {
     }
   }
 
+  /**
+   * Grows a single member, and then starts only it, removed members and two storage nodes. The
+   * member and those nodes have disks from before the growth, and no node has an updated option
+   * unless a change required it.
+   */
+  void runRollbackAcrossGrowth() {
+    simulation.operator.healCluster();
+    catalog.isCalledByClients = member -> !hasOtherCluster(member);
+    changeMembers(1, 1);
+    healCluster();
+    Member single = catalog.getMember(simulation.members.getFirst());
+    correctOption(single);
+    healCluster();
+    copyDisks();
+    DiskCopies old = copies.getFirst();
+    for (int count = 1 + random.nextInt(2); count > 0; count--) {
+      changeMembers(2, 4);
+      healCluster();
+    }
+    stopCluster();
+    rolledBackMember = single;
+    single.disk = old.memberDisks().get(catalog.members.indexOf(single));
+    single.start();
+    catalog.members.stream()
+        .filter(member -> !simulation.members.contains(member.address))
+        .forEach(Member::start);
+    rollBackTwoNodes(old).forEach(SimulatedStorageNode::start);
+    simulation.runSteps(SHORT_HEALING_STEPS);
+    healCluster();
+  }
+
   private void copyDisks() {
     copies.add(
         new DiskCopies(
@@ -73,11 +110,11 @@ final class MemberChangeSimulation {
             simulation.nodes.stream().map(node -> node.disk.copy()).toList()));
   }
 
-  private void changeMembers() {
+  private void changeMembers(int minMemberCount, int maxMemberCount) {
     List<NodeAddress> previous = simulation.members;
     List<NodeAddress> changed =
         shuffle(catalog.members).stream()
-            .limit(1 + random.nextInt(4))
+            .limit(minMemberCount + random.nextInt(maxMemberCount - minMemberCount + 1))
             .map(member -> member.address)
             .toList();
     simulation.trace.add("members " + listPorts(previous) + " -> " + listPorts(changed));
@@ -85,6 +122,7 @@ final class MemberChangeSimulation {
       if (changed.contains(member.address) && !previous.contains(member.address)) {
         member.stop();
         member.disk = catalog.createEmptyDisk();
+        emptiedMembers.remove(member.address);
         member.configuredMembers =
             Stream.concat(previous.stream(), Stream.of(member.address)).toList();
         member.start();
@@ -116,7 +154,7 @@ final class MemberChangeSimulation {
       }
       SimulatedLeader leader = findServingLeader();
       if (leader != null && step % 20 == 0) {
-        ignoreRefusal(() -> leader.setMembers(members, () -> {}));
+        ignoreRefusal(() -> requestMembers(leader, members));
       }
       simulation.runStep();
     }
@@ -124,15 +162,32 @@ final class MemberChangeSimulation {
     simulation.nodes.forEach(node -> node.catalogMembers = members);
   }
 
-  private void restartCluster(boolean rollsBackDisks) {
+  /** The operator updates a single member's option only if the refusal of the change says so. */
+  private void requestMembers(SimulatedLeader leader, List<NodeAddress> members) {
+    try {
+      leader.setMembers(members, () -> {});
+    } catch (SqlException refusal) {
+      if (refusal.getState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+        throw refusal;
+      }
+      restartWithOption(catalog.getMember(simulation.members.getFirst()), members);
+    }
+  }
+
+  private void stopCluster() {
     catalog.members.forEach(Member::stop);
     simulation.nodes.forEach(SimulatedStorageNode::stop);
     for (Member member : catalog.members) {
       if (!simulation.members.contains(member.address) && random.nextInt(4) == 0) {
         simulation.trace.add("removed member " + member.address.port() + " is emptied");
+        emptiedMembers.add(member.address);
         member.disk = catalog.createEmptyDisk();
       }
     }
+  }
+
+  private void restartCluster(boolean rollsBackDisks) {
+    stopCluster();
     if (rollsBackRemovedMembers) {
       rollBackRemovedMembers();
     } else if (rollsBackDisks) {
@@ -186,10 +241,22 @@ final class MemberChangeSimulation {
       simulation.nodes.forEach(node -> node.catalogMembers = old.members());
       return;
     }
-    for (SimulatedStorageNode node : shuffle(simulation.nodes).subList(0, 2)) {
-      simulation.trace.add("node " + node.disk.nodeId + " has disk copy " + copyIndex);
+    rollBackTwoNodes(old);
+  }
+
+  private List<SimulatedStorageNode> rollBackTwoNodes(DiskCopies old) {
+    List<SimulatedStorageNode> nodes = shuffle(simulation.nodes).subList(0, 2);
+    for (SimulatedStorageNode node : nodes) {
+      simulation.trace.add("node " + node.disk.nodeId + " has an old disk");
       node.replaceDisk(old.nodeDisks().get(simulation.nodes.indexOf(node)).copy());
     }
+    // An old disk of several members, beside an emptied one of them, is a second catalog disk
+    // fault.
+    if (old.members().size() == 1 || Collections.disjoint(old.members(), emptiedMembers)) {
+      simulation.trace.add("no storage node has an updated option");
+      simulation.nodes.forEach(node -> node.catalogMembers = old.members());
+    }
+    return nodes;
   }
 
   /** Starts the current members, the storage nodes and possibly all removed members. */
@@ -237,8 +304,12 @@ final class MemberChangeSimulation {
   }
 
   private void correctOption(Member member) {
+    restartWithOption(member, simulation.members);
+  }
+
+  private static void restartWithOption(Member member, List<NodeAddress> configuredMembers) {
     member.stop();
-    member.configuredMembers = simulation.members;
+    member.configuredMembers = configuredMembers;
     member.start();
   }
 
