@@ -42,6 +42,7 @@ earlier rows of all its files, so it is compared only with whole loads of the sa
 |---|---|---|
 | Resend | Days that an overwrite emptied do not make a load incomplete. Otherwise the resend would load them again. | |
 | Resend of an incomplete load | Leaves out the overwritten ranges. Refused while their removal exists, since the reload has a new load number and the retained rows could not return. | Always refusing, the first version: one overwritten late row made a load unrepairable. |
+| Resend of a load that lacked rows of the range before the overwrite | The overwrite marks it as if it had removed rows of it. | Marking only the loads whose rows it found, the first version: the resend then doubled the range. |
 | Replacement | Refused if it has rows in an overwritten range of the replaced load, whose ranges it inherits. | Dropping those rows silently. Comparing time bounds alone, the first version: it refused rows on both sides of the range. |
 | Restore of an older removal | Refused while a later overwrite is live that overlaps its parts' bounds. This is conservative for stray parts. | Restoring only the rows outside the range, which needs a second removal for the rest. |
 | Restore of a removed overwrite | Overwrites again, but only the loads whose older rows have returned to its range. | Refusing it, which makes an undo final. |

@@ -75,7 +75,7 @@ final class OverwriteSequence {
   }
 
   private String addLoad() throws Exception {
-    long start = FIRST_TIME + random.nextInt(8) * 12 * HOUR;
+    long start = FIRST_TIME + 12 * HOUR * random.nextInt(8);
     List<Row> rows = createRows(new Range(start, start + 12 * HOUR), 200);
     // Late rows, and stray rows.
     rows.addAll(createRows(new Range(start - 2 * DAY, start), random.nextInt(6)));

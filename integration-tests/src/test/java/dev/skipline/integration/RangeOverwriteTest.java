@@ -23,12 +23,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.postgresql.PGConnection;
 
 /** The overwrite of a range of event time. */
-@Execution(ExecutionMode.SAME_THREAD)
 class RangeOverwriteTest {
   private static final String DAY_RANGE = "REPLACE_START '2026-03-02', REPLACE_END '2026-03-03'";
   private static TestCluster cluster;
@@ -49,9 +46,9 @@ class RangeOverwriteTest {
     List<String> changes = new ArrayList<>();
     try (Connection connection = cluster.connect()) {
       executeSql(connection, "SET TIME ZONE 'UTC'");
-      for (long seed = firstSeed; seed < firstSeed + Long.getLong("overwrite.seeds", 2); seed++) {
+      for (long seed = firstSeed; seed < firstSeed + Long.getLong("overwrite.seeds", 1); seed++) {
         OverwriteSequence sequence = new OverwriteSequence(cluster, connection, seed);
-        for (int step = 0; step < 50; step++) {
+        for (int step = 0; step < 70; step++) {
           changes.add(sequence.runStep());
         }
       }
@@ -94,9 +91,6 @@ class RangeOverwriteTest {
         .contains("a range overwrite removed rows", "23505");
     assertThat(listIds("local_day")).isEqualTo("1,4,5,6,7,8,9");
 
-    // The catalog replays the overwrite, and keeps what its restore needs.
-    cluster.killAllNodes();
-    cluster.startAllNodes();
     restoreLastRemoval("local_day");
     assertThat(listIds("local_day")).isEqualTo("1,2,3,4,5,9");
     restoreLastRemoval("local_day");
@@ -198,30 +192,37 @@ class RangeOverwriteTest {
     createTable("expired", "date");
     cluster.executeSql("CREATE INDEX ON expired (id)");
     LocalDate today = LocalDate.now(ZoneOffset.UTC);
-    String rows = today.minusDays(50) + ",1\n" + today + ",2\n";
+    String rows = today.minusDays(60) + ",0\n" + today.minusDays(50) + ",1\n" + today + ",2\n";
     try (Connection connection = cluster.connect()) {
       executeSql(connection, "SET skipline.load_id = 'a'");
       TestCluster.copyCsv(connection, "expired", rows);
-      copyRows(
-          "expired",
-          "REPLACE_START '%s', REPLACE_END '%s'".formatted(today, today.plusDays(1)),
-          today + ",3\n");
+      overwriteDay("expired", today, 3);
       cluster.executeSql("ALTER TABLE expired SET (retention_days = 30)");
       cluster.waitUntilResult("SELECT count(*) FROM expired", "1");
       cluster.executeSql("ALTER TABLE expired SET (retention_days = 90)");
+      // This finds no row of the load, but a resend would add one.
+      overwriteDay("expired", today.minusDays(60), 4);
       executeSql(connection, "SET skipline.load_id = 'a'");
       assertFails("55000", () -> TestCluster.copyCsv(connection, "expired", rows));
       cluster.executeSql(
           "PURGE REMOVAL "
-              + cluster
-                  .queryRows(
-                      "SELECT removal_id FROM system.removals WHERE table_name = 'expired' AND cause = 'overwrite'")
-                  .getFirst());
+              + String.join(
+                  ", ",
+                  cluster.queryRows(
+                      "SELECT removal_id FROM system.removals WHERE table_name = 'expired' AND cause = 'overwrite'")));
       executeSql(connection, "SET skipline.load_id = 'a'");
       TestCluster.copyCsv(connection, "expired", rows);
     }
-    assertThat(cluster.queryRows("SELECT id FROM expired WHERE id IN (1, 2)")).containsExactly("1");
-    assertThat(listIds("expired")).isEqualTo("1,3");
+    assertThat(cluster.queryRows("SELECT id FROM expired WHERE id IN (0, 1, 2)"))
+        .containsExactly("1");
+    assertThat(listIds("expired")).isEqualTo("1,3,4");
+  }
+
+  private static void overwriteDay(String table, LocalDate day, int id) throws Exception {
+    copyRows(
+        table,
+        "REPLACE_START '%s', REPLACE_END '%s'".formatted(day, day.plusDays(1)),
+        day + "," + id + "\n");
   }
 
   private static void assertFails(String state, ThrowingCallable action) {

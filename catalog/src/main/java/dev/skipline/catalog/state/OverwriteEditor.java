@@ -2,10 +2,12 @@ package dev.skipline.catalog.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import dev.skipline.catalog.state.OverwriteHistory.Overwrite;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.schema.Projection;
+import dev.skipline.core.type.Timestamps;
 import dev.skipline.storage.part.Part;
 import dev.skipline.storage.part.Table;
 import java.util.ArrayList;
@@ -72,6 +74,10 @@ final class OverwriteEditor {
           && Math.max(load.loadVersion(), load.restoreVersion()) > request.snapshotVersion()) {
         throw RangeOverwrite.createConflictError(load.loadId());
       }
+      if (mayLackRows(load, range)
+          && (repetition == null || repetition.loadNumbers().contains(load.loadNumber()))) {
+        daysByLoad.putIfAbsent(load.loadNumber(), Set.of());
+      }
     }
     LoadEditor.updateLoads(
         editor,
@@ -100,6 +106,20 @@ final class OverwriteEditor {
                   : history);
     }
     removals.addRemoval(Removal.Kind.OVERWRITE, table.schema(), List.of(), retained);
+  }
+
+  /** Returns whether a resend of {@code load} may add lost or expired rows to {@code range}. */
+  private boolean mayLackRows(LoadRecord load, TimeRange range) {
+    long unitMicros = LoadOrigin.getTimeUnitMicros(table.schema());
+    LoadOrigin origin = load.origin();
+    Long firstTime = origin == null ? null : origin.firstTime();
+    Long lastTime = origin == null ? null : origin.lastTime();
+    return !load.removed()
+        && (firstTime == null || firstTime / unitMicros < range.end())
+        && (lastTime == null || lastTime / unitMicros >= range.start())
+        && (load.incomplete()
+            || load.lacksRows(
+                table, Math.floorDiv(range.start() * unitMicros, Timestamps.MICROS_PER_DAY)));
   }
 
   /** Fails if a part with rows to overwrite was added after the commit's plan. */
@@ -185,18 +205,21 @@ final class OverwriteEditor {
     }
 
     Map<Long, Set<Integer>> daysByLoad = groupDaysByLoad(restoration.listSources());
-    daysByLoad.keySet().retainAll(restoration.loadNumbers());
     LoadEditor.updateLoads(
         editor,
         commit.tableId(),
-        daysByLoad.keySet(),
+        Sets.intersection(daysByLoad.keySet(), restoration.loadNumbers()),
+        load -> load.markRestored(editor.loadVersion, load.rootNumbers()));
+    LoadEditor.updateLoads(
+        editor,
+        commit.tableId(),
+        restoration.loadNumbers(),
         load ->
-            load.markRestored(editor.loadVersion, load.rootNumbers())
-                .withOverwrites(
-                    load.getOverwrites()
-                        .recordRestoration(
-                            restoration.removal().loadVersion(),
-                            requireNonNull(daysByLoad.get(load.loadNumber())))));
+            load.withOverwrites(
+                load.getOverwrites()
+                    .recordRestoration(
+                        restoration.removal().loadVersion(),
+                        daysByLoad.getOrDefault(load.loadNumber(), Set.of()))));
   }
 
   private void updateHistories(Set<Long> loadNumbers, UnaryOperator<OverwriteHistory> update) {

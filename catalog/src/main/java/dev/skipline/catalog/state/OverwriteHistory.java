@@ -12,9 +12,10 @@ import java.util.stream.Stream;
  * inherits the overwrites of the loads that it replaces.
  *
  * @param applied the overwrites whose new rows the load holds
- * @param removedBy the overwrites that have removed rows of the load
+ * @param removedBy the overwrites that have removed rows of the load, or whose range may have rows
+ *     that it lacks
  * @param reverted the first versions of the overwrites, now removed, into whose range older rows of
- *     the load have returned
+ *     the load may have returned
  * @param emptiedDays the days in which an overwrite left the load no row
  */
 public record OverwriteHistory(
@@ -77,12 +78,14 @@ public record OverwriteHistory(
         applied, addAll(removedBy, List.of(overwrite)), reverted, addAll(emptiedDays, days));
   }
 
-  /** Records that the rows which the overwrite of {@code loadVersion} removed are live again. */
+  /** Records the restore of the overwrite of {@code loadVersion}, with rows of {@code days}. */
   OverwriteHistory recordRestoration(long loadVersion, Collection<Integer> days) {
+    List<Overwrite> restored =
+        removedBy.stream().filter(overwrite -> overwrite.loadVersion() == loadVersion).toList();
     return new OverwriteHistory(
         applied,
-        removedBy.stream().filter(overwrite -> overwrite.loadVersion() != loadVersion).toList(),
-        reverted,
+        removeAll(removedBy, restored),
+        addAll(reverted, restored.stream().map(Overwrite::firstVersion).toList()),
         removeAll(emptiedDays, days));
   }
 

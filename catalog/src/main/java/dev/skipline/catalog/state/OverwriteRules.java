@@ -48,15 +48,14 @@ public final class OverwriteRules {
   }
 
   /** Throws while overwritten rows of {@code load} are restorable, which a reload would prevent. */
-  public static void checkReload(CatalogState state, long tableId, LoadRecord load) {
+  public static void checkReload(CatalogState state, LoadRecord load) {
     for (Removal removal : state.retained().removals().values()) {
       if (removal.kind() == Removal.Kind.OVERWRITE
-          && removal.schema().id() == tableId
-          && Part.collectLoadNumbers(state.retained().listParts(removal))
-              .contains(load.loadNumber())) {
+          && load.getOverwrites().removedBy().stream()
+              .anyMatch(overwrite -> overwrite.loadVersion() == removal.loadVersion())) {
         throw SqlException.of(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "removal %d holds overwritten rows of load \"%s\"; purge it to resend only the load's other rows, or restore it to resend all",
+            "removal %d is the overwrite of a range of load \"%s\"; purge it to resend only the load's other rows, or restore it to resend all",
             removal.id(),
             load.loadId());
       }

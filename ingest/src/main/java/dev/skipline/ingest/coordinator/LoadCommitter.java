@@ -118,7 +118,7 @@ final class LoadCommitter {
               load.lastColumnId(),
               replacedLoads.loadIds(),
               state.getLoads(job.getSchema().id()));
-      OverwriteRules.checkReload(state, job.getSchema().id(), original);
+      OverwriteRules.checkReload(state, original);
       return prepareRemoval(
               state,
               List.of(load.loadId()),
