@@ -91,7 +91,8 @@ public record InsertExecutor(
                     outputs, processor.getDeclaredNumerics(), create.columnNames()),
                 create.options()));
     int stagedCount = database.getStagedCount();
-    transaction.stageCreation(() -> executor.commitChanges(statement.getContext()), statement.getLoadVersion());
+    transaction.stageCreation(
+        () -> executor.commitChanges(statement.getContext()), statement.getLoadVersion());
     if (!create.hasData() || database.getStagedCount() == stagedCount) {
       return "CREATE TABLE AS";
     }

@@ -1,6 +1,5 @@
 package dev.skipline.broker.definition;
 
-import dev.skipline.sql.RelationKind;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.broker.pgcatalog.CatalogRelation;
@@ -10,6 +9,7 @@ import dev.skipline.broker.transaction.DefinitionKind;
 import dev.skipline.core.schema.Authorization;
 import dev.skipline.core.schema.User;
 import dev.skipline.planner.database.QueryContext;
+import dev.skipline.sql.RelationKind;
 import dev.skipline.sql.RelationName;
 import dev.skipline.sql.SqlStatement;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +83,13 @@ public final class DefinitionExecutor {
           SqlStatement.DropWorkloadGroup _,
           SqlStatement.PurgeRemovals _ ->
           DefinitionKind.ADMINISTRATION;
-      case SqlStatement.AlterTable alter when alter.action() instanceof SqlStatement.AddColumn || alter.action() instanceof SqlStatement.SetOptions -> DefinitionKind.AMENDMENT;
-      case SqlStatement.DropRelations drop when drop.kind() == RelationKind.INDEX || drop.kind() == RelationKind.MATERIALIZED_VIEW -> DefinitionKind.AMENDMENT;
+      case SqlStatement.AlterTable alter
+          when alter.action() instanceof SqlStatement.AddColumn
+              || alter.action() instanceof SqlStatement.SetOptions ->
+          DefinitionKind.AMENDMENT;
+      case SqlStatement.DropRelations drop
+          when drop.kind() == RelationKind.INDEX || drop.kind() == RelationKind.MATERIALIZED_VIEW ->
+          DefinitionKind.AMENDMENT;
       default -> DefinitionKind.METADATA;
     };
   }

@@ -6,8 +6,8 @@ public enum DefinitionKind {
   METADATA,
 
   /**
-   * Like {@link #METADATA}, and discards no rows. Outside a block it commits before a {@link #REWRITE}
-   * that follows, so that a script can replace an index while loads go on.
+   * Like {@link #METADATA}, and discards no rows. Outside a block it commits before a {@link
+   * #REWRITE} that follows, so that a script can replace an index while loads go on.
    */
   AMENDMENT,
 

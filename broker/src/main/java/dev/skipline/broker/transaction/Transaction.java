@@ -72,7 +72,7 @@ public final class Transaction {
   private SettingState settings;
   private final SessionDatabase database;
   private final PendingChanges changes;
- private boolean hasMetadataChange;
+  private boolean hasMetadataChange;
   private final Set<RelationName> insertTargets = new HashSet<>();
 
   /** The settings of the latest COPY or INSERT since the last load ended; null without one. */
@@ -191,10 +191,16 @@ public final class Transaction {
       Consumer<QueryContext> action, DefinitionKind kind, long loadVersion, QueryContext context) {
     boolean isInBlock = status != TransactionStatus.IDLE;
     hasMetadataChange |= kind == DefinitionKind.METADATA;
-    if (!isInBlock && kind == DefinitionKind.REWRITE && !hasMetadataChange && changes.listLoadSettings().isEmpty()) {
+    if (!isInBlock
+        && kind == DefinitionKind.REWRITE
+        && !hasMetadataChange
+        && changes.listLoadSettings().isEmpty()) {
       var _ = changes.commitChanges(context);
     }
-    boolean commitsAtOnce = kind == DefinitionKind.REWRITE || kind == DefinitionKind.ADMINISTRATION || !database.supportsStaging();
+    boolean commitsAtOnce =
+        kind == DefinitionKind.REWRITE
+            || kind == DefinitionKind.ADMINISTRATION
+            || !database.supportsStaging();
     if (!isInBlock && commitsAtOnce && changes.isEmpty()) {
       action.accept(context);
     } else {
@@ -351,7 +357,7 @@ public final class Transaction {
     savepoints.clear();
     cursors.endTransaction(keepsSettings);
     hasImplicitChange = false;
- hasMetadataChange = false;
+    hasMetadataChange = false;
     releaseSnapshot();
     discardChanges(PendingChanges.Mark.START);
   }

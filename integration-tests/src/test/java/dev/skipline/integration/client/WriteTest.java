@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.skipline.integration.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -319,5 +320,31 @@ class WriteTest {
     executeSql(admin, "CREATE TABLE totals AS " + query);
     assertThat(queryRows(admin, "TABLE totals")).isEqualTo(queryRows(admin, query));
     assertFails(admin, "0A000", "SELECT sum(id::bigint) / 3 INTO ratios FROM numbers");
+  }
+
+  @Test
+  void rangeOverwriteCommitsAloneAndSurvivesTruncation() throws Exception {
+    executeSql(
+        admin,
+        "CREATE TABLE rerated WITH (time_column = 'day') AS SELECT date '2027-01-01' + i AS day, i FROM generate_series(0, 1) i");
+    CopyManager copier = admin.unwrap(PGConnection.class).getCopyAPI();
+    String copy =
+        "COPY rerated FROM STDIN (FORMAT csv, REPLACE_START '2027-01-02', REPLACE_END '2027-01-03')";
+    executeSql(admin, "BEGIN; CREATE TABLE beside_rerated (id int)");
+    copier.copyIn(copy, new StringReader("2027-01-02,5"));
+    assertFails(admin, "0A000", "COMMIT");
+
+    copier.copyIn(copy, new StringReader("2027-01-02,7"));
+    executeSql(admin, "TRUNCATE rerated");
+    String removalQuery =
+        "SELECT removal_id FROM system.removals WHERE table_name = 'rerated' AND cause = '%s'";
+    executeSql(
+        admin,
+        "RESTORE REMOVAL " + queryRows(admin, removalQuery.formatted("truncate")).getFirst());
+    assertThat(queryRows(admin, "SELECT i FROM rerated ORDER BY 1")).containsExactly("0", "7");
+    executeSql(
+        admin,
+        "RESTORE REMOVAL " + queryRows(admin, removalQuery.formatted("overwrite")).getFirst());
+    assertThat(queryRows(admin, "SELECT i FROM rerated ORDER BY 1")).containsExactly("0", "1");
   }
 }

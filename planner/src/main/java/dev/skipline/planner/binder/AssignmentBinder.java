@@ -1,10 +1,10 @@
 package dev.skipline.planner.binder;
 
-import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.schema.Column;
+import dev.skipline.core.type.TypeKind;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.sql.Node;
 import dev.skipline.sql.Query;
@@ -74,7 +74,10 @@ public final class AssignmentBinder {
       Column target = targets.get(coerced.size());
       try {
         // The text of a regclass is its name.
-        Expression source = target.type().kind() == TypeKind.TEXT ? context.objectIdentifiers.convertToName(value) : value;
+        Expression source =
+            target.type().kind() == TypeKind.TEXT
+                ? context.objectIdentifiers.convertToName(value)
+                : value;
         coerced.add(context.coerceToType(source, target.type()));
       } catch (SqlException failure) {
         throw failure.getState() != SqlState.DATATYPE_MISMATCH
