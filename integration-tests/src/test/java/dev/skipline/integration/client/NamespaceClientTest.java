@@ -4,8 +4,10 @@ import static dev.skipline.integration.TestCluster.copyCsv;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ObjectArrays;
 import dev.skipline.integration.CommandResult;
 import dev.skipline.integration.TestCluster;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 import org.postgresql.PGStatement;
 
 /** Schemas, views and changes of tables, as real clients and concurrent sessions see them. */
@@ -130,6 +133,15 @@ class NamespaceClientTest {
 
     assertThat(queryRows("SELECT tower FROM \"Mart\".calls ORDER BY 1"))
         .containsExactly("1", "2", "3");
+    Files.writeString(file, "day,tower\n2026-01-03,4\n");
+    assertThat(
+            CommandResult.runSkipline(
+                    ObjectArrays.concat(
+                        command,
+                        new String[] {"--replace-range", "2026-01-02", "2026-01-04"},
+                        String.class))
+                .assertSuccess())
+        .contains("removed 2 rows and added 1");
   }
 
   @Test
@@ -221,6 +233,29 @@ class NamespaceClientTest {
         "ALTER TABLE calls RENAME TO other; ALTER TABLE spare RENAME TO calls; ALTER TABLE other RENAME TO spare");
 
     assertThat(queryRows(sql)).containsExactly("2|2");
+  }
+
+  @Test
+  void overwriteKeepsTheValuesOfADroppedColumn() throws Exception {
+    executeSql(
+        "CREATE TABLE raw.rated (at timestamp, note text, charge int) WITH (time_column = 'at')");
+    copyCsv(connection, "raw.rated", "2026-01-01 01:00,kept,1\n2026-01-01 13:00,old,2\n");
+    executeSql("ALTER TABLE raw.rated DROP note; ALTER TABLE raw.rated RENAME at TO start");
+    connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn(
+            "COPY raw.rated FROM STDIN WITH (FORMAT csv, REPLACE_START '2026-01-01 12:00', REPLACE_END '2026-01-02')",
+            new StringReader("2026-01-01 14:00,3\n"));
+    String sql = "SELECT note, charge FROM raw.rated ORDER BY start";
+
+    executeSql(
+        "RESTORE REMOVAL "
+            + queryRows("SELECT removal_id FROM system.removals WHERE column_name = 'note'")
+                .getFirst());
+    assertThat(queryRows(sql)).containsExactly("kept|1", "null|3");
+    restoreLastRemoval("raw.rated");
+    assertThat(queryRows(sql)).containsExactly("kept|1", "old|2");
   }
 
   @Test
