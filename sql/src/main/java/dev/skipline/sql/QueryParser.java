@@ -280,7 +280,10 @@ final class QueryParser {
           new ViewText.Reference(name, start, tokens.peekToken(-1).end(), true, null, List.of()));
       return Query.ofTable(name, List.of());
     }
-    tokens.rejectKeywords("insert", "update", "delete", "merge");
+    if (tokens.isAt("insert")) {
+      throw SqlErrors.createUnsupportedError("INSERT inside another statement");
+    }
+    tokens.rejectKeywords("update", "delete", "merge");
     return parseParenthesizedQuery();
   }
 

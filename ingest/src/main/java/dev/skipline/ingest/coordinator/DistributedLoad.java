@@ -6,6 +6,7 @@ import dev.skipline.catalog.state.Commit;
 import dev.skipline.catalog.state.LoadOrigin;
 import dev.skipline.catalog.state.LoadRecord;
 import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryReservation;
@@ -79,6 +80,7 @@ final class DistributedLoad implements CopyLoad {
   private List<String> legacyClientZones = List.of();
 
   private DuplicatePolicy duplicatePolicy = DuplicatePolicy.NONE;
+  private @Nullable RangeOverwrite overwrite;
   private long reportedRowCount;
   private boolean isUsable = true;
 
@@ -134,6 +136,8 @@ final class DistributedLoad implements CopyLoad {
             "a COPY with AWAIT_SHARDS must follow another COPY of stream 0");
       }
       remainingStep = prepareCommit(true, context);
+    } else {
+      setOverwrite(options);
     }
     isUsable = true;
   }
@@ -186,6 +190,7 @@ final class DistributedLoad implements CopyLoad {
       QueryContext context) {
     job.checkWritable();
     setTopology(LoadTopology.removeOptions(options));
+    OverwriteOptions.removeOptions(options);
     boolean isUnique = InputOptions.removeBoolean(options, "unique_file");
     setDuplicatePolicy(DuplicatePolicy.removeOptions(options), isUnique);
     InputOptions inputOptions = InputOptions.parse(options);
@@ -213,6 +218,10 @@ final class DistributedLoad implements CopyLoad {
     InputReport report = new InputReport(inputOptions.fileName());
     Map<String, String> contentOptions = new TreeMap<>(options);
     contentOptions.keySet().removeAll(TRANSPORT_OPTIONS);
+    if (overwrite != null) {
+      contentOptions.put(
+          "replace_range", overwrite.range().start() + " " + overwrite.range().end());
+    }
     PermittedInput input = new PermittedInput(clientInput, coordinator.inputPermits, context);
     String columnIds = " " + columns.stream().map(Column::id).toList();
     DigestingStream content =
@@ -259,6 +268,22 @@ final class DistributedLoad implements CopyLoad {
       shuffle.awaitSorts(context);
       inputs.finishReports(context);
     }
+  }
+
+  /** Takes the snapshot of an overwrite before the client is asked for its first input. */
+  private void setOverwrite(Map<String, String> options) {
+    RangeOverwrite requested =
+        OverwriteOptions.parseOptions(
+            options, job.getSchema(), coordinator.catalog.getCachedState());
+    if (requested != null
+        && (!replacedLoads.loadIds().isEmpty() || options.containsKey("unique_id_prefix"))) {
+      throw OverwriteOptions.createOptionError(
+          "a range overwrite cannot be combined with the replacement of loads or UNIQUE_ID_PREFIX");
+    }
+    overwrite =
+        inputs.getDigests().isEmpty()
+            ? requested
+            : OverwriteOptions.mergeOverwrites(overwrite, requested);
   }
 
   private void setTopology(LoadTopology statementTopology) {
@@ -380,6 +405,7 @@ final class DistributedLoad implements CopyLoad {
       return commitContext -> exchange.awaitCommit(streams.getFirst().writeId(), commitContext);
     }
     streams.forEach(this::addRuns);
+    mergeOverwrites(streams);
     if (topology.shard().count() > 1 && !needsConfirmation) {
       throw WriteProtocol.createUnconfirmedShardError();
     }
@@ -423,6 +449,7 @@ final class DistributedLoad implements CopyLoad {
 
   private long commitShards(LoadExchange exchange, List<SortedInput> shards, QueryContext context) {
     shards.forEach(this::addRuns);
+    mergeOverwrites(shards);
     List<FileDigest> files = listFiles(shards);
     LoadInputs.checkDistinct(files);
     List<ContentDigest> shardDigests = ContentDigests.listDigests(shards);
@@ -451,13 +478,17 @@ final class DistributedLoad implements CopyLoad {
             files,
             // The legacy digests of equal files in two partitions are equal.
             inputs.hasPartitionValues() ? List.of(digest) : contentDigests,
-            replacedLoads.loadIds());
+            replacedLoads.loadIds(),
+            overwrite != null);
     if (duplicatePolicy.idPrefix() != null) {
       // The commit checks this too, but only after the parts are built.
       var _ = duplicates.checkLoad(exchange.readState(), load);
     }
     authorizations.forEach(context::addAuthorization);
     List<Part> parts = shuffle.buildParts((_, _) -> List.of(job.getWriteId()), true, context);
+    if (overwrite != null) {
+      OverwriteOptions.checkRows(overwrite.range(), job.getSchema(), isBlank() ? List.of() : parts);
+    }
     if (parts.isEmpty() || isBlank()) {
       checkReplacesNoLoad();
     }
@@ -465,7 +496,11 @@ final class DistributedLoad implements CopyLoad {
         .isolateLoads(replacedLoads, context);
     return new LoadCommitter(coordinator.catalog, job, context)
         .commitLoad(
-            load.withOrigin(describeOrigin(parts, context)), parts, replacedLoads, duplicates);
+            load.withOrigin(describeOrigin(parts, context)),
+            parts,
+            replacedLoads,
+            duplicates,
+            overwrite);
   }
 
   private boolean isBlank() {
@@ -526,7 +561,13 @@ final class DistributedLoad implements CopyLoad {
         position.index() == 0 ? List.of() : List.copyOf(fileNames),
         List.copyOf(authorizations),
         needsConfirmation,
+        overwrite,
         isBlank());
+  }
+
+  private void mergeOverwrites(List<SortedInput> members) {
+    members.forEach(
+        member -> overwrite = OverwriteOptions.mergeOverwrites(overwrite, member.overwrite()));
   }
 
   private void addRuns(SortedInput input) {

@@ -1,6 +1,7 @@
 package dev.skipline.ingest.worker;
 
 import dev.skipline.catalog.state.LoadedFiles;
+import dev.skipline.catalog.state.RangeOverwrite;
 import dev.skipline.catalog.state.StorageNodeInfo;
 import dev.skipline.core.codec.Tag;
 import dev.skipline.core.error.SqlException;
@@ -117,8 +118,8 @@ public final class WriteProtocol {
   /**
    * A segment on the node.
    *
-   * @param days the day and times of the segment's part; of a stray part, only the rows within
-   *     these times are kept
+   * @param days the day and times of the segment's part; of a base or stray part, only the rows
+   *     within these times are kept
    * @param loadNumbers the loads whose rows to keep; null for all
    */
   @Tag(2)
@@ -223,6 +224,7 @@ public final class WriteProtocol {
    * @param files the inputs that have rows, and a name or the option UNIQUE_FILE
    * @param brokersByWriteId the brokers that keep the input of the runs
    * @param needsConfirmation whether its client has yet to send COMMIT
+   * @param overwrite the range that the load overwrites
    * @param isBlank whether it has no row with content; a broker of protocol version 4 sends false
    */
   public record SortedInput(
@@ -236,6 +238,7 @@ public final class WriteProtocol {
       List<String> fileNames,
       List<Authorization> authorizations,
       boolean needsConfirmation,
+      @Nullable RangeOverwrite overwrite,
       @Tag(Tag.FIRST_HINT) boolean isBlank) {
     public SortedInput withoutRuns() {
       return new SortedInput(
@@ -249,6 +252,7 @@ public final class WriteProtocol {
           List.of(),
           List.of(),
           needsConfirmation,
+          overwrite,
           isBlank);
     }
   }
