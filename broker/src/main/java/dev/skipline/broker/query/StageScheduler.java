@@ -257,7 +257,12 @@ final class StageScheduler {
           : executor.openCursor();
     }
 
-    return snapshot.readPlanResult(plan.plan, !fragmented.gathers().isEmpty(), plan.context::getTable, query, executor::openCursor);
+    return snapshot.readPlanResult(
+        plan.plan,
+        !fragmented.gathers().isEmpty(),
+        plan.context::getTable,
+        query,
+        executor::openCursor);
   }
 
   FragmentedPlan fragmentPlan(Plan plan, boolean isStored, PlanContext context) {

@@ -188,6 +188,50 @@ public final class ChecksummedFile implements AutoCloseable {
         : LittleEndian.getLong(readBytes(offset, Long.BYTES), 0);
   }
 
+  /** The checksums that consecutive blocks had when the file was opened. */
+  public static final class PinnedRange {
+    private final int firstBlock;
+    private final int[] checksums;
+
+    private PinnedRange(int firstBlock, int[] checksums) {
+      this.firstBlock = firstBlock;
+      this.checksums = checksums;
+    }
+  }
+
+  /**
+   * Keeps the checksums of a range, which may be empty. It checks that the file is unchanged, so
+   * what the thread has read of it so far may be cached too.
+   */
+  public PinnedRange pinRange(int offset, int length) {
+    checkRange(offset, length);
+    int firstBlock = offset >>> BLOCK_SHIFT;
+    int[] checksums = new int[Math.ceilDiv(offset + length, BLOCK_BYTES) - firstBlock];
+    BitSet tableBlocks = new BitSet();
+    if (checksums.length > 0) {
+      addMetadata(
+          tableBlocks,
+          getChecksumOffset(firstBlock),
+          getChecksumOffset(firstBlock + checksums.length));
+    }
+    loader.loadBlocks(tableBlocks);
+    Arrays.setAll(checksums, index -> mapping.getInt(getChecksumOffset(firstBlock + index)));
+    checkUnchanged();
+    return new PinnedRange(firstBlock, checksums);
+  }
+
+  /** Like {@link #getLong(int)}, within {@code range}; see {@link #readGuarded}. */
+  public long getLong(PinnedRange range, int offset) {
+    checkRange(offset, Long.BYTES);
+    int start = offset & (BLOCK_BYTES - 1);
+    if (start > BLOCK_BYTES - Long.BYTES) {
+      return getLong(offset);
+    }
+    int checksum = range.checksums[(offset >>> BLOCK_SHIFT) - range.firstBlock];
+    return LittleEndian.getLong(
+        VerifiedBlockCache.getPinnedBlock(this, offset, offset + Long.BYTES, checksum), start);
+  }
+
   public int getInt(int offset) {
     return (int) getLong(offset);
   }
@@ -208,7 +252,8 @@ public final class ChecksummedFile implements AutoCloseable {
       int count = Math.min(BLOCK_BYTES - start, end - position);
       int outputPosition = outputOffset + position - offset;
       if (count == BLOCK_BYTES) {
-        copyBlock(position, end, output, outputPosition);
+        VerifiedBlockCache.getCurrent().recordUnpinnedRead();
+        var _ = copyBlock(position, end, output, outputPosition);
       } else {
         byte[] block = VerifiedBlockCache.getBlock(this, position, end);
         System.arraycopy(block, start, output, outputPosition, count);
@@ -225,11 +270,12 @@ public final class ChecksummedFile implements AutoCloseable {
   }
 
   /**
-   * Copies the whole block that contains {@code offset}, and verifies the copy.
+   * Copies the whole block that contains {@code offset}, verifies the copy, and returns its
+   * checksum.
    *
    * @param readEnd the offset up to which the caller reads, which sizes a read from the disk
    */
-  void copyBlock(int offset, int readEnd, byte[] output, int outputOffset) {
+  int copyBlock(int offset, int readEnd, byte[] output, int outputOffset) {
     int block = offset >>> BLOCK_SHIFT;
     if (!isReadable(block)) {
       loadBlocks(block, Math.ceilDiv(readEnd, BLOCK_BYTES) - block, offset);
@@ -241,6 +287,7 @@ public final class ChecksummedFile implements AutoCloseable {
     if (Corruption.computeChecksum(output, outputOffset, length) != checksum) {
       throw createError("checksum mismatch at offset " + start);
     }
+    return checksum;
   }
 
   /**
@@ -321,16 +368,24 @@ public final class ChecksummedFile implements AutoCloseable {
 
   /**
    * Runs {@code reader}, and fails with DATA_CORRUPTED if the file has changed since it was opened:
-   * the blocks of another file that is copied over it match their checksums.
+   * the blocks of another file that is copied over it match their checksums. That check takes a
+   * system call, which a reader of nothing but {@linkplain #pinRange pinned} blocks does not need.
    */
   public <T> T readGuarded(Supplier<T> reader) {
     try (BlockReader _ = READERS.get()) {
+      VerifiedBlockCache blocks = VerifiedBlockCache.getCurrent();
+      long startCount = blocks.getUnpinnedReadCount();
+      boolean isPinned = false;
       try {
         expireCacheChecks();
-        return reader.get();
+        T result = reader.get();
+        isPinned = blocks.getUnpinnedReadCount() == startCount;
+        return result;
       } finally {
         // The JVM delivers the InternalError of a fault asynchronously, at the latest in this call.
-        checkUnchanged();
+        if (!isPinned) {
+          checkUnchanged();
+        }
       }
     } catch (InternalError fault) {
       throw new SqlException(SqlState.DATA_CORRUPTED, "file " + path + " is unreadable", fault);
@@ -473,7 +528,7 @@ public final class ChecksummedFile implements AutoCloseable {
     }
   }
 
-  private SqlException createError(String problem) {
+  SqlException createError(String problem) {
     return Corruption.createError("file " + path + " is corrupt: " + problem);
   }
 }

@@ -16,21 +16,53 @@ final class VerifiedBlockCache {
 
   private final byte[][] blocks = new byte[SLOT_COUNT][];
 
+  private final int[] checksums = new int[SLOT_COUNT];
+
+  /** The thread's reads that only checksums from the file itself have verified. */
+  private long unpinnedReadCount;
+
   private VerifiedBlockCache() {}
+
+  static VerifiedBlockCache getCurrent() {
+    return INSTANCES.get();
+  }
+
+  long getUnpinnedReadCount() {
+    return unpinnedReadCount;
+  }
+
+  void recordUnpinnedRead() {
+    unpinnedReadCount++;
+  }
 
   /**
    * Like {@link ChecksummedFile#copyBlock}, into an array that the thread's next call may reuse.
    */
   static byte[] getBlock(ChecksummedFile file, int offset, int readEnd) {
-    int block = offset >>> ChecksummedFile.BLOCK_SHIFT;
     VerifiedBlockCache cache = INSTANCES.get();
-    long key = file.getInstanceNumber() << BLOCK_NUMBER_BITS | block;
-    int slot = (HashCommon.mix((int) (key / SLOT_COUNT)) + block) & (SLOT_COUNT - 1);
-    if (cache.keys[slot] != key) {
-      file.copyBlock(offset, readEnd, cache.clearSlot(slot), 0);
-      cache.keys[slot] = key;
+    cache.unpinnedReadCount++;
+    return cache.blocks[cache.fillSlot(file, offset, readEnd)];
+  }
+
+  /** Like {@link #getBlock}, for a block that must have {@code pinnedChecksum}. */
+  static byte[] getPinnedBlock(ChecksummedFile file, int offset, int readEnd, int pinnedChecksum) {
+    VerifiedBlockCache cache = INSTANCES.get();
+    int slot = cache.fillSlot(file, offset, readEnd);
+    if (cache.checksums[slot] != pinnedChecksum) {
+      throw file.createError("the block at offset " + offset + " was modified while open");
     }
     return cache.blocks[slot];
+  }
+
+  private int fillSlot(ChecksummedFile file, int offset, int readEnd) {
+    int block = offset >>> ChecksummedFile.BLOCK_SHIFT;
+    long key = file.getInstanceNumber() << BLOCK_NUMBER_BITS | block;
+    int slot = (HashCommon.mix((int) (key / SLOT_COUNT)) + block) & (SLOT_COUNT - 1);
+    if (keys[slot] != key) {
+      checksums[slot] = file.copyBlock(offset, readEnd, clearSlot(slot), 0);
+      keys[slot] = key;
+    }
+    return slot;
   }
 
   private byte[] clearSlot(int slot) {

@@ -8,7 +8,6 @@ import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.io.ChecksummedFile;
 import dev.skipline.storage.synopsis.Synopses;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
@@ -39,8 +38,9 @@ final class MappedSegment extends FileSegment {
   private final int descriptorOffsetsStart;
   private final int descriptorsStart;
 
-  /** By column ID; empty for a column without a filter. They save a probe two of three blocks. */
-  private final Map<Integer, int[]> filterDirectories = new ConcurrentHashMap<>();
+  /** By column ID. */
+  private final Map<Integer, MembershipFilter.Directory> filterDirectories =
+      new ConcurrentHashMap<>();
 
   /** Only cold reads need these, and they take kilobytes. */
   private volatile SoftReference<List<ColumnExtents>> cachedExtents = new SoftReference<>(null);
@@ -88,15 +88,14 @@ final class MappedSegment extends FileSegment {
 
   @Override
   public Synopses getMembershipFilter(int chunk, int columnId) {
-    int[] directory = filterDirectories.get(columnId);
+    MembershipFilter.Directory directory = filterDirectories.get(columnId);
     if (directory == null) {
       int column = findColumn(columnId);
       int offset = column < 0 ? 0 : file.getInt(filterOffsetsStart + column * Integer.BYTES);
-      directory =
-          offset == 0 ? IntArrays.EMPTY_ARRAY : file.readInts(offset, 2 * (getChunkCount() + 1));
+      directory = MembershipFilter.Directory.read(file, offset, getChunkCount());
       filterDirectories.put(columnId, directory);
     }
-    return directory.length == 0
+    return directory.isEmpty()
         ? Synopses.UNKNOWN
         : new MembershipFilter(file, directory, chunk, chunkRowCounts[chunk]);
   }

@@ -7,7 +7,9 @@ import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.encoding.ColumnChunk;
 import dev.skipline.storage.io.BitPacker;
 import dev.skipline.storage.io.ChecksummedFile;
+import dev.skipline.storage.io.Corruption;
 import dev.skipline.storage.synopsis.Synopses;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +20,28 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The data is the file offset and the word or slot count of each filter (u32 each), then the
  * filters. A chunk without slots is not covered by filter 0 either, and may match anything.
- *
- * @param directory the offsets and counts
  */
-record MembershipFilter(ChecksummedFile file, int[] directory, int chunk, int rowCount)
+record MembershipFilter(ChecksummedFile file, Directory directory, int chunk, int rowCount)
     implements Synopses {
+  /** What an open segment keeps of a column's filters, so that a probe reads one block. */
+  record Directory(int[] offsetsAndCounts, ChecksummedFile.PinnedRange segmentFilter) {
+    /** An {@code offset} of 0 stands for a column without filters. */
+    static Directory read(ChecksummedFile file, int offset, int chunkCount) {
+      if (offset == 0) {
+        return new Directory(IntArrays.EMPTY_ARRAY, file.pinRange(0, 0));
+      }
+      int[] entries = file.readInts(offset, 2 * (chunkCount + 1));
+      Corruption.check(
+          entries[1] > 0 && entries[1] <= Integer.MAX_VALUE / Long.BYTES,
+          "segment filter length is out of range");
+      return new Directory(entries, file.pinRange(entries[0], entries[1] * Long.BYTES));
+    }
+
+    boolean isEmpty() {
+      return offsetsAndCounts.length == 0;
+    }
+  }
+
   /** With more keys, probing takes as long as scanning the chunk. */
   private static final int MAX_KEYS = 1024;
 
@@ -57,7 +76,7 @@ record MembershipFilter(ChecksummedFile file, int[] directory, int chunk, int ro
 
   /** Returns whether filter 0 has the keys of every chunk. */
   boolean coversSegment() {
-    for (int filter = 1; filter < directory.length / 2; filter++) {
+    for (int filter = 1; filter < directory.offsetsAndCounts.length / 2; filter++) {
       if (getLength(filter) == 0) {
         return false;
       }
@@ -102,7 +121,10 @@ record MembershipFilter(ChecksummedFile file, int[] directory, int chunk, int ro
 
   private boolean mayBeInSegment(long key, int start, int wordCount) {
     long hash = MembershipHash.hashKey(key, 0);
-    long word = file.getLong(start + MembershipHash.getWordIndex(hash, wordCount) * Long.BYTES);
+    long word =
+        file.getLong(
+            directory.segmentFilter,
+            start + MembershipHash.getWordIndex(hash, wordCount) * Long.BYTES);
     return (MembershipHash.getBits(hash) & ~word) == 0;
   }
 
@@ -118,11 +140,11 @@ record MembershipFilter(ChecksummedFile file, int[] directory, int chunk, int ro
   }
 
   private int getStart(int filter) {
-    return directory[2 * filter];
+    return directory.offsetsAndCounts[2 * filter];
   }
 
   private int getLength(int filter) {
-    return directory[2 * filter + 1];
+    return directory.offsetsAndCounts[2 * filter + 1];
   }
 
   /** Returns the key of every value of {@code domain}, or null if there are too many. */

@@ -1,6 +1,7 @@
 package dev.skipline.storage.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.skipline.core.filter.Domain;
 import dev.skipline.core.filter.Filter;
@@ -10,12 +11,19 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.io.Corruption;
 import dev.skipline.storage.synopsis.Synopses;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -89,6 +97,35 @@ class MembershipFilterTest {
         excludedCount += excludesSegment(segment, new Filter.And(List.of(range, absent))) ? 1 : 0;
       }
       assertThat(excludedCount).isGreaterThan(keys.length / 32 * 9 / 10);
+    }
+  }
+
+  /** The other content has valid checksums, and a filter that holds no key. */
+  @Test
+  void probeWithoutFileCheckDetectsOtherContent() throws IOException {
+    long[] keys = random.longs(CHUNK_COUNT * CHUNK_ROWS).toArray();
+    try (Segment segment = writeColumn(DataType.BIGINT, CHUNK_ROWS, row -> keys[row])) {
+      Supplier<Boolean> probe =
+          () ->
+              segment.readGuarded(
+                  () -> excludesSegment(segment, createLeaf(LongDomain.ofKeys(keys[0]))));
+      assertThat(probe.get()).isFalse();
+
+      Path path = directory.resolve("segment");
+      ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(path)).order(ByteOrder.LITTLE_ENDIAN);
+      int contentLength = file.getInt(file.capacity() - 12);
+      Arrays.fill(file.array(), 0, contentLength, (byte) 0);
+      for (int start = 0; start < contentLength; start += 4096) {
+        file.putInt(
+            contentLength + start / 1024,
+            Corruption.computeChecksum(file.array(), start, Math.min(4096, contentLength - start)));
+      }
+      Files.write(path, file.array(), StandardOpenOption.WRITE);
+
+      // A new thread has no copy of the block.
+      assertThatThrownBy(
+              CompletableFuture.supplyAsync(probe, task -> new Thread(task).start())::join)
+          .hasMessageContaining("modified while open");
     }
   }
 
