@@ -374,12 +374,15 @@ public final class ChecksummedFile implements AutoCloseable {
   public <T> T readGuarded(Supplier<T> reader) {
     try (BlockReader _ = READERS.get()) {
       VerifiedBlockCache blocks = VerifiedBlockCache.getCurrent();
-      long startCount = blocks.getUnpinnedReadCount();
+      long unpinnedCount = blocks.getUnpinnedReadCount();
+      long pinnedCount = blocks.getPinnedReadCount();
       boolean isPinned = false;
       try {
         expireCacheChecks();
         T result = reader.get();
-        isPinned = blocks.getUnpinnedReadCount() == startCount;
+        isPinned =
+            blocks.getUnpinnedReadCount() == unpinnedCount
+                && blocks.getPinnedReadCount() > pinnedCount;
         return result;
       } finally {
         // The JVM delivers the InternalError of a fault asynchronously, at the latest in this call.

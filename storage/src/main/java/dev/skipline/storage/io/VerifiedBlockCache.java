@@ -21,6 +21,8 @@ final class VerifiedBlockCache {
   /** The thread's reads that only checksums from the file itself have verified. */
   private long unpinnedReadCount;
 
+  private long pinnedReadCount;
+
   private VerifiedBlockCache() {}
 
   static VerifiedBlockCache getCurrent() {
@@ -29,6 +31,10 @@ final class VerifiedBlockCache {
 
   long getUnpinnedReadCount() {
     return unpinnedReadCount;
+  }
+
+  long getPinnedReadCount() {
+    return pinnedReadCount;
   }
 
   void recordUnpinnedRead() {
@@ -47,6 +53,7 @@ final class VerifiedBlockCache {
   /** Like {@link #getBlock}, for a block that must have {@code pinnedChecksum}. */
   static byte[] getPinnedBlock(ChecksummedFile file, int offset, int readEnd, int pinnedChecksum) {
     VerifiedBlockCache cache = INSTANCES.get();
+    cache.pinnedReadCount++;
     int slot = cache.fillSlot(file, offset, readEnd);
     if (cache.checksums[slot] != pinnedChecksum) {
       throw file.createError("the block at offset " + offset + " was modified while open");
