@@ -65,6 +65,10 @@ public final class Router {
     this.spillSpace = spillSpace;
   }
 
+  public int getFeatureLevel() {
+    return state.featureLevel();
+  }
+
   /** Follows the catalog; one thread calls it, in position order. */
   public void updateState(CatalogState newState) {
     if (!newState.nodes().equals(state.nodes())) {

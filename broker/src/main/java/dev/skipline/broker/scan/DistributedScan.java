@@ -18,6 +18,7 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.VectorList;
 import dev.skipline.engine.aggregate.PartialPartitioner;
+import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.ScanStatistics;
@@ -267,7 +268,8 @@ public final class DistributedScan implements ScanStream, Dispatcher.Protocol<Sc
                 fragment,
                 placement != null
                     && output instanceof ScanOutput.Groups grouping
-                    && !grouping.keys().isEmpty()),
+                    && !grouping.keys().isEmpty(),
+                router.getFeatureLevel() >= PackedRows.COMPACT_TEXT_FEATURE_LEVEL),
             filters.getPrefix());
     return new TaskRequest<>(
         request.method(),

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hash aggregation on one thread. Aggregates with the same input and state type, such as {@code
@@ -51,6 +52,15 @@ public final class Aggregator implements AutoCloseable {
 
   /** The states in the order of a partial batch's columns, in which one may repeat. */
   private final IntArrayList serializedStates = new IntArrayList();
+
+  private @Nullable RowUnpacker unpacker;
+
+  /** Creates an aggregator for {@code output}, a {@code Groups} or {@code MergedGroups}. */
+  public static Aggregator create(ScanOutput output, MemoryBudget budget) {
+    return output instanceof ScanOutput.Groups groups
+        ? new Aggregator(groups, budget)
+        : new Aggregator((ScanOutput.MergedGroups) output, budget);
+  }
 
   public Aggregator(ScanOutput.Groups output, MemoryBudget budget) {
     this(output.keys(), false, budget);
@@ -143,7 +153,7 @@ public final class Aggregator implements AutoCloseable {
   /** Merges a partial batch, which may be retained but is never modified. */
   public void mergePartial(Batch partial) {
     if (isPacked(partial)) {
-      new RowUnpacker(partialTypes).unpackRows(PackedRows.listAll(partial), this::mergePartial);
+      mergeCells(PackedRows.listAll(partial));
       return;
     }
     int rowCount = partial.rowCount();
@@ -157,16 +167,22 @@ public final class Aggregator implements AutoCloseable {
     }
   }
 
+  /** Merges the cells of packed partial batches. */
+  void mergeCells(List<PackedRows> cells) {
+    unpacker = unpacker == null ? new RowUnpacker(partialTypes) : unpacker;
+    unpacker.unpackRows(cells, keys.size(), this::internPackedText, this::mergePartial);
+  }
+
   boolean isPacked(Batch partial) {
     return PackedRows.isPacked(partial, partialTypes);
   }
 
-  List<DataType> getPartialTypes() {
+  public List<DataType> getPartialTypes() {
     return partialTypes;
   }
 
   /** Removes all groups and keeps room for as many. */
-  void clearGroups() {
+  public void clearGroups() {
     int groupCount = getGroupCount();
     if (groupCount > 0) {
       groups.clearGroups();
@@ -206,7 +222,7 @@ public final class Aggregator implements AutoCloseable {
     return buildPartialBatches(Vectors.MAX_OUTPUT_ROWS);
   }
 
-  List<Batch> buildPartialBatches(int maxBatchRows) {
+  public List<Batch> buildPartialBatches(int maxBatchRows) {
     return buildBatches(true, List.of(), maxBatchRows);
   }
 
@@ -273,6 +289,11 @@ public final class Aggregator implements AutoCloseable {
   /** See {@link GroupTable#internValues}. */
   public Vector internKeyValues(int key, Vector values) {
     return groups.internValues(key, values);
+  }
+
+  /** See {@link GroupTable#internPackedText}. */
+  public Vector internPackedText(int key, LongVector packed) {
+    return groups.internPackedText(key, packed);
   }
 
   /** See {@link GroupTable#findKeys}. */

@@ -80,8 +80,13 @@ public final class PartialPartitioner {
    */
   public static boolean hasLargeGroup(List<Batch> partials) {
     long largeRowBytes = 0;
+    long totalBytes = Batch.sumBytes(partials);
     for (Batch partial : partials) {
-      long minBytes = partial.estimateBytes() / LARGE_GROUP_DIVISOR;
+      // A packed batch may have only a few of the partitions.
+      boolean mayBePacked =
+          partial.rowCount() > 1
+              && partial.columns().stream().skip(1).noneMatch(TextVector.class::isInstance);
+      long minBytes = (mayBePacked ? totalBytes : partial.estimateBytes()) / LARGE_GROUP_DIVISOR;
       for (Vector column : partial.columns()) {
         if (column instanceof TextVector states && states.bytes().length > minBytes) {
           for (int row = 0; row < states.size(); row++) {
@@ -90,7 +95,7 @@ public final class PartialPartitioner {
         }
       }
     }
-    return largeRowBytes > Batch.sumBytes(partials) / LARGE_GROUP_DIVISOR;
+    return largeRowBytes > totalBytes / LARGE_GROUP_DIVISOR;
   }
 
   public static boolean canSplitByValue(ScanOutput.Groups groups) {

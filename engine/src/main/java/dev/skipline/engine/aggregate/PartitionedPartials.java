@@ -8,7 +8,6 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.partition.RowPacker;
-import dev.skipline.engine.partition.RowUnpacker;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Packed partial batches, which are merged one partition at a time within the CPU cache. Several
- * threads may call {@link #drainAggregator} and {@link #mergeIfRepetitive}.
+ * threads may call {@link #drainAggregator}.
  */
-public final class PartitionedPartials implements AutoCloseable {
+final class PartitionedPartials implements AutoCloseable {
   private static final int MIN_SAMPLED_ROWS = 1 << 20;
   private static final int ROWS_PER_WORKER = 1 << 20;
 
@@ -40,14 +39,14 @@ public final class PartitionedPartials implements AutoCloseable {
   private long rowCount;
   private long nextSampleRowCount = MIN_SAMPLED_ROWS;
 
-  public PartitionedPartials(Supplier<Aggregator> aggregatorFactory, MemoryBudget budget) {
+  PartitionedPartials(Supplier<Aggregator> aggregatorFactory, MemoryBudget budget) {
     this.aggregatorFactory = aggregatorFactory;
     this.budget = budget;
     memory = new MemoryReservation(budget);
   }
 
   /** Moves the groups of {@code aggregator} here, which leaves it empty. */
-  public void drainAggregator(Aggregator aggregator) {
+  void drainAggregator(Aggregator aggregator) {
     for (Batch partial : aggregator.buildPartialBatches(4 * Vectors.MAX_OUTPUT_ROWS)) {
       addPacked(RowPacker.packBatch(partial, aggregator.getKeys().size()));
     }
@@ -62,19 +61,18 @@ public final class PartitionedPartials implements AutoCloseable {
 
   /**
    * Merges equal keys if a sample shows that it would remove most rows, so that memory follows the
-   * groups and not the input. Returns the number of groups if it merged, and otherwise -1.
+   * groups and not the input.
    */
-  public synchronized long mergeIfRepetitive() {
+  void mergeIfRepetitive() {
     if (rowCount < nextSampleRowCount) {
-      return -1;
+      return;
     }
     List<List<PackedRows>> partitions = listPartitions();
     AtomicLong groupCount = new AtomicLong();
     mergeEach(
         new ArrayDeque<>(partitions.subList(0, 1)),
         sample -> groupCount.set((long) sample.getGroupCount() * partitions.size()));
-    boolean isRepetitive = rowCount > 5 * groupCount.get();
-    if (isRepetitive) {
+    if (rowCount > 5 * groupCount.get()) {
       try (PartitionedPartials merged = new PartitionedPartials(aggregatorFactory, budget)) {
         mergePartitions(merged::drainAggregator);
         memory.close();
@@ -85,10 +83,9 @@ public final class PartitionedPartials implements AutoCloseable {
     }
     nextSampleRowCount =
         Math.max(MIN_SAMPLED_ROWS, Math.max(rowCount + rowCount / 4, 6 * groupCount.get()));
-    return isRepetitive ? rowCount : -1;
   }
 
-  public List<Batch> getBatches() {
+  List<Batch> getBatches() {
     return batches;
   }
 
@@ -142,10 +139,9 @@ public final class PartitionedPartials implements AutoCloseable {
 
   private void mergeEach(Queue<List<PackedRows>> partitions, Consumer<Aggregator> consumer) {
     try (Aggregator aggregator = aggregatorFactory.get()) {
-      RowUnpacker unpacker = new RowUnpacker(aggregator.getPartialTypes());
       for (List<PackedRows> rows = partitions.poll(); rows != null; rows = partitions.poll()) {
         aggregator.reserveGroups(rows.stream().mapToInt(PackedRows::getRowCount).sum());
-        unpacker.unpackRows(rows, aggregator::mergePartial);
+        aggregator.mergeCells(rows);
         consumer.accept(aggregator);
         aggregator.clearGroups();
       }

@@ -2,7 +2,7 @@ package dev.skipline.engine.group;
 
 import com.google.common.math.LongMath;
 import dev.skipline.core.memory.MemoryReservation;
-import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.LongVector;
 import dev.skipline.engine.vector.DenseKernels;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +51,7 @@ final class GroupIdCache {
    * Writes the known IDs and -1 for the others, and returns the rows of the latter. Returns null if
    * the cache does not serve these rows.
    */
-  int @Nullable [] findGroups(long[][] values, Batch keys, int rowCount, int[] groupIds) {
+  int @Nullable [] findGroups(LongVector[] values, int rowCount, int[] groupIds) {
     totalRowCount += rowCount;
     if (rowCount < MIN_BATCH_ROWS || remainingSkips-- > 0 || !coverValues(values, rowCount)) {
       return null;
@@ -60,8 +60,8 @@ final class GroupIdCache {
     Arrays.fill(slots, 0, rowCount, 0);
     for (int column = 0; column < values.length; column++) {
       appendDigits(
-          values[column],
-          keys.getColumn(column).nulls(),
+          values[column].values(),
+          values[column].nulls(),
           firsts[column],
           (int) (lasts[column] - firsts[column]) + 1,
           rowCount);
@@ -99,13 +99,13 @@ final class GroupIdCache {
   }
 
   /** Extends the ranges to the values, and returns whether they are still narrow enough. */
-  private boolean coverValues(long[][] values, int rowCount) {
+  private boolean coverValues(LongVector[] values, int rowCount) {
     remainingSkips = 0;
     boolean wasValid = isValid;
     double slotCount = 1;
     for (int column = 0; column < values.length; column++) {
-      long min = DenseKernels.findGreatest(values[column], rowCount, -1);
-      long max = DenseKernels.findGreatest(values[column], rowCount, 0);
+      long min = DenseKernels.findGreatest(values[column].values(), rowCount, -1);
+      long max = DenseKernels.findGreatest(values[column].values(), rowCount, 0);
       if (!wasValid || min < firsts[column] || max > lasts[column]) {
         isValid = false;
         // A range that is exceeded grows by a quarter more, so that it settles.

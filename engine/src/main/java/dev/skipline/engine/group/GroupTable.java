@@ -11,9 +11,10 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
+import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.collect.NumericText;
 import dev.skipline.engine.vector.Vectors;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,40 +24,31 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Maps rows of key columns to dense group IDs in first-seen order. NULL equals NULL. Keys are
- * packed into as few 64-bit words as their types allow, variable-width values as interned IDs. A
- * group's key is that of its first row. Not thread-safe.
+ * packed into as few 64-bit words as their bounds allow, strings as {@link TextWords} and objects
+ * as interned IDs. A group's key is that of its first row. Not thread-safe.
  */
 public final class GroupTable implements AutoCloseable {
-  private static final int BLOCK_ROWS = 256;
   private static final int MAX_RESERVED_GROUPS = 16_000;
 
-  /** The position of {@code bitCount} bits in a packed key. */
-  private record Field(int word, int shift, int bitCount) {}
-
   /**
-   * A key column has an interner, which gives NULL an ID, or else a NULL flag.
+   * A key column.
    *
+   * @param interner null for a type with sort keys
+   * @param words the words of a TEXT column, which use {@code interner}
    * @param negativeZeros the groups whose first row holds -0.0, which is packed as 0.0
    * @param variants the first rows' values that are not identical to their interned values
    */
   private record KeyColumn(
       DataType type,
-      Field value,
-      @Nullable Field nullFlag,
       @Nullable ValueInterner interner,
+      @Nullable TextWords words,
       BitSet negativeZeros,
       KeyVariants variants) {}
 
   private final MemoryReservation memory;
   private final List<KeyColumn> columns = new ArrayList<>();
-  private final int width;
-  private final PackedKeyTable table;
+  private final LongKeyTable table;
   private final GroupIdCache cache;
-
-  /** The interner of a sole key column, whose IDs are the group IDs. */
-  private final @Nullable ValueInterner soleInterner;
-
-  private long[] packedKeys = {};
   private boolean allowsDuplicateKeys;
 
   public GroupTable(List<DataType> keyTypes, MemoryBudget budget) {
@@ -66,7 +58,6 @@ public final class GroupTable implements AutoCloseable {
   /** Creates a table that shares the reservation of the operator that contains it. */
   public GroupTable(List<DataType> keyTypes, MemoryReservation memory) {
     this.memory = memory;
-    IntArrayList usedBits = IntArrayList.of(PackedKeyTable.ID_BITS);
     for (DataType type : keyTypes) {
       ValueInterner interner =
           switch (type.getRepresentation()) {
@@ -77,62 +68,52 @@ public final class GroupTable implements AutoCloseable {
                     ? new NumericInterner(memory)
                     : new ObjectInterner(type, memory);
           };
-      int bitCount =
-          switch (type.kind()) {
-            case BOOLEAN -> 2;
-            case SMALLINT -> 16;
-            case INTEGER -> 32;
-            default -> interner == null ? 64 : 31;
-          };
-      Field value = allocateField(usedBits, bitCount);
-      columns.add(
-          new KeyColumn(
-              type,
-              value,
-              interner == null ? allocateField(usedBits, 1) : null,
-              interner,
-              new BitSet(),
-              new KeyVariants(memory)));
+      TextWords words = interner instanceof TextInterner text ? new TextWords(text) : null;
+      columns.add(new KeyColumn(type, interner, words, new BitSet(), new KeyVariants(memory)));
     }
-    width = usedBits.size();
-    table = new PackedKeyTable(width, memory);
+    table = new LongKeyTable(columns.size(), memory);
     cache = new GroupIdCache(columns.size(), memory);
-    soleInterner = columns.size() == 1 ? columns.getFirst().interner : null;
   }
 
-  private static Field allocateField(IntArrayList usedBits, int bitCount) {
-    int word = 0;
-    while (usedBits.getInt(word) + bitCount > 64) {
-      if (++word == usedBits.size()) {
-        usedBits.add(0);
-      }
-    }
-    return new Field(word, usedBits.set(word, usedBits.getInt(word) + bitCount), bitCount);
+  /** Returns the interner of a sole key column if its IDs are the group IDs. */
+  private @Nullable ValueInterner findSoleInterner() {
+    KeyColumn column = columns.size() == 1 ? columns.getFirst() : null;
+    return column == null || (column.words != null && column.words.packsNumbers())
+        ? null
+        : column.interner;
   }
 
   /**
    * Saves the rehashing on the way to {@code groupCount} groups, as far as they fit the CPU cache.
    */
   public void reserveGroups(int groupCount) {
-    if (soleInterner == null && !columns.isEmpty()) {
-      table.ensureCapacity(Math.min(groupCount, MAX_RESERVED_GROUPS));
-    }
+    table.reserveKeys(columns.isEmpty() ? 0 : Math.min(groupCount, MAX_RESERVED_GROUPS));
   }
 
   /** Writes each row's group ID to {@code groupIds}, adding groups as needed. */
   public void addKeys(Batch keys, int[] groupIds) {
+    for (int i = 0; i < columns.size(); i++) {
+      chooseTextForm(i, keys.getColumn(i));
+    }
     int firstNewGroup = getGroupCount();
     mapKeys(keys, true, groupIds);
     for (int i = 0; i < columns.size() && getGroupCount() > firstNewGroup; i++) {
       if (keys.getColumn(i) instanceof DoubleVector doubles) {
         markNegativeZeros(columns.get(i), doubles.values(), groupIds, firstNewGroup);
-      } else if (soleInterner == null && keys.getColumn(i) instanceof ObjectVector objects) {
-        recordVariants(columns.get(i), objects, groupIds, firstNewGroup);
+      } else if (columns.size() > 1 && keys.getColumn(i) instanceof ObjectVector objects) {
+        recordVariants(i, objects, groupIds, firstNewGroup);
       }
     }
   }
 
-  private void recordVariants(KeyColumn column, Vector values, int[] groupIds, int firstNewGroup) {
+  private void chooseTextForm(int index, Vector values) {
+    if (values instanceof TextVector text) {
+      requireNonNull(columns.get(index).words).chooseForm(text);
+    }
+  }
+
+  private void recordVariants(int index, Vector values, int[] groupIds, int firstNewGroup) {
+    KeyColumn column = columns.get(index);
     Vector interned = requireNonNull(column.interner).getValues();
     for (int row = 0, group = firstNewGroup, groupCount = getGroupCount();
         group < groupCount;
@@ -140,7 +121,7 @@ public final class GroupTable implements AutoCloseable {
       if (groupIds[row] == group) {
         Object value = values.getValue(row);
         if (value != null
-            && !value.equals(interned.getValue((int) readField(group, column.value)))) {
+            && !value.equals(interned.getValue((int) table.getValue(group, index)))) {
           column.variants.addVariant(group, value);
         }
         group++;
@@ -179,15 +160,19 @@ public final class GroupTable implements AutoCloseable {
    * and are cheaper to look up. Scans use it to hash a dictionary once instead of every row.
    */
   public Vector internValues(int column, Vector values) {
-    if (soleInterner != null) {
+    chooseTextForm(column, values);
+    if (findSoleInterner() != null) {
       return values;
     }
     KeyColumn keyColumn = columns.get(column);
-    Vector ids = toFixedWidth(keyColumn, values, true);
+    if (keyColumn.interner == null) {
+      return values;
+    }
+    LongVector ids = toFixedWidth(keyColumn, values, true);
     if (values instanceof ObjectVector) {
       // An ID cannot represent a variant of its interned value.
       Vector interned = requireNonNull(keyColumn.interner).getValues();
-      long[] idValues = ((LongVector) ids).values();
+      long[] idValues = ids.values();
       for (int row = 0; row < values.size(); row++) {
         if (!Objects.equals(values.getValue(row), interned.getValue((int) idValues[row]))) {
           return values;
@@ -195,6 +180,15 @@ public final class GroupTable implements AutoCloseable {
       }
     }
     return ids;
+  }
+
+  /**
+   * Like {@link #internValues}, for the strings of a TEXT column as {@link NumericText} packs them.
+   */
+  public Vector internPackedText(int column, LongVector packed) {
+    return requireNonNull(columns.get(column).words).acceptPackedText()
+        ? packed
+        : NumericText.unpackRows(packed);
   }
 
   /** Removes all groups. Vectors returned earlier stay valid. */
@@ -217,7 +211,7 @@ public final class GroupTable implements AutoCloseable {
   public void allowDuplicateKeys(boolean allowed) {
     allowsDuplicateKeys = allowed;
     table.setAppendsOnly(allowed);
-    if (soleInterner instanceof TextInterner text) {
+    if (columns.size() == 1 && columns.getFirst().interner instanceof TextInterner text) {
       text.setAppendsOnly(allowed);
     }
   }
@@ -228,52 +222,54 @@ public final class GroupTable implements AutoCloseable {
   }
 
   public int getGroupCount() {
+    ValueInterner soleInterner = findSoleInterner();
     return soleInterner == null ? table.getKeyCount() : soleInterner.getValueCount();
   }
 
   /** Returns the keys of the groups {@code [from, from + count)}. */
   public Batch getKeys(int from, int count) {
-    return Vectors.compactText(selectKeys(Vectors.createSequence(from, count)));
+    int[] groupIds = Vectors.createSequence(from, count);
+    return Vectors.compactText(
+        findSoleInterner() == null
+            ? restoreColumns(table.getKeys(from, count), groupIds)
+            : selectKeys(groupIds));
   }
 
-  /** Returns the keys of {@code groupIds}. Text columns share the table's bytes. */
+  /** Returns the keys of {@code groupIds}. Text columns may share the table's bytes. */
   public Batch selectKeys(int[] groupIds) {
-    List<Vector> vectors = new ArrayList<>(columns.size());
-    for (KeyColumn column : columns) {
-      vectors.add(
-          soleInterner == null
-              ? unpackColumn(column, groupIds)
-              : soleInterner.getValues().selectRows(groupIds, groupIds.length));
-    }
-    return new Batch(groupIds.length, vectors);
+    ValueInterner soleInterner = findSoleInterner();
+    return soleInterner == null
+        ? restoreColumns(table.selectKeys(groupIds), groupIds)
+        : new Batch(
+            groupIds.length,
+            List.of(soleInterner.getValues().selectRows(groupIds, groupIds.length)));
   }
 
   private void mapKeys(Batch keys, boolean insert, int[] groupIds) {
+    int rowCount = keys.rowCount();
+    ValueInterner soleInterner = findSoleInterner();
     if (soleInterner != null) {
-      soleInterner.mapValues(keys.getColumn(0), keys.rowCount(), insert, groupIds);
+      soleInterner.mapValues(keys.getColumn(0), rowCount, insert, groupIds);
       return;
     }
-    long[][] values = new long[columns.size()][];
+    LongVector[] values = new LongVector[columns.size()];
     for (int i = 0; i < values.length; i++) {
-      values[i] = Vectors.toSortKeys(toFixedWidth(columns.get(i), keys.getColumn(i), insert));
+      LongVector column = toFixedWidth(columns.get(i), keys.getColumn(i), insert);
+      values[i] = new LongVector(rowCount, column.values(), column.nulls());
     }
-    int[] missingRows =
-        insert && !allowsDuplicateKeys
-            ? cache.findGroups(values, keys, keys.rowCount(), groupIds)
-            : null;
+    if (!insert) {
+      table.findKeys(values, rowCount, groupIds);
+      return;
+    }
+    int[] missingRows = allowsDuplicateKeys ? null : cache.findGroups(values, rowCount, groupIds);
     if (missingRows == null) {
-      hashKeys(values, keys, insert, groupIds);
+      table.addKeys(values, rowCount, groupIds);
     } else if (missingRows.length > 0) {
-      List<Vector> missing = new ArrayList<>(values.length);
       for (int i = 0; i < values.length; i++) {
-        LongVector column =
-            new LongVector(keys.rowCount(), values[i], keys.getColumn(i).nulls())
-                .selectRows(missingRows, missingRows.length);
-        missing.add(column);
-        values[i] = column.values();
+        values[i] = values[i].selectRows(missingRows, missingRows.length);
       }
       int[] missingIds = new int[missingRows.length];
-      hashKeys(values, new Batch(missingRows.length, missing), true, missingIds);
+      table.addKeys(values, missingRows.length, missingIds);
       for (int i = 0; i < missingRows.length; i++) {
         groupIds[missingRows[i]] = missingIds[i];
         cache.addGroup(missingRows[i], missingIds[i]);
@@ -281,80 +277,39 @@ public final class GroupTable implements AutoCloseable {
     }
   }
 
-  /** {@code values} are the fixed-width forms of {@code keys}, which supply the NULL flags. */
-  private void hashKeys(long[][] values, Batch keys, boolean insert, int[] groupIds) {
-    for (int from = 0; from < keys.rowCount(); from += BLOCK_ROWS) {
-      int count = Math.min(BLOCK_ROWS, keys.rowCount() - from);
-      packedKeys = memory.growArray(packedKeys, (long) count * width);
-      Arrays.fill(packedKeys, 0, count * width, 0);
-      for (int i = 0; i < values.length; i++) {
-        packColumn(columns.get(i), values[i], keys.getColumn(i).nulls(), from, count);
-      }
-      table.mapKeys(packedKeys, count, insert, groupIds, from);
-    }
+  /** Longs in a column with an interner are a result of {@link #internValues}. */
+  private static LongVector toFixedWidth(KeyColumn column, Vector values, boolean insert) {
+    return switch (values) {
+      case LongVector longs -> longs;
+      case DoubleVector _ ->
+          new LongVector(values.size(), Vectors.toSortKeys(values), values.nulls());
+      case TextVector text -> requireNonNull(column.words).encodeTexts(text, insert);
+      case ObjectVector _ -> requireNonNull(column.interner).mapToIds(values, insert);
+    };
   }
 
-  private static Vector toFixedWidth(KeyColumn column, Vector values, boolean insert) {
-    if (column.interner == null || values instanceof LongVector) {
-      return values;
+  private Batch restoreColumns(LongVector[] values, int[] groupIds) {
+    List<Vector> vectors = new ArrayList<>(columns.size());
+    for (KeyColumn column : columns) {
+      vectors.add(restoreColumn(column, values[vectors.size()], groupIds));
     }
-    int[] ids = new int[values.size()];
-    column.interner.mapValues(values, ids.length, insert, ids);
-    return LongVector.of(Vectors.widenToLongs(ids));
+    return new Batch(groupIds.length, vectors);
   }
 
-  private void packColumn(
-      KeyColumn column, long[] values, boolean @Nullable [] nulls, int from, int count) {
-    long[] packed = packedKeys;
-    int stride = width;
-    int word = column.value.word;
-    int shift = column.value.shift;
-    long mask = -1L >>> -column.value.bitCount;
-    Field nullFlag = column.nullFlag;
-    if (nulls == null || nullFlag == null) {
-      for (int i = 0; i < count; i++) {
-        packed[i * stride + word] |= (values[from + i] & mask) << shift;
-      }
-      return;
+  /** The inverse of {@link #toFixedWidth}, which may modify {@code values}. */
+  private static Vector restoreColumn(KeyColumn column, LongVector values, int[] groupIds) {
+    if (column.words != null) {
+      return column.words.decodeWords(values);
     }
-    for (int i = 0; i < count; i++) {
-      long isNull = nulls[from + i] ? 1 : 0;
-      packed[i * stride + word] |= (values[from + i] & mask & (isNull - 1)) << shift;
-      packed[i * stride + nullFlag.word] |= isNull << nullFlag.shift;
-    }
-  }
-
-  private Vector unpackColumn(KeyColumn column, int[] groupIds) {
-    int count = groupIds.length;
     if (column.interner != null) {
-      int[] ids = new int[count];
-      for (int i = 0; i < count; i++) {
-        ids[i] = (int) readField(groupIds[i], column.value);
-      }
-      return column.variants.applyVariants(
-          column.interner.getValues().selectRows(ids, count), groupIds);
+      return column.variants.applyVariants(column.interner.selectValues(values), groupIds);
     }
-    Field nullFlag = requireNonNull(column.nullFlag);
-    long[] values = new long[count];
-    boolean[] nulls = null;
-    for (int i = 0; i < count; i++) {
-      values[i] = readField(groupIds[i], column.value);
-      if (readField(groupIds[i], nullFlag) != 0) {
-        nulls = nulls == null ? new boolean[count] : nulls;
-        nulls[i] = true;
-      }
-    }
-    for (int i = 0; !column.negativeZeros.isEmpty() && i < count; i++) {
+    for (int i = 0; !column.negativeZeros.isEmpty() && i < groupIds.length; i++) {
       if (column.negativeZeros.get(groupIds[i])) {
-        values[i] = SortKeys.fromDoubleWithSignedZero(-0.0);
+        values.values()[i] = SortKeys.fromDoubleWithSignedZero(-0.0);
       }
     }
-    return Vectors.fromSortKeys(column.type, count, values, nulls);
-  }
-
-  private long readField(int group, Field field) {
-    return (table.getKeyWord(group, field.word) << -(field.shift + field.bitCount))
-        >> -field.bitCount;
+    return Vectors.fromSortKeys(column.type, groupIds.length, values.values(), values.nulls());
   }
 
   @Override

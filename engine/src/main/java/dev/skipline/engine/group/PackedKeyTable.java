@@ -1,37 +1,54 @@
 package dev.skipline.engine.group;
 
 import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
- * A linear-probing table of keys of a fixed number of 64-bit words. The low {@link #ID_BITS} bits
- * of a key's first word are zero; in a slot they hold the key's ID plus one, so a hit reads one
- * cache line.
+ * A linear-probing table of keys of a fixed number of 64-bit words, given as one array per word.
+ * The low bits of a key's first word are zero; in a slot they hold the key's ID plus one, so a hit
+ * reads one cache line.
  */
 final class PackedKeyTable {
-  static final int ID_BITS = 30;
-  private static final long ID_MASK = (1L << ID_BITS) - 1;
+  /** The most keys of one call. */
+  static final int BLOCK_ROWS = 256;
+
+  /** The slot words that stay in the L2 cache. */
+  private static final int MAX_CACHED_WORDS = 1 << 17;
+
+  private static final int[] ALL_ROWS = Vectors.createSequence(0, BLOCK_ROWS);
 
   private final int width;
+  private final long idMask;
   private final MemoryReservation memory;
   private long[] slots = {};
   private int slotBits;
 
   /** The keys in ID order. */
-  private long[] keys = {};
+  private final long[][] keys;
 
   private int keyCount;
   private boolean appendsOnly;
+
+  /** Whether so many keys of the last call were new that a separate lookup would not pay. */
+  private boolean hadManyNewKeys = true;
+
   private int[] missingRows = {};
+
+  /** The index in {@link #slots} at which the search for each row starts. */
+  private int[] firstIndexes = {};
 
   /** Each row's hash, and then its difference from its first slot. */
   private long[] rowWords = {};
 
-  PackedKeyTable(int width, MemoryReservation memory) {
+  PackedKeyTable(int width, int idBitCount, MemoryReservation memory) {
     this.width = width;
     this.memory = memory;
+    idMask = (1L << idBitCount) - 1;
+    keys = new long[width][];
+    Arrays.fill(keys, LongArrays.EMPTY_ARRAY);
   }
 
   void setAppendsOnly(boolean appendsOnly) {
@@ -39,44 +56,78 @@ final class PackedKeyTable {
   }
 
   void clearKeys() {
-    if (!appendsOnly) {
+    if (!appendsOnly && keyCount > 0) {
       Arrays.fill(slots, 0);
     }
     keyCount = 0;
+    hadManyNewKeys = true;
   }
 
   int getKeyCount() {
     return keyCount;
   }
 
-  long getKeyWord(int id, int word) {
-    return keys[id * width + word];
+  /** Whether the bits of an ID suffice for {@code count} more keys. */
+  boolean hasIdsFor(int count) {
+    return (long) keyCount + count <= idMask;
   }
 
-  /** Writes the IDs of {@code count} consecutive keys to {@code ids} from {@code offset}. */
-  void mapKeys(long[] input, int count, boolean insert, int[] ids, int offset) {
+  /** Returns each word of the keys, by ID. */
+  long[][] getKeys() {
+    return keys;
+  }
+
+  /** Writes the IDs of the first {@code count} keys to {@code ids} from {@code offset}. */
+  void mapKeys(long[][] input, int count, boolean insert, int[] ids, int offset) {
     ensureCapacity(keyCount + (insert ? count : 0));
     if (appendsOnly) {
-      System.arraycopy(input, 0, keys, keyCount * width, count * width);
+      for (int word = 0; word < width; word++) {
+        System.arraycopy(input[word], 0, keys[word], keyCount, count);
+      }
       for (int i = 0; i < count; i++) {
         ids[offset + i] = keyCount + i;
       }
       keyCount += count;
       return;
     }
-    int missingCount = findInFirstSlots(input, count, ids, offset);
-    if (2 * missingCount < count) {
-      for (int i = 0; i < missingCount; i++) {
-        ids[offset + missingRows[i]] = mapKey(input, missingRows[i] * width, insert);
-      }
-    } else if (insert && width == 1) {
-      addNarrowKeys(input, count, ids, offset);
+    findFirstIndexes(input, count);
+    boolean skipsLookup = insert && hadManyNewKeys && slots.length <= MAX_CACHED_WORDS;
+    int remainingCount = skipsLookup ? count : findInFirstSlots(input, count, ids, offset);
+    int[] rows = skipsLookup ? ALL_ROWS : missingRows;
+    int oldKeyCount = keyCount;
+    if (insert && width == 1) {
+      addNarrowKeys(input[0], rows, remainingCount, ids, offset);
     } else if (insert && width == 2) {
-      addWideKeys(input, count, ids, offset);
+      addWideKeys(input[0], input[1], rows, remainingCount, ids, offset);
     } else {
-      for (int i = 0; i < count; i++) {
-        ids[offset + i] = mapKey(input, i * width, insert);
+      for (int i = 0; i < remainingCount; i++) {
+        ids[offset + rows[i]] = mapKey(input, rows[i], insert);
       }
+    }
+    hadManyNewKeys = 4 * (keyCount - oldKeyCount) > count;
+  }
+
+  private void findFirstIndexes(long[][] input, int count) {
+    rowWords = LongArrays.grow(rowWords, count, 0);
+    firstIndexes = IntArrays.grow(firstIndexes, count, 0);
+    missingRows = IntArrays.grow(missingRows, count, 0);
+    Arrays.fill(rowWords, 0, count, 0);
+    for (int word = 0; word < width; word++) {
+      mixWords(input[word], count, rowWords);
+    }
+    convertToIndexes(rowWords, count, Long.SIZE - slotBits, width, firstIndexes);
+  }
+
+  private static void mixWords(long[] words, int count, long[] hashes) {
+    for (int i = 0; i < count; i++) {
+      hashes[i] = mixWord(hashes[i], words[i]);
+    }
+  }
+
+  private static void convertToIndexes(
+      long[] hashes, int count, int shift, int stride, int[] indexes) {
+    for (int i = 0; i < count; i++) {
+      indexes[i] = stride * (int) (hashes[i] >>> shift);
     }
   }
 
@@ -84,113 +135,90 @@ final class PackedKeyTable {
    * Looks up keys in their first slots, and lists the others in {@link #missingRows}. With no
    * branch and no store to the table, the cache misses of the rows overlap.
    */
-  private int findInFirstSlots(long[] input, int count, int[] ids, int offset) {
-    missingRows = IntArrays.grow(missingRows, count, 0);
+  private int findInFirstSlots(long[][] input, int count, int[] ids, int offset) {
     long[] table = slots;
-    if (width == 1) {
+    int[] indexes = firstIndexes;
+    long[] differences = rowWords;
+    Arrays.fill(differences, 0, count, 0);
+    for (int word = 1; word < width; word++) {
+      long[] words = input[word];
       for (int i = 0; i < count; i++) {
-        long difference = table[(int) (mixWord(0, input[i]) >>> -slotBits)] ^ input[i];
-        ids[offset + i] = toId(difference, 0);
-      }
-    } else if (width > 2) {
-      findLongKeys(input, count, ids, offset);
-    } else {
-      for (int i = 0; i < count; i++) {
-        int index = 2 * (int) (mixWord(mixWord(0, input[2 * i]), input[2 * i + 1]) >>> -slotBits);
-        ids[offset + i] = toId(table[index] ^ input[2 * i], table[index + 1] ^ input[2 * i + 1]);
+        differences[i] |= table[indexes[i] + word] ^ words[i];
       }
     }
-    int missing = 0;
+    long[] firstWords = input[0];
+    long keyMask = ~idMask;
     for (int i = 0; i < count; i++) {
-      missingRows[missing] = i;
-      missing += ids[offset + i] >>> 31;
+      // This is the slot's ID plus one if the slot holds the key.
+      long entry = table[indexes[i]] ^ firstWords[i];
+      long difference = (entry & keyMask) | differences[i];
+      ids[offset + i] = (int) ((entry - 1) | ((difference | -difference) >> 63));
     }
-
-    return missing;
-  }
-
-  /** Works word by word, so that the loops are short enough for many loads to be in flight. */
-  private void findLongKeys(long[] input, int count, int[] ids, int offset) {
-    rowWords = LongArrays.grow(rowWords, count, 0);
-    long[] words = rowWords;
-    long[] table = slots;
-    int stride = width;
-    Arrays.fill(words, 0, count, 0);
-    for (int word = 0; word < stride; word++) {
-      for (int i = 0; i < count; i++) {
-        words[i] = mixWord(words[i], input[i * stride + word]);
-      }
-    }
+    int[] rows = missingRows;
+    int missingCount = 0;
     for (int i = 0; i < count; i++) {
-      ids[offset + i] = stride * (int) (words[i] >>> -slotBits);
-      words[i] = 0;
+      rows[missingCount] = i;
+      missingCount += ids[offset + i] >>> 31;
     }
-    for (int word = 1; word < stride; word++) {
-      for (int i = 0; i < count; i++) {
-        words[i] |= table[ids[offset + i] + word] ^ input[i * stride + word];
-      }
-    }
-    for (int i = 0; i < count; i++) {
-      ids[offset + i] = toId(table[ids[offset + i]] ^ input[i * stride], words[i]);
-    }
-  }
-
-  /**
-   * Given the XOR of a slot and a key, returns the slot's ID if it holds the key, and otherwise -1.
-   */
-  private static int toId(long firstDifference, long secondDifference) {
-    long difference = (firstDifference & ~ID_MASK) | secondDifference;
-    return (int) ((firstDifference - 1) | ((difference | -difference) >> 63));
+    return missingCount;
   }
 
   /**
    * Adds keys of one word. Whether a key is new is unpredictable, so both cases run the same stores
    * and only a collision branches.
    */
-  private void addNarrowKeys(long[] input, int count, int[] ids, int offset) {
+  private void addNarrowKeys(long[] input, int[] rows, int count, int[] ids, int offset) {
     long[] table = slots;
-    long[] keyWords = keys;
+    long[] keyWords = keys[0];
+    int[] indexes = firstIndexes;
+    long mask = idMask;
     int nextId = keyCount;
     for (int i = 0; i < count; i++) {
-      long key = input[i];
-      int index = (int) (mixWord(0, key) >>> -slotBits);
+      int row = rows[i];
+      long key = input[row];
+      int index = indexes[row] & (table.length - 1);
       long entry = table[index];
-      while (areBothNonzero(entry, (entry & ~ID_MASK) ^ key)) {
+      while (areBothNonzero(entry, (entry & ~mask) ^ key)) {
         index = (index + 1) & (table.length - 1);
         entry = table[index];
       }
-      long newMask = ((entry & ID_MASK) - 1) >> 63;
+      long newMask = ((entry & mask) - 1) >> 63;
       entry |= (key + nextId + 1) & newMask;
       table[index] = entry;
       keyWords[nextId] = key;
       nextId -= (int) newMask;
-      ids[offset + i] = (int) (entry & ID_MASK) - 1;
+      ids[offset + row] = (int) (entry & mask) - 1;
     }
     keyCount = nextId;
   }
 
   /** Like {@link #addNarrowKeys}, for keys of two words. */
-  private void addWideKeys(long[] input, int count, int[] ids, int offset) {
+  private void addWideKeys(
+      long[] firstWords, long[] secondWords, int[] rows, int count, int[] ids, int offset) {
     long[] table = slots;
-    long[] keyWords = keys;
+    long[] firstKeyWords = keys[0];
+    long[] secondKeyWords = keys[1];
+    int[] indexes = firstIndexes;
+    long mask = idMask;
     int nextId = keyCount;
     for (int i = 0; i < count; i++) {
-      long first = input[2 * i];
-      long second = input[2 * i + 1];
-      int index = 2 * (int) (mixWord(mixWord(0, first), second) >>> -slotBits);
+      int row = rows[i];
+      long first = firstWords[row];
+      long second = secondWords[row];
+      int index = indexes[row];
       long entry = table[index];
-      while (areBothNonzero(entry, ((entry & ~ID_MASK) ^ first) | (table[index + 1] ^ second))) {
+      while (areBothNonzero(entry, ((entry & ~mask) ^ first) | (table[index + 1] ^ second))) {
         index = (index + 2) & (table.length - 1);
         entry = table[index];
       }
-      long newMask = ((entry & ID_MASK) - 1) >> 63;
+      long newMask = ((entry & mask) - 1) >> 63;
       entry |= (first + nextId + 1) & newMask;
       table[index] = entry;
       table[index + 1] = second;
-      keyWords[2 * nextId] = first;
-      keyWords[2 * nextId + 1] = second;
+      firstKeyWords[nextId] = first;
+      secondKeyWords[nextId] = second;
       nextId -= (int) newMask;
-      ids[offset + i] = (int) (entry & ID_MASK) - 1;
+      ids[offset + row] = (int) (entry & mask) - 1;
     }
     keyCount = nextId;
   }
@@ -199,41 +227,26 @@ final class PackedKeyTable {
     return ((left | -left) & (right | -right)) < 0;
   }
 
-  private int mapKey(long[] input, int start, boolean insert) {
-    int index = findFirstIndex(input, start);
+  private int mapKey(long[][] input, int row, boolean insert) {
+    int index = firstIndexes[row];
     for (; slots[index] != 0; index = findNextIndex(index)) {
-      long difference = (slots[index] & ~ID_MASK) ^ input[start];
-      for (int word = 1; word < width; word++) {
-        difference |= slots[index + word] ^ input[start + word];
+      long difference = (slots[index] & ~idMask) ^ input[0][row];
+      for (int word = 1; word < width && difference == 0; word++) {
+        difference = slots[index + word] ^ input[word][row];
       }
       if (difference == 0) {
-        return (int) (slots[index] & ID_MASK) - 1;
+        return (int) (slots[index] & idMask) - 1;
       }
     }
     if (!insert) {
       return -1;
     }
-    copyKey(input, start, keys, keyCount * width);
-    copyKey(input, start, slots, index);
+    for (int word = 0; word < width; word++) {
+      slots[index + word] = input[word][row];
+      keys[word][keyCount] = input[word][row];
+    }
     slots[index] |= keyCount + 1L;
     return keyCount++;
-  }
-
-  private void copyKey(long[] source, int sourceIndex, long[] target, int targetIndex) {
-    target[targetIndex] = source[sourceIndex];
-    if (width == 2) {
-      target[targetIndex + 1] = source[sourceIndex + 1];
-    } else if (width > 2) {
-      System.arraycopy(source, sourceIndex, target, targetIndex, width);
-    }
-  }
-
-  private int findFirstIndex(long[] input, int start) {
-    long hash = mixWord(0, input[start]);
-    for (int word = 1; word < width; word++) {
-      hash = mixWord(hash, input[start + word]);
-    }
-    return width * (int) (hash >>> -slotBits);
   }
 
   private int findNextIndex(int index) {
@@ -246,28 +259,50 @@ final class PackedKeyTable {
   }
 
   void ensureCapacity(int capacity) {
-    keys = memory.growArray(keys, (long) capacity * width);
+    for (int word = 0; word < width && keys[word].length < capacity; word++) {
+      keys[word] = memory.growArray(keys[word], capacity);
+    }
     // A table that fits the CPU cache stays sparser, since each collision is a branch miss.
     long minSlots = (capacity < 1 << 13 ? 4L : 2L) * capacity + 1;
     if (appendsOnly || slots.length >= minSlots * width) {
       return;
     }
-    slotBits = 64 - Long.numberOfLeadingZeros(minSlots);
+    int newSlotBits = Long.SIZE - Long.numberOfLeadingZeros(minSlots);
     long[] oldSlots = slots;
-    slots = memory.growArray(LongArrays.EMPTY_ARRAY, (long) width << slotBits);
+    slots = memory.growArray(LongArrays.EMPTY_ARRAY, (long) width << newSlotBits);
+    slotBits = newSlotBits;
     // A slot index is a prefix of the hash, so both tables are traversed sequentially.
     for (int oldIndex = 0; oldIndex < oldSlots.length; oldIndex += width) {
-      long id = oldSlots[oldIndex] & ID_MASK;
-      if (id != 0) {
-        oldSlots[oldIndex] -= id;
-        int index = findFirstIndex(oldSlots, oldIndex);
-        while (slots[index] != 0) {
-          index = findNextIndex(index);
-        }
-        copyKey(oldSlots, oldIndex, slots, index);
-        slots[index] |= id;
+      if (oldSlots[oldIndex] != 0) {
+        moveSlot(oldSlots, oldIndex);
       }
     }
-    memory.addBytes(-8L * oldSlots.length);
+    memory.addBytes((long) -Long.BYTES * oldSlots.length);
+  }
+
+  private void moveSlot(long[] oldSlots, int oldIndex) {
+    long hash = mixWord(0, oldSlots[oldIndex] & ~idMask);
+    for (int word = 1; word < width; word++) {
+      hash = mixWord(hash, oldSlots[oldIndex + word]);
+    }
+    int index = width * (int) (hash >>> -slotBits);
+    while (slots[index] != 0) {
+      index = findNextIndex(index);
+    }
+    for (int word = 0; word < width; word++) {
+      slots[index + word] = oldSlots[oldIndex + word];
+    }
+  }
+
+  /** Frees the slots. Only {@link #getKeys} and {@link #releaseKeys} may be called afterwards. */
+  void releaseSlots() {
+    memory.addBytes((long) -Long.BYTES * slots.length);
+    slots = LongArrays.EMPTY_ARRAY;
+  }
+
+  void releaseKeys() {
+    for (long[] words : keys) {
+      memory.addBytes((long) -Long.BYTES * words.length);
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.skipline.engine.group;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.TextDictionary;
 import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
 
@@ -63,6 +64,20 @@ final class TextInterner implements ValueInterner {
       }
       return;
     }
+    TextDictionary dictionary = TextDictionary.find(text, rowCount);
+    if (dictionary == null) {
+      mapRows(text, rowCount, insert, ids);
+      return;
+    }
+    int[] idsByCode = new int[dictionary.values().size()];
+    mapRows(dictionary.values(), idsByCode.length, insert, idsByCode);
+    int[] codes = dictionary.codes();
+    for (int row = 0; row < rowCount; row++) {
+      ids[row] = idsByCode[codes[row]];
+    }
+  }
+
+  private void mapRows(TextVector text, int rowCount, boolean insert, int[] ids) {
     hashes = memory.growArray(hashes, rowCount);
     KeyHashes.hashTexts(text, rowCount, hashes);
     for (int from = 0; from < rowCount; from += BLOCK_ROWS) {
@@ -196,6 +211,10 @@ final class TextInterner implements ValueInterner {
     }
     memory.addBytes(-8L * slots.length);
     slots = grown;
+  }
+
+  int getByteCount() {
+    return byteCount;
   }
 
   @Override

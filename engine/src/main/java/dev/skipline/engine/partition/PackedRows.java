@@ -21,12 +21,16 @@ import java.util.List;
  *
  * <pre>
  * the bytes of all strings, if the column is TEXT
- * a NULL flag byte per row, if there are flags
+ * a NULL flag byte per row, with HAS_NULLS
  * per row the value, raw double bits or string length, less the base, in width bytes
- * base (8 bytes), width (1 byte), whether there are flags (1 byte)
+ * base (8 bytes), width (1 byte), format bits (1 byte)
  * </pre>
  *
- * An OBJECT column is packed as the TEXT that {@link ObjectCodec} makes of it.
+ * Protocol 5 adds two forms of TEXT. With PACKED_TEXT, the values are those of {@code NumericText},
+ * and no strings precede them. With DICTIONARY, they are indexes of the preceding strings, after
+ * which come the length of each and then their number, in 2 bytes each.
+ *
+ * <p>An OBJECT column is packed as the TEXT that {@link ObjectCodec} makes of it.
  */
 public record PackedRows(Batch batch, int index) {
   static final int PARTITION_BITS = 9;
@@ -35,8 +39,20 @@ public record PackedRows(Batch batch, int index) {
   /** Follows the numbers, so that each can be accessed as a whole long. */
   static final int TRAILER_BYTES = 10;
 
+  /** The feature level from which all nodes read PACKED_TEXT and DICTIONARY. */
+  public static final int COMPACT_TEXT_FEATURE_LEVEL = 5;
+
+  static final int HAS_NULLS = 1;
+  static final int PACKED_TEXT = 2;
+  static final int DICTIONARY = 4;
+
   public static boolean isPacked(Batch batch, List<DataType> originalTypes) {
     return batch.columns().size() != originalTypes.size();
+  }
+
+  /** Returns the partition of the rows with a hash of {@code KeyHashes}. */
+  static int selectPartition(long hash) {
+    return (int) (hash >>> (Long.SIZE - PARTITION_BITS));
   }
 
   public int getPartition() {

@@ -11,9 +11,16 @@ import dev.skipline.core.task.WorkloadGroup;
  * @param maxResultBytes the result size at which an unordered row scan reads no further rows
  * @param memory charged for working memory and for the result; the caller closes it
  * @param account charged for CPU and disk time
+ * @param compactsText whether packed groups may hold text in the forms of protocol 5
  */
 public record ScanOptions(
-    boolean pruning, long maxResultBytes, MemoryBudget memory, ResourceAccount account) {
+    boolean pruning, long maxResultBytes, MemoryBudget memory, ResourceAccount account, boolean compactsText) {
+  /** Creates the options of a scan whose result any release can read. */
+  public ScanOptions(
+      boolean pruning, long maxResultBytes, MemoryBudget memory, ResourceAccount account) {
+    this(pruning, maxResultBytes, memory, account, false);
+  }
+
   /** Creates the options of a scan that belongs to no user. */
   public ScanOptions(boolean pruning, long maxResultBytes, MemoryBudget memory) {
     this(pruning, maxResultBytes, memory, new ResourceAccount(WorkloadGroup.DEFAULT));

@@ -34,25 +34,26 @@ final class ChunkQueue {
     // Chunks ascend by time and cluster key, so a descending top-N finds its bound at the end.
     boolean reversesChunks = output.isDescending();
     for (List<SegmentScan> scans : resultGroups) {
-      groups.add(new ResultGroup(scans, createBuilder(output, options.memory()), reversesChunks));
+      groups.add(new ResultGroup(scans, createBuilder(output, options), reversesChunks));
       remainingChunks += groups.getLast().getRemainingChunks();
     }
   }
 
-  private ResultBuilder createBuilder(ScanOutput output, MemoryBudget memory) {
+  private ResultBuilder createBuilder(ScanOutput output, ScanOptions options) {
+    MemoryBudget memory = options.memory();
     return switch (output) {
       case ScanOutput.Rows rows ->
           isPaged
               ? new RowResultBuilder(rows, memory, resultBytes, maxResultBytes)
               : new TopRowsBuilder(rows, memory);
       case ScanOutput.Groups _, ScanOutput.MergedGroups _ ->
-          new GroupResultBuilder(output, true, memory);
+          new GroupResultBuilder(output, true, options);
       case ScanOutput.LeadingGroups leading ->
           new LeadingGroupsBuilder(
-              leading.ranking(), new GroupResultBuilder(leading.groups(), false, memory));
+              leading.ranking(), new GroupResultBuilder(leading.groups(), false, options));
       case ScanOutput.GroupBounds bounds -> new BucketBoundsBuilder(bounds, memory);
       case ScanOutput.CandidateGroups candidates ->
-          new CandidateGroupsBuilder(candidates, createBuilder(candidates.groups(), memory));
+          new CandidateGroupsBuilder(candidates, createBuilder(candidates.groups(), options));
     };
   }
 

@@ -4,15 +4,18 @@ import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.PartialMerger;
-import dev.skipline.engine.aggregate.PartitionedPartials;
+import dev.skipline.engine.plan.ScanOptions;
+import dev.skipline.engine.radix.RadixAggregation;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.storage.part.FileId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Aggregates matching rows into partial batches, with one aggregator for each worker. */
+/**
+ * Aggregates matching rows into partial batches. Each worker has a hash table, until the groups of
+ * one outgrow the CPU cache. From then on, all workers share a {@link RadixAggregation}.
+ */
 final class GroupResultBuilder implements ResultBuilder {
   /** The most groups for which one large table is cheaper than partitioning repeated keys. */
   private static final int MAX_TABLE_GROUPS = 1 << 19;
@@ -20,34 +23,27 @@ final class GroupResultBuilder implements ResultBuilder {
   /** Larger batches hold collected values, which a merge on this node would hardly shrink. */
   private static final long MAX_MERGED_BATCH_BYTES = 32 << 20;
 
-  private final Supplier<Aggregator> aggregatorFactory;
+  private final ScanOutput output;
   private final boolean allowsPartitions;
+  private final boolean compactsText;
   private final MemoryBudget memory;
 
   /** The groups of the workers that never partitioned theirs. */
   private final List<Batch> partials = new ArrayList<>();
 
   private int unpartitionedWorkerCount;
-  private volatile int maxGroupCount = PartialMerger.MAX_UNPARTITIONED_GROUPS;
-
-  /** Whether a worker has found that keys hardly repeat. */
-  private volatile boolean skipsTable;
-
   private volatile boolean exceedsGroupLimit;
-  private @Nullable PartitionedPartials partitions;
+  private volatile @Nullable RadixAggregation partitions;
 
   /**
    * Creates a builder of {@code Groups} or {@code MergedGroups}. Unless {@code allowsPartitions} is
    * set, the result has unique keys and is limited as in {@link ScanOutput.LeadingGroups}.
    */
-  GroupResultBuilder(ScanOutput output, boolean allowsPartitions, MemoryBudget memory) {
-    aggregatorFactory =
-        () ->
-            output instanceof ScanOutput.Groups groups
-                ? new Aggregator(groups, memory)
-                : new Aggregator((ScanOutput.MergedGroups) output, memory);
+  GroupResultBuilder(ScanOutput output, boolean allowsPartitions, ScanOptions options) {
+    this.output = output;
     this.allowsPartitions = allowsPartitions;
-    this.memory = memory;
+    compactsText = options.compactsText();
+    memory = options.memory();
   }
 
   @Override
@@ -70,7 +66,7 @@ final class GroupResultBuilder implements ResultBuilder {
         && (!allowsPartitions
             || partials.stream()
                 .allMatch(partial -> partial.estimateBytes() < MAX_MERGED_BATCH_BYTES))) {
-      Aggregator merged = aggregatorFactory.get();
+      Aggregator merged = Aggregator.create(output, memory);
       while (!partials.isEmpty()) {
         Batch partial = partials.removeLast();
         memory.releaseBytes(partial.estimateBytes());
@@ -78,8 +74,9 @@ final class GroupResultBuilder implements ResultBuilder {
       }
       addUnpartitioned(merged);
     }
-    if (partitions != null) {
-      partials.addAll(partitions.getBatches());
+    RadixAggregation finished = partitions;
+    if (finished != null) {
+      partials.addAll(finished.takeResults());
     }
     return partials;
   }
@@ -94,49 +91,44 @@ final class GroupResultBuilder implements ResultBuilder {
     }
   }
 
-  private synchronized PartitionedPartials getPartitions() {
-    if (partitions == null) {
-      partitions = new PartitionedPartials(aggregatorFactory, memory);
+  private synchronized RadixAggregation getPartitions() {
+    RadixAggregation shared = partitions;
+    if (shared == null) {
+      shared = new RadixAggregation(output, compactsText, memory);
+      partitions = shared;
     }
-    return partitions;
+    return shared;
   }
 
-  /**
-   * Keeps its table small: groups that outgrow the CPU cache move to the shared partitions. If keys
-   * hardly repeated until then, later rows skip the table, and each becomes a group of its own.
-   */
   private final class GroupCollector implements Collector {
     private final ChunkReader reader;
-    private final Aggregator aggregator = aggregatorFactory.get();
-    private ChunkAggregator chunkAggregator;
+    private final Aggregator aggregator = Aggregator.create(output, memory);
+    private final ChunkAggregator chunkAggregator;
+    private @Nullable ChunkScatterer scatterer;
     private long rowCount;
 
     GroupCollector(ChunkReader reader) {
       this.reader = reader;
-      aggregator.allowDuplicateKeys(skipsTable);
       chunkAggregator = new ChunkAggregator(aggregator, reader);
     }
 
     @Override
     public void collectRows(FileId segmentId, RowSelection selection) {
-      chunkAggregator.addRows(selection);
-      rowCount += selection.countRows();
-      int groupCount = aggregator.getGroupCount();
-      if (!allowsPartitions && groupCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
-        exceedsGroupLimit = true;
-      }
-      if (!allowsPartitions || groupCount < selectGroupLimit((double) rowCount / groupCount)) {
+      if (partitions != null || hasOutgrownTable()) {
+        moveToPartitions().addRows(selection);
         return;
       }
-      chunkAggregator.flushStates();
-      long totalGroupCount = moveToPartitions();
-      if (totalGroupCount >= 0 && totalGroupCount < MAX_TABLE_GROUPS / 2) {
-        maxGroupCount = MAX_TABLE_GROUPS;
+      chunkAggregator.addRows(selection);
+      rowCount += selection.countRows();
+      if (!allowsPartitions
+          && aggregator.getGroupCount() > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
+        exceedsGroupLimit = true;
       }
-      skipsTable = maxGroupCount < MAX_TABLE_GROUPS && rowCount < 2L * groupCount;
-      aggregator.allowDuplicateKeys(skipsTable);
-      chunkAggregator = new ChunkAggregator(aggregator, reader);
-      rowCount = 0;
+    }
+
+    private boolean hasOutgrownTable() {
+      int groupCount = aggregator.getGroupCount();
+      return allowsPartitions && groupCount >= selectGroupLimit((double) rowCount / groupCount);
     }
 
     private int selectGroupLimit(double rowsPerGroup) {
@@ -145,28 +137,30 @@ final class GroupResultBuilder implements ResultBuilder {
       }
       // One chunk of almost unique keys is evidence enough, except in a rollup, where keys repeat
       // only from one time bucket to the next.
-      return rowsPerGroup < 1.3 && !skipsTable && !aggregator.mergesInput()
-          ? maxGroupCount / 2
-          : maxGroupCount;
+      return PartialMerger.MAX_UNPARTITIONED_GROUPS
+          / (rowsPerGroup < 1.3 && !aggregator.mergesInput() ? 2 : 1);
     }
 
-    private long moveToPartitions() {
-      PartitionedPartials shared = getPartitions();
-      shared.drainAggregator(aggregator);
-      return shared.mergeIfRepetitive();
+    private ChunkScatterer moveToPartitions() {
+      if (scatterer == null) {
+        scatterer = new ChunkScatterer(getPartitions(), reader);
+        chunkAggregator.flushStates();
+        scatterer.addGroups(aggregator);
+        aggregator.close();
+      }
+      return scatterer;
     }
 
     @Override
     public void flushRows() {
       if (exceedsGroupLimit) {
         aggregator.close();
-        return;
+      } else if (partitions != null || hasOutgrownTable()) {
+        moveToPartitions().finishRows();
+      } else {
+        chunkAggregator.flushStates();
+        addUnpartitioned(aggregator);
       }
-      chunkAggregator.flushStates();
-      if (skipsTable) {
-        moveToPartitions();
-      }
-      addUnpartitioned(aggregator);
     }
   }
 }

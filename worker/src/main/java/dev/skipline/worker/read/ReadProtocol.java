@@ -78,6 +78,7 @@ public final class ReadProtocol {
    *
    * @param fragment runs over the scan's rows, and its output is the result
    * @param allowsSpill whether groups that exceed the node's memory may be held as an output
+   * @param compactsText whether packed groups may hold text in the forms of protocol 5
    */
   public record ScanRequest(
       List<List<SegmentScan>> resultGroups,
@@ -86,7 +87,8 @@ public final class ReadProtocol {
       long maxInlineBytes,
       List<ArrayReference> arrays,
       ExchangeProtocol.@Nullable ScanFragment fragment,
-      boolean allowsSpill) {
+      boolean allowsSpill,
+      @Tag(Tag.FIRST_HINT) boolean compactsText) {
     /** Returns this request with each digest in its expressions replaced by the array. */
     ScanRequest resolveArrays(Map<String, VectorList> arraysByDigest) {
       SharedArrays resolver = SharedArrays.createResolver(arraysByDigest);
@@ -102,7 +104,8 @@ public final class ReadProtocol {
           maxInlineBytes,
           List.of(),
           fragment,
-          allowsSpill);
+          allowsSpill,
+          compactsText);
     }
   }
 

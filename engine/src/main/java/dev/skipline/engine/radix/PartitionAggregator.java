@@ -1,0 +1,77 @@
+package dev.skipline.engine.radix;
+
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.partition.ScatteredRows;
+import java.util.List;
+
+/** Aggregates one partition after another on one thread, in a table that it reuses. */
+final class PartitionAggregator implements AutoCloseable {
+  /** With fewer rows per group, a hash table costs more than the rows that it removes. */
+  private static final double MIN_ROWS_PER_GROUP = 1.15;
+
+  /** A partition with this many times the rows of another may hold a frequent key. */
+  private static final double MAX_SKIPPED_SIZE_RATIO = 1.25;
+
+  private static final int SKIPS_PER_TRIAL = 31;
+
+  private final KeyWords keyWords;
+  private final List<DataType> keyTypes;
+  private final Aggregator aggregator;
+  private final ScatteredRows.Buffers buffers = new ScatteredRows.Buffers();
+
+  /** The further partitions in which each row is a group, since keys hardly repeated. */
+  private int skipCount;
+
+  private long trialRowCount;
+
+  /** Creates an aggregator for the rows that have been added to {@code aggregation} so far. */
+  PartitionAggregator(RadixAggregation aggregation) {
+    keyWords = aggregation.getKeyWords();
+    keyTypes = keyWords.listStoredTypes();
+    aggregator = aggregation.createAggregator(keyTypes);
+  }
+
+  /** Returns partial batches with encoded keys, which may repeat, valid until the next call. */
+  List<Batch> aggregatePartition(List<RadixBuffer> sources, int partition, int maxBatchRows) {
+    long rowCount = 0;
+    for (RadixBuffer source : sources) {
+      rowCount += source.countRows(partition);
+    }
+    if (rowCount == 0) {
+      return List.of();
+    }
+    boolean skipsTable = skipCount > 0 && rowCount < MAX_SKIPPED_SIZE_RATIO * trialRowCount;
+    aggregator.clearGroups();
+    aggregator.allowDuplicateKeys(skipsTable);
+    aggregator.reserveGroups(Math.clamp(rowCount, 0, Integer.MAX_VALUE));
+    for (RadixBuffer source : sources) {
+      source.getStates().readPartition(partition, buffers, this::mergeStates);
+      source.getRows().readPartition(partition, buffers, this::addRows);
+    }
+    if (skipsTable) {
+      skipCount--;
+    } else {
+      skipCount = rowCount < MIN_ROWS_PER_GROUP * aggregator.getGroupCount() ? SKIPS_PER_TRIAL : 0;
+      trialRowCount = rowCount;
+    }
+    return aggregator.buildPartialBatches(maxBatchRows);
+  }
+
+  private void mergeStates(Batch states) {
+    Cancellation.checkCurrent();
+    aggregator.mergePartial(keyWords.convertKeys(states, keyTypes));
+  }
+
+  private void addRows(Batch rows) {
+    Cancellation.checkCurrent();
+    aggregator.addInput(keyWords.convertKeys(rows, keyTypes)::getColumn, rows.rowCount());
+  }
+
+  @Override
+  public void close() {
+    aggregator.close();
+  }
+}

@@ -1,0 +1,189 @@
+package dev.skipline.engine.radix;
+
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.task.CpuScheduler;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.partition.PackedRows;
+import dev.skipline.engine.partition.RowPacker;
+import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.vector.Vectors;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A partial aggregation of more groups than fit the CPU cache. Each thread scatters its rows into a
+ * {@link RadixBuffer}, with no hash table. At the end, the threads aggregate each partition of all
+ * buffers into cells, which are the buckets of an exchange. Thread-safe.
+ */
+public final class RadixAggregation {
+  private static final int CELL_ROWS = 4096;
+
+  /** For states that can take kilobytes each. */
+  private static final int LARGE_STATE_CELL_ROWS = 256;
+
+  private static final int BATCH_BYTES = 1 << 20;
+
+  /** A thread with a smaller buffer leaves the partitions to the others. */
+  private static final long MIN_SHARED_BYTES = 4 << 20;
+
+  /** The other threads have at most one chunk left, unless they wait for a disk or a core. */
+  private static final long MAX_WAIT_MILLIS = 10;
+
+  /** Buffers that are aggregated together, once no other is open. */
+  private record Round(
+      List<RadixBuffer> buffers, CompletableFuture<Boolean> start, AtomicInteger nextPartition) {
+    Round() {
+      this(new ArrayList<>(), new CompletableFuture<>(), new AtomicInteger());
+    }
+  }
+
+  private final RowInputs inputs;
+  private final KeyWords keyWords;
+  private final List<DataType> partialTypes;
+  private final int cellRows;
+  private final boolean compactsText;
+  private final MemoryBudget budget;
+  private final List<RadixBuffer> buffers = new ArrayList<>();
+  private final List<Batch> results = new ArrayList<>();
+  private Round round = new Round();
+  private int openBufferCount;
+
+  /**
+   * Creates an aggregation of {@code output}, a {@code Groups} or {@code MergedGroups} with keys.
+   *
+   * @param compactsText as in {@link RowPacker#packCell}
+   */
+  public RadixAggregation(ScanOutput output, boolean compactsText, MemoryBudget budget) {
+    this.compactsText = compactsText;
+    this.budget = budget;
+    inputs = new RowInputs(output);
+    keyWords = new KeyWords(Vectors.getTypes(getKeys()), budget);
+    try (Aggregator aggregator = Aggregator.create(output, budget)) {
+      partialTypes = aggregator.getPartialTypes();
+    }
+    cellRows =
+        partialTypes.stream().skip(getKeys().size()).allMatch(Vectors::hasSortKeys)
+            ? CELL_ROWS
+            : LARGE_STATE_CELL_ROWS;
+  }
+
+  public List<Expression> getKeys() {
+    return inputs.getKeys();
+  }
+
+  /** Returns the columns that follow the keys in a row. They may be evaluated on any row. */
+  public List<Expression> listValues() {
+    return inputs.listValues();
+  }
+
+  public KeyWords getKeyWords() {
+    return keyWords;
+  }
+
+  List<DataType> listRowTypes() {
+    List<DataType> types = Vectors.getTypes(getKeys());
+    types.addAll(Vectors.getTypes(listValues()));
+    return types;
+  }
+
+  List<DataType> getPartialTypes() {
+    return partialTypes;
+  }
+
+  Aggregator createAggregator(List<DataType> keyTypes) {
+    return Aggregator.create(inputs.createOutput(keyTypes), budget);
+  }
+
+  /** Returns a buffer, which its thread must pass to {@link #finishBuffer}. */
+  public synchronized RadixBuffer openBuffer() {
+    openBufferCount++;
+    buffers.add(new RadixBuffer(this, budget));
+    return buffers.getLast();
+  }
+
+  /** Hands over {@code buffer}, and helps to aggregate it if the other threads end in time. */
+  public void finishBuffer(RadixBuffer buffer) {
+    boolean isLarge = buffer.getByteCount() >= MIN_SHARED_BYTES;
+    Round joined;
+    synchronized (this) {
+      joined = round;
+      joined.buffers.add(buffer);
+      if (--openBufferCount == 0) {
+        round = new Round();
+        joined.start.complete(true);
+      }
+    }
+    if (joined.start.isDone() || (isLarge && awaitStart(joined))) {
+      aggregatePartitions(joined);
+    }
+  }
+
+  private static boolean awaitStart(Round joined) {
+    CpuScheduler.beginWait();
+    try {
+      return joined
+          .start
+          .copy()
+          .completeOnTimeout(false, MAX_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+          .join();
+    } finally {
+      CpuScheduler.endWait();
+    }
+  }
+
+  private void aggregatePartitions(Round started) {
+    List<PackedRows> cells = new ArrayList<>();
+    long byteCount = 0;
+    try (PartitionAggregator aggregator = new PartitionAggregator(this)) {
+      for (int partition = started.nextPartition.getAndIncrement();
+          partition < PackedRows.PARTITION_COUNT;
+          partition = started.nextPartition.getAndIncrement()) {
+        List<Batch> partials = aggregator.aggregatePartition(started.buffers, partition, cellRows);
+        for (RadixBuffer buffer : started.buffers) {
+          buffer.releasePartition(partition);
+        }
+        for (Batch partial : partials) {
+          cells.add(packCell(partition, partial, compactsText));
+          byteCount += cells.getLast().getByteCount();
+          if (byteCount >= BATCH_BYTES) {
+            drainCells(cells);
+            byteCount = 0;
+          }
+        }
+      }
+    }
+    if (!cells.isEmpty()) {
+      drainCells(cells);
+    }
+  }
+
+  PackedRows packCell(int partition, Batch partial, boolean usesCompactText) {
+    return RowPacker.packCell(
+        partition, keyWords.removeDictionaries(partial), partialTypes, usesCompactText);
+  }
+
+  private void drainCells(List<PackedRows> cells) {
+    Batch packed = PackedRows.concatenateCells(cells);
+    cells.clear();
+    budget.reserveBytes(packed.estimateBytes());
+    synchronized (this) {
+      results.add(packed);
+    }
+  }
+
+  /**
+   * Returns packed partial batches, which stay charged, and frees everything else. All calls of
+   * {@link #finishBuffer} must have returned.
+   */
+  public synchronized List<Batch> takeResults() {
+    buffers.forEach(RadixBuffer::close);
+    keyWords.close();
+    return results;
+  }
+}

@@ -1,0 +1,148 @@
+package dev.skipline.engine.radix;
+
+import static dev.skipline.engine.partition.PackedRows.PARTITION_COUNT;
+
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.group.KeyHashes;
+import dev.skipline.engine.partition.RowPacker;
+import dev.skipline.engine.partition.ScatteredRows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * What one thread has added to a {@link RadixAggregation}: rows, and the states of groups. If keys
+ * repeat, it replaces the rows by states, so that its memory follows the groups and not the input.
+ */
+public final class RadixBuffer implements AutoCloseable {
+  private static final int BATCH_ROWS = 4096;
+  private static final long MIN_COMPACTED_BYTES = 16 << 20;
+
+  /** Below this size, most of the memory is that of partly filled pages. */
+  private static final long MIN_FORCED_BYTES = 2 << 20;
+
+  /** A compaction merges all states again, so it must shrink the buffer this many times. */
+  private static final int MIN_SHRINK_RATIO = 8;
+
+  private final RadixAggregation aggregation;
+  private final MemoryBudget budget;
+  private final ScatteredRows rows;
+  private ScatteredRows states;
+
+  /** The size at which the next sample is due, and the least at which scarce memory forces it. */
+  private long sampleBytes = MIN_COMPACTED_BYTES;
+
+  private long forcedSampleBytes = MIN_FORCED_BYTES;
+
+  RadixBuffer(RadixAggregation aggregation, MemoryBudget budget) {
+    this.aggregation = aggregation;
+    this.budget = budget;
+    rows = new ScatteredRows(aggregation.listRowTypes(), budget);
+    states = new ScatteredRows(aggregation.getPartialTypes(), budget);
+  }
+
+  /**
+   * Adds {@code batch}, which is not retained.
+   *
+   * @param batch the keys as {@link KeyWords} encodes them, then {@link RadixAggregation#listValues}
+   * @param hashes the {@link KeyHashes} of the keys before their encoding
+   */
+  public void addRows(Batch batch, long[] hashes) {
+    rows.addRows(batch, hashes);
+    compactIfGrown();
+  }
+
+  /** Adds a partial batch, which is not retained. */
+  public void addPartial(Batch partial) {
+    List<Vector> columns = new ArrayList<>(partial.columns());
+    List<Vector> keys = columns.subList(0, aggregation.getKeys().size());
+    long[] hashes = KeyHashes.hashRows(keys, partial.rowCount());
+    for (int key = 0; key < keys.size(); key++) {
+      keys.set(key, aggregation.getKeyWords().encodeKey(key, keys.get(key)));
+    }
+    states.addRows(new Batch(partial.rowCount(), columns), hashes);
+  }
+
+  private void compactIfGrown() {
+    long byteCount = getByteCount();
+    if (byteCount < forcedSampleBytes) {
+      return;
+    }
+    boolean isMemoryScarce = byteCount > budget.getAvailableBytes() / 2;
+    if (byteCount < sampleBytes && !isMemoryScarce) {
+      return;
+    }
+    try (PartitionAggregator aggregator = new PartitionAggregator(aggregation)) {
+      long stateBytes = estimateStateBytes(aggregator);
+      if (byteCount >= (isMemoryScarce ? 2 : MIN_SHRINK_RATIO) * stateBytes) {
+        compactRows(aggregator);
+        stateBytes = getByteCount();
+      }
+      forcedSampleBytes = Math.max(MIN_FORCED_BYTES, getByteCount() + getByteCount() / 4);
+      sampleBytes =
+          Math.max(MIN_COMPACTED_BYTES, Math.max(forcedSampleBytes, MIN_SHRINK_RATIO * stateBytes));
+    }
+  }
+
+  /** Extrapolates from a partition that is too small to hold a frequent key. */
+  private long estimateStateBytes(PartitionAggregator aggregator) {
+    long totalRowCount = 0;
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      totalRowCount += countRows(partition);
+    }
+    int sample = 0;
+    while (countRows(sample) * PARTITION_COUNT > totalRowCount) {
+      sample++;
+    }
+    long byteCount = 0;
+    for (Batch partial : aggregator.aggregatePartition(List.of(this), sample, BATCH_ROWS)) {
+      int cellBytes = aggregation.packCell(sample, partial, true).getByteCount();
+      byteCount += Math.max(cellBytes, (long) Long.BYTES * partial.rowCount());
+    }
+    return byteCount * PARTITION_COUNT;
+  }
+
+  private void compactRows(PartitionAggregator aggregator) {
+    ScatteredRows compacted = new ScatteredRows(aggregation.getPartialTypes(), budget);
+    long[] hashes = new long[BATCH_ROWS];
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      List<Batch> partials = aggregator.aggregatePartition(List.of(this), partition, BATCH_ROWS);
+      releasePartition(partition);
+      for (Batch partial : partials) {
+        Arrays.fill(hashes, 0, partial.rowCount(), RowPacker.toHash(partition));
+        compacted.addRows(partial, hashes);
+      }
+    }
+    close();
+    states = compacted;
+  }
+
+  ScatteredRows getRows() {
+    return rows;
+  }
+
+  ScatteredRows getStates() {
+    return states;
+  }
+
+  long getByteCount() {
+    return rows.getByteCount() + states.getByteCount();
+  }
+
+  long countRows(int partition) {
+    return rows.countRows(partition) + states.countRows(partition);
+  }
+
+  void releasePartition(int partition) {
+    rows.releasePartition(partition);
+    states.releasePartition(partition);
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+    states.close();
+  }
+}
