@@ -43,6 +43,14 @@ public final class ScratchArrays {
     return ScopedValue.where(CURRENT, this).call(work::get);
   }
 
+  /** Like {@link #callReusing}, for work without a result. */
+  public void runReusing(Runnable work) {
+    callReusing(() -> {
+      work.run();
+      return this;
+    });
+  }
+
   /** Runs {@code work} with new arrays, so that its result can be kept. */
   public static <T> T callAllocating(Supplier<T> work) {
     return ScopedValue.where(CURRENT, UNBOUND).call(work::get);

@@ -23,6 +23,14 @@ import org.jspecify.annotations.Nullable;
 interface Accumulator {
   void ensureCapacity(int groupCount);
 
+  /**
+   * Empties the first {@code groupCount} groups and keeps their memory, or returns false if the
+   * accumulator must be replaced instead.
+   */
+  default boolean clearStates(int groupCount) {
+    return false;
+  }
+
   void addValues(int[] groupIds, Batch values);
 
   /** Adds all rows to one group. */
@@ -33,7 +41,10 @@ interface Accumulator {
   /** Merges rows that {@link #buildStates} returned, without modifying them. */
   void mergeStates(int[] groupIds, Batch states);
 
-  /** Returns the state columns of the groups {@code [from, from + count)}. */
+  /**
+   * Returns the state columns of the groups {@code [from, from + count)}. These and the results may
+   * be in {@code ScratchArrays}.
+   */
   List<Vector> buildStates(int from, int count);
 
   /** Returns the results of {@code call} for the groups {@code [from, from + count)}. */

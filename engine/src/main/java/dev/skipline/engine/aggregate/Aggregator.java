@@ -10,6 +10,7 @@ import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.group.GroupTable;
 import dev.skipline.engine.partition.PackedRows;
@@ -19,15 +20,18 @@ import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Hash aggregation on one thread. Aggregates with the same input and state type, such as {@code
  * sum(x)} and {@code avg(x)}, share one accumulator.
  */
 public final class Aggregator implements AutoCloseable {
+  /** The rows of a batch that is consumed while it is in the CPU cache. */
+  public static final int TRANSIENT_BATCH_ROWS = 4096;
+
   /** {@code firstColumn} is the index of the first state column in a partial batch. */
   private record State(
       StateType type, AggregateInput input, Accumulator accumulator, int firstColumn) {
@@ -53,7 +57,12 @@ public final class Aggregator implements AutoCloseable {
   /** The states in the order of a partial batch's columns, in which one may repeat. */
   private final IntArrayList serializedStates = new IntArrayList();
 
-  private @Nullable RowUnpacker unpacker;
+  private final ScratchArrays scratchArrays = new ScratchArrays();
+
+  /** The part of {@link #memory} that is for built batches, and for {@link #scratchArrays}. */
+  private long batchBytes;
+
+  private long scratchBytes;
 
   /** Creates an aggregator for {@code output}, a {@code Groups} or {@code MergedGroups}. */
   public static Aggregator create(ScanOutput output, MemoryBudget budget) {
@@ -109,7 +118,7 @@ public final class Aggregator implements AutoCloseable {
 
   /** Evaluates the keys, filters and arguments over {@code columns}, and aggregates the rows. */
   public void addInput(IntFunction<Vector> columns, int rowCount) {
-    int[] groupIds = new int[rowCount];
+    int[] groupIds = ScratchArrays.takeUninitializedInts(rowCount);
     assignGroups(evaluateAll(keys, columns, rowCount), groupIds);
     for (int index = 0; index < states.size(); index++) {
       Cancellation.checkCurrent();
@@ -120,8 +129,8 @@ public final class Aggregator implements AutoCloseable {
       }
       LongVector matches =
           (LongVector) ExpressionEvaluator.evaluate(input.filter(), columns, rowCount);
-      int[] rows = new int[rowCount];
-      int[] matchingGroupIds = new int[rowCount];
+      int[] rows = ScratchArrays.takeUninitializedInts(rowCount);
+      int[] matchingGroupIds = ScratchArrays.takeUninitializedInts(rowCount);
       int count = 0;
       for (int row = 0; row < rowCount; row++) {
         rows[count] = row;
@@ -157,7 +166,7 @@ public final class Aggregator implements AutoCloseable {
       return;
     }
     int rowCount = partial.rowCount();
-    int[] groupIds = new int[rowCount];
+    int[] groupIds = ScratchArrays.takeUninitializedInts(rowCount);
     assignGroups(partial, groupIds);
     for (State state : states) {
       Cancellation.checkCurrent();
@@ -169,8 +178,17 @@ public final class Aggregator implements AutoCloseable {
 
   /** Merges the cells of packed partial batches. */
   void mergeCells(List<PackedRows> cells) {
-    unpacker = unpacker == null ? new RowUnpacker(partialTypes) : unpacker;
-    unpacker.unpackRows(cells, keys.size(), this::internPackedText, this::mergePartial);
+    RowUnpacker unpacker = new RowUnpacker(partialTypes, groups);
+    for (List<PackedRows> batch : RowUnpacker.divideCells(cells)) {
+      runWithScratch(() -> mergePartial(unpacker.unpackCells(batch)));
+    }
+  }
+
+  /** Fresh arrays would each miss the CPU cache, which costs more than to aggregate them. */
+  private void runWithScratch(Runnable work) {
+    scratchArrays.runReusing(work);
+    memory.addBytes(scratchArrays.getRetainedBytes() - scratchBytes);
+    scratchBytes = scratchArrays.getRetainedBytes();
   }
 
   boolean isPacked(Batch partial) {
@@ -184,14 +202,26 @@ public final class Aggregator implements AutoCloseable {
   /** Removes all groups and keeps room for as many. */
   public void clearGroups() {
     int groupCount = getGroupCount();
-    if (groupCount > 0) {
-      groups.clearGroups();
-      memory.close();
-      states.replaceAll(state ->
-          new State(
-              state.type, state.input, state.type.createAccumulator(memory), state.firstColumn));
-      states.forEach(state -> state.accumulator.ensureCapacity(groupCount + groupCount / 16));
+    if (groupCount == 0) {
+      return;
     }
+    groups.clearGroups();
+    memory.addBytes(-batchBytes);
+    batchBytes = 0;
+    for (State state : states) {
+      if (!state.accumulator.clearStates(groupCount)) {
+        replaceAccumulators(groupCount + groupCount / 16);
+        return;
+      }
+    }
+  }
+
+  private void replaceAccumulators(int capacity) {
+    memory.setBytes(scratchBytes);
+    states.replaceAll(state ->
+        new State(
+            state.type, state.input, state.type.createAccumulator(memory), state.firstColumn));
+    states.forEach(state -> state.accumulator.ensureCapacity(capacity));
   }
 
   public List<Expression> getKeys() {
@@ -222,39 +252,75 @@ public final class Aggregator implements AutoCloseable {
     return buildPartialBatches(Vectors.MAX_OUTPUT_ROWS);
   }
 
-  public List<Batch> buildPartialBatches(int maxBatchRows) {
+  List<Batch> buildPartialBatches(int maxBatchRows) {
     return buildBatches(true, List.of(), maxBatchRows);
   }
 
   /** Returns the keys and results of all groups; exactly one row if there are no keys. */
   public List<Batch> buildFinalBatches() {
+    return buildBatches(false, prepareResults(), Vectors.MAX_OUTPUT_ROWS);
+  }
+
+  /** Creates the group of an aggregation without keys, and returns the indexes of all calls. */
+  private List<Integer> prepareResults() {
     if (keys.isEmpty()) {
       assignGroups(new Batch(1, List.of()), new int[1]);
     }
-    return buildBatches(
-        false, IntStream.range(0, calls.size()).boxed().toList(), Vectors.MAX_OUTPUT_ROWS);
+    return IntStream.range(0, calls.size()).boxed().toList();
   }
 
-  /** Returns the keys, optionally the states, and then the results of {@code resultCalls}. */
-  List<Batch> buildBatches(boolean includesStates, List<Integer> resultCalls, int maxBatchRows) {
+  private List<Batch> buildBatches(
+      boolean includesStates, List<Integer> resultCalls, int maxBatchRows) {
     List<Batch> batches = new ArrayList<>();
     for (int from = 0; from < getGroupCount(); from += maxBatchRows) {
-      int count = Math.min(maxBatchRows, getGroupCount() - from);
-      List<Vector> columns = new ArrayList<>(groups.getKeys(from, count).columns());
-      for (int i = 0; includesStates && i < serializedStates.size(); i++) {
-        columns.addAll(buildStates(serializedStates.getInt(i), from, count));
-      }
-      for (int call : resultCalls) {
-        columns.add(
-            states
-                .get(statesByCall.getInt(call))
-                .accumulator
-                .buildResults(calls.get(call), from, count));
-      }
-      batches.add(new Batch(count, columns));
-      memory.addBytes(batches.getLast().estimateBytes());
+      int firstGroup = from;
+      Batch batch =
+          ScratchArrays.callAllocating(
+              () -> buildBatch(includesStates, resultCalls, firstGroup, maxBatchRows));
+      batches.add(batch);
+      long byteCount = batch.estimateBytes();
+      memory.addBytes(byteCount);
+      batchBytes += byteCount;
     }
     return batches;
+  }
+
+  /** Like {@link #buildPartialBatches}; {@code visitor} may retain only the bytes of strings. */
+  public void visitPartialBatches(int maxBatchRows, Consumer<Batch> visitor) {
+    visitBatches(true, List.of(), maxBatchRows, visitor);
+  }
+
+  /** Like {@link #buildFinalBatches}; {@code visitor} may retain only the bytes of strings. */
+  void visitFinalBatches(Consumer<Batch> visitor) {
+    visitBatches(false, prepareResults(), TRANSIENT_BATCH_ROWS, visitor);
+  }
+
+  /** Visits the keys, optionally the states, and then the results of {@code resultCalls}. */
+  void visitBatches(
+      boolean includesStates,
+      List<Integer> resultCalls,
+      int maxBatchRows,
+      Consumer<Batch> visitor) {
+    for (int from = 0; from < getGroupCount(); from += maxBatchRows) {
+      int firstGroup = from;
+      Cancellation.checkCurrent();
+      runWithScratch(
+          () -> visitor.accept(buildBatch(includesStates, resultCalls, firstGroup, maxBatchRows)));
+    }
+  }
+
+  private Batch buildBatch(
+      boolean includesStates, List<Integer> resultCalls, int from, int maxBatchRows) {
+    int count = Math.min(maxBatchRows, getGroupCount() - from);
+    List<Vector> columns = new ArrayList<>(groups.getKeys(from, count).columns());
+    for (int i = 0; includesStates && i < serializedStates.size(); i++) {
+      columns.addAll(buildStates(serializedStates.getInt(i), from, count));
+    }
+    for (int call : resultCalls) {
+      Accumulator accumulator = states.get(statesByCall.getInt(call)).accumulator;
+      columns.add(accumulator.buildResults(calls.get(call), from, count));
+    }
+    return new Batch(count, columns);
   }
 
   /**

@@ -4,6 +4,7 @@ import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
@@ -21,6 +22,12 @@ final class CountAccumulator implements Accumulator {
   @Override
   public void ensureCapacity(int groupCount) {
     counts = memory.growArray(counts, groupCount);
+  }
+
+  @Override
+  public boolean clearStates(int groupCount) {
+    Arrays.fill(counts, 0, groupCount, 0);
+    return true;
   }
 
   @Override
@@ -48,7 +55,9 @@ final class CountAccumulator implements Accumulator {
 
   @Override
   public List<Vector> buildStates(int from, int count) {
-    return List.of(LongVector.of(Arrays.copyOfRange(counts, from, from + count)));
+    long[] values = ScratchArrays.takeUninitializedLongs(count);
+    System.arraycopy(counts, from, values, 0, count);
+    return List.of(new LongVector(count, values, null));
   }
 
   @Override

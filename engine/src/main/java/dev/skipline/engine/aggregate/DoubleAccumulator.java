@@ -5,7 +5,9 @@ import dev.skipline.core.error.SqlState;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.Vector;
+import java.util.Arrays;
 import java.util.List;
 
 /** An accumulator whose states are a count and two doubles. */
@@ -26,17 +28,23 @@ abstract sealed class DoubleAccumulator implements Accumulator
   }
 
   @Override
+  public final boolean clearStates(int groupCount) {
+    Arrays.fill(states, 0, 3 * groupCount, 0);
+    return true;
+  }
+
+  @Override
   public final List<Vector> buildStates(int from, int count) {
-    long[] counts = new long[count];
-    double[] first = new double[count];
-    double[] second = new double[count];
+    long[] counts = ScratchArrays.takeUninitializedLongs(count);
+    double[] first = ScratchArrays.takeUninitializedDoubles(count);
+    double[] second = ScratchArrays.takeUninitializedDoubles(count);
     for (int i = 0; i < count; i++) {
       counts[i] = (long) states[3 * (from + i)];
       first[i] = states[3 * (from + i) + 1];
       second[i] = states[3 * (from + i) + 2];
     }
     return List.of(
-        LongVector.of(counts),
+        new LongVector(count, counts, null),
         new DoubleVector(count, first, null),
         new DoubleVector(count, second, null));
   }

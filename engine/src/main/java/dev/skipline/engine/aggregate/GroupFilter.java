@@ -4,6 +4,7 @@ import dev.skipline.core.expression.Expression;
 import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,22 +29,36 @@ public final class GroupFilter {
     }
     List<Batch> results = new ArrayList<>();
     for (Batch batch : batches) {
-      Batch matches = batch;
-      for (int index = 0; index < conjuncts.size() && matches.rowCount() > 0; index++) {
-        matches = selectMatches(matches, conjuncts.get(index));
-      }
-      if (matches.rowCount() > 0) {
-        results.add(Vectors.compactText(matches));
-      }
+      addMatches(batch, results);
     }
     return results;
   }
 
+  /** Returns the matching ones of the final groups of {@code groups}. */
+  List<Batch> buildMatches(Aggregator groups) {
+    if (acceptsAll()) {
+      return groups.buildFinalBatches();
+    }
+    List<Batch> results = new ArrayList<>();
+    groups.visitFinalBatches(batch -> addMatches(batch, results));
+    return results;
+  }
+
+  private void addMatches(Batch batch, List<Batch> results) {
+    Batch matches = batch;
+    for (int index = 0; index < conjuncts.size() && matches.rowCount() > 0; index++) {
+      matches = selectMatches(matches, conjuncts.get(index));
+    }
+    if (matches.rowCount() > 0) {
+      results.add(Vectors.compactText(matches));
+    }
+  }
+
   private static Batch selectMatches(Batch batch, ExpressionEvaluator predicate) {
     LongVector matches = (LongVector) predicate.evaluate(batch::getColumn, batch.rowCount());
-    int[] rows = new int[batch.rowCount()];
+    int[] rows = ScratchArrays.takeUninitializedInts(batch.rowCount());
     int count = 0;
-    for (int row = 0; row < rows.length; row++) {
+    for (int row = 0; row < batch.rowCount(); row++) {
       rows[count] = row;
       count += matches.isNull(row) ? 0 : (int) matches.values()[row];
     }

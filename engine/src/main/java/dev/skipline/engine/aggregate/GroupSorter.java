@@ -58,13 +58,17 @@ final class GroupSorter implements AutoCloseable {
 
   /** Adds groups whose keys no other call adds. Thread-safe. */
   void addGroups(Aggregator groups) {
-    List<Batch> batches =
-        sortsStates
-            ? groups.buildBatches(true, sortCalls, Vectors.MAX_OUTPUT_ROWS)
-            : filter.selectGroups(groups.buildFinalBatches());
-    synchronized (this) {
-      batches.forEach(sorter::addBatch);
+    if (sortsStates) {
+      groups.visitBatches(true, sortCalls, Aggregator.TRANSIENT_BATCH_ROWS, this::addBatch);
+    } else if (filter.acceptsAll()) {
+      groups.visitFinalBatches(this::addBatch);
+    } else {
+      filter.buildMatches(groups).forEach(this::addBatch);
     }
+  }
+
+  private synchronized void addBatch(Batch batch) {
+    sorter.addTransientBatch(batch);
   }
 
   List<Batch> buildFinalBatches() {

@@ -4,15 +4,25 @@ import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.AggregateFunction;
+import dev.skipline.core.expression.Expression;
+import dev.skipline.core.expression.ExpressionEvaluator;
+import dev.skipline.core.expression.ExpressionFactory;
 import dev.skipline.core.memory.MemoryReservation;
+import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Decimals;
 import dev.skipline.core.type.TypeKind;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ObjectVector;
+import dev.skipline.core.vector.ScratchArrays;
+import dev.skipline.core.vector.UnboxedDecimals;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -20,6 +30,17 @@ import java.util.List;
  * high * 2^64 + low} and both words are signed, so {@code high} is 0 until a long overflows.
  */
 final class LongSumAccumulator implements Accumulator {
+  /** Fewer results do not repay the compilation of a division. */
+  private static final int MIN_UNBOXED_RESULTS = 64;
+
+  private static final Expression QUOTIENT =
+      new ExpressionFactory(ZoneOffset.UTC, 0)
+          .createCall(
+              "/",
+              List.of(
+                  new Expression.ColumnReference(0, DataType.NUMERIC),
+                  new Expression.ColumnReference(1, DataType.NUMERIC)));
+
   private final int scale;
   private final MemoryReservation memory;
 
@@ -37,6 +58,14 @@ final class LongSumAccumulator implements Accumulator {
   @Override
   public void ensureCapacity(int groupCount) {
     states = memory.growArray(states, 2L * groupCount);
+  }
+
+  @Override
+  public boolean clearStates(int groupCount) {
+    Arrays.fill(states, 0, 2 * groupCount, 0);
+    memory.addBytes((long) -Long.BYTES * highWords.length);
+    highWords = LongArrays.EMPTY_ARRAY;
+    return true;
   }
 
   @Override
@@ -96,19 +125,30 @@ final class LongSumAccumulator implements Accumulator {
 
   @Override
   public List<Vector> buildStates(int from, int count) {
-    long[] counts = new long[count];
-    long[] lows = new long[count];
-    long[] highs = new long[count];
-    for (int i = 0; i < count; i++) {
-      counts[i] = getCount(from + i);
-      lows[i] = states[2 * (from + i) + 1];
-      highs[i] = getHighWord(from + i);
+    long[] highs = ScratchArrays.takeLongs(count);
+    if (highWords.length > from) {
+      System.arraycopy(highWords, from, highs, 0, Math.min(count, highWords.length - from));
     }
-    return List.of(LongVector.of(counts), LongVector.of(lows), LongVector.of(highs));
+    return List.of(
+        new LongVector(count, copyWords(from, count, 0), null),
+        new LongVector(count, copyWords(from, count, 1), null),
+        new LongVector(count, highs, null));
+  }
+
+  /** Returns the counts if {@code word} is 0, and the low words if it is 1. */
+  private long[] copyWords(int from, int count, int word) {
+    long[] words = ScratchArrays.takeUninitializedLongs(count);
+    for (int i = 0; i < count; i++) {
+      words[i] = states[2 * (from + i) + word];
+    }
+    return words;
   }
 
   @Override
   public Vector buildResults(AggregateCall call, int from, int count) {
+    if (highWords.length <= from && count >= MIN_UNBOXED_RESULTS) {
+      return buildNarrowResults(call, from, count);
+    }
     VectorBuilder results = new VectorBuilder(call.type(), count);
     for (int group = from; group < from + count; group++) {
       if (getCount(group) == 0) {
@@ -124,5 +164,27 @@ final class LongSumAccumulator implements Accumulator {
       }
     }
     return results.build();
+  }
+
+  /** Requires that no sum has a high word. */
+  private Vector buildNarrowResults(AggregateCall call, int from, int count) {
+    long[] sums = copyWords(from, count, 1);
+    boolean[] nulls = null;
+    for (int i = 0; i < count; i++) {
+      if (getCount(from + i) == 0) {
+        nulls = nulls == null ? new boolean[count] : nulls;
+        nulls[i] = true;
+      }
+    }
+    if (call.type().kind() != TypeKind.NUMERIC) {
+      return new LongVector(count, sums, nulls);
+    }
+    Vector decimals = ObjectVector.ofUnboxed(count, UnboxedDecimals.ofLongs(sums, scale), nulls);
+    if (call.function() != AggregateFunction.AVG) {
+      return decimals;
+    }
+    Vector counts =
+        ObjectVector.ofUnboxed(count, UnboxedDecimals.ofLongs(copyWords(from, count, 0), 0), nulls);
+    return ExpressionEvaluator.evaluate(QUOTIENT, List.of(decimals, counts)::get, count);
   }
 }

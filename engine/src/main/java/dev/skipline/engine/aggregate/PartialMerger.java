@@ -7,6 +7,7 @@ import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.plan.GroupSelection;
 import dev.skipline.engine.plan.ScanOutput;
 import java.util.ArrayList;
@@ -54,6 +55,21 @@ public final class PartialMerger implements AutoCloseable {
     }
     if (partitions != null) {
       partitions.mergeIfRepetitive();
+    }
+  }
+
+  /** Merges {@code cells} at once. Suits partitions whose groups together fit the CPU cache. */
+  public void addCells(List<PackedRows> cells) {
+    aggregator.mergeCells(cells);
+  }
+
+  /** Removes all groups and results, and keeps the hash table for the next ones. */
+  public void clearGroups() {
+    aggregator.clearGroups();
+    resultMemory.close();
+    if (partitions != null) {
+      partitions.close();
+      partitions = null;
     }
   }
 
@@ -109,7 +125,7 @@ public final class PartialMerger implements AutoCloseable {
     GroupFilter filter = new GroupFilter(selection.conjuncts());
     boolean keepsAll = limit > MAX_UNPARTITIONED_GROUPS;
     if (partitions == null && (keepsAll || aggregator.getGroupCount() < 256 + 4 * limit)) {
-      return filter.selectGroups(aggregator.buildFinalBatches());
+      return filter.buildMatches(aggregator);
     }
     if (!keepsAll) {
       try (GroupSorter sorter = new GroupSorter(output, filter, selection.order(), limit, budget)) {
@@ -120,7 +136,7 @@ public final class PartialMerger implements AutoCloseable {
     List<Batch> results = new ArrayList<>();
     forEachPartition(
         merged -> {
-          List<Batch> batches = filter.selectGroups(merged.buildFinalBatches());
+          List<Batch> batches = filter.buildMatches(merged);
           synchronized (this) {
             resultMemory.addBytes(Batch.sumBytes(batches));
             results.addAll(batches);
@@ -152,7 +168,7 @@ public final class PartialMerger implements AutoCloseable {
     }
     partitions = null;
     GroupFilter filter = new GroupFilter(selection.conjuncts());
-    return partials.openCursor(merged -> filter.selectGroups(merged.buildFinalBatches()));
+    return partials.openCursor(filter::buildMatches);
   }
 
   private void forEachPartition(Consumer<Aggregator> consumer, Runnable checkCancellation) {

@@ -118,20 +118,22 @@ final class PartitionedPartials implements AutoCloseable {
   BatchCursor openCursor(Function<Aggregator, List<Batch>> builder) {
     Iterator<List<PackedRows>> partitions = listPartitions().iterator();
     Queue<Batch> results = new ArrayDeque<>();
+    Aggregator aggregator = aggregatorFactory.get();
     return new BatchCursor() {
       @Override
       public @Nullable Batch readBatch() {
         while (results.isEmpty() && partitions.hasNext()) {
           Cancellation.checkCurrent();
-          mergeEach(
-              new ArrayDeque<>(List.of(partitions.next())),
-              merged -> results.addAll(builder.apply(merged)));
+          aggregator.clearGroups();
+          aggregator.mergeCells(partitions.next());
+          results.addAll(builder.apply(aggregator));
         }
         return results.poll();
       }
 
       @Override
       public void close() {
+        aggregator.close();
         PartitionedPartials.this.close();
       }
     };
@@ -140,7 +142,6 @@ final class PartitionedPartials implements AutoCloseable {
   private void mergeEach(Queue<List<PackedRows>> partitions, Consumer<Aggregator> consumer) {
     try (Aggregator aggregator = aggregatorFactory.get()) {
       for (List<PackedRows> rows = partitions.poll(); rows != null; rows = partitions.poll()) {
-        aggregator.reserveGroups(rows.stream().mapToInt(PackedRows::getRowCount).sum());
         aggregator.mergeCells(rows);
         consumer.accept(aggregator);
         aggregator.clearGroups();

@@ -4,6 +4,7 @@ import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
@@ -35,6 +36,13 @@ final class SortKeyExtremeAccumulator implements Accumulator {
   }
 
   @Override
+  public boolean clearStates(int groupCount) {
+    Arrays.fill(extremes, 0, groupCount, Long.MIN_VALUE);
+    Arrays.fill(present, 0, groupCount, false);
+    return true;
+  }
+
+  @Override
   public void addValues(int[] groupIds, Batch values) {
     long[] keys = Vectors.toReversibleSortKeys(values.getColumn(0));
     boolean[] nulls = values.getColumn(0).nulls();
@@ -55,7 +63,7 @@ final class SortKeyExtremeAccumulator implements Accumulator {
 
   @Override
   public List<Vector> buildStates(int from, int count) {
-    long[] keys = new long[count];
+    long[] keys = ScratchArrays.takeLongs(count);
     boolean[] nulls = null;
     for (int i = 0; i < count; i++) {
       if (present[from + i]) {

@@ -1,6 +1,7 @@
 package dev.skipline.engine.collect;
 
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.storage.io.LittleEndian;
 
@@ -29,7 +30,9 @@ public final class NumericText {
         : packDigits(readDigits(bytes, start), readDigits(bytes, end - Long.BYTES), length);
   }
 
-  /** Writes {@link #packText} of each row to {@code packed}, and returns whether all are numeric. */
+  /**
+   * Writes {@link #packText} of each row to {@code packed}, and returns whether all are numeric.
+   */
   public static boolean packRows(TextVector text, long[] packed) {
     byte[] bytes = text.bytes();
     int[] starts = text.starts();
@@ -94,7 +97,7 @@ public final class NumericText {
     return Long.reverseBytes(Long.expand(digits, 15 * LOW_BITS)) + DIGIT_BASE * LOW_BITS;
   }
 
-  /** The inverse of {@link #packRows}. */
+  /** The inverse of {@link #packRows}, with the ranges in scratch arrays. */
   public static TextVector unpackRows(LongVector packed) {
     int count = packed.size();
     long[] values = packed.values();
@@ -103,8 +106,8 @@ public final class NumericText {
       byteCount += getLength(values[row]);
     }
     byte[] bytes = new byte[byteCount + MAX_LENGTH];
-    int[] starts = new int[count];
-    int[] ends = new int[count];
+    int[] starts = ScratchArrays.takeUninitializedInts(count);
+    int[] ends = ScratchArrays.takeUninitializedInts(count);
     for (int row = 0, offset = 0; row < count; row++) {
       starts[row] = offset;
       offset = unpackText(values[row], bytes, offset);

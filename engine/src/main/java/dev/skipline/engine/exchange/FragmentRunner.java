@@ -11,7 +11,9 @@ import dev.skipline.engine.operator.WindowSlice;
 import dev.skipline.engine.plan.Plan;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -53,14 +55,20 @@ public record FragmentRunner(Fragment fragment, OperatorContext context) {
       }
       return;
     }
-    writeResult(
-        new RunCursor(
-            bounds.length - 1,
-            (run, memory) ->
-                runs.splitBits == 0
-                    ? openRun(inputs, bounds[run], bounds[run + 1], memory)
-                    : openSplitRun(inputs, bounds[run], bounds[run + 1], runs.splitBits, memory)),
-        output);
+    Map<Integer, BucketMerger> mergers = new HashMap<>();
+    try {
+      writeResult(
+          new RunCursor(
+              bounds.length - 1,
+              (run, memory) ->
+                  runs.splitBits == 0
+                      ? openRun(inputs, mergers, bounds[run], bounds[run + 1], memory)
+                      : openSplitRun(
+                          inputs, mergers, bounds[run], bounds[run + 1], runs.splitBits, memory)),
+          output);
+    } finally {
+      mergers.values().forEach(BucketMerger::close);
+    }
   }
 
   /** Writes the result for {@code rows}, the only input, to {@code output}. */
@@ -77,26 +85,41 @@ public record FragmentRunner(Fragment fragment, OperatorContext context) {
     }
   }
 
+  /** {@code mergers} holds those of the inputs by index, which all runs of a task share. */
   private BatchCursor openRun(
-      List<Input> inputs, int firstBucket, int endBucket, MemoryBudget memory) {
+      List<Input> inputs,
+      Map<Integer, BucketMerger> mergers,
+      int firstBucket,
+      int endBucket,
+      MemoryBudget memory) {
     Function<Plan, BatchCursor> inputOpener =
         leaf -> {
-          Input input = inputs.get(Fragment.findInputIndex(leaf));
-          return input.merge == null
+          int index = Fragment.findInputIndex(leaf);
+          Input input = inputs.get(index);
+          GroupMerge merge = input.merge;
+          return merge == null
               ? input.reader.openRows(Vectors.getTypes(leaf.outputs()), firstBucket, endBucket)
-              : input.merge.mergeBuckets(input.reader, firstBucket, endBucket, memory);
+              : mergers
+                  .computeIfAbsent(index, _ -> new BucketMerger(merge, context.memory()))
+                  .mergeBuckets(input.reader, firstBucket, endBucket, memory);
         };
     return new PlanExecutor(context.withMemory(memory), inputOpener)
         .openCursor(fragment.bucketPlan());
   }
 
   private BatchCursor openSplitRun(
-      List<Input> inputs, int firstBucket, int endBucket, int bitCount, MemoryBudget memory) {
+      List<Input> inputs,
+      Map<Integer, BucketMerger> mergers,
+      int firstBucket,
+      int endBucket,
+      int bitCount,
+      MemoryBudget memory) {
     OutputSpace space = new OutputSpace(context.spillSpace(), Long.MAX_VALUE);
     List<Input> splitInputs = new ArrayList<>();
     RunCursor cursor =
         new RunCursor(
-            1 << bitCount, (run, runMemory) -> openRun(splitInputs, run, run + 1, runMemory));
+            1 << bitCount,
+            (run, runMemory) -> openRun(splitInputs, mergers, run, run + 1, runMemory));
     try {
       for (int index = 0; index < inputs.size(); index++) {
         Input input = inputs.get(index);

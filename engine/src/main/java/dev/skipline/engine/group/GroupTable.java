@@ -11,6 +11,7 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.collect.NumericText;
@@ -120,8 +121,7 @@ public final class GroupTable implements AutoCloseable {
         row++) {
       if (groupIds[row] == group) {
         Object value = values.getValue(row);
-        if (value != null
-            && !value.equals(interned.getValue((int) table.getValue(group, index)))) {
+        if (value != null && !value.equals(interned.getValue((int) table.getValue(group, index)))) {
           column.variants.addVariant(group, value);
         }
         group++;
@@ -221,25 +221,36 @@ public final class GroupTable implements AutoCloseable {
     return memory.getUsedBytes();
   }
 
+  public int getColumnCount() {
+    return columns.size();
+  }
+
   public int getGroupCount() {
     ValueInterner soleInterner = findSoleInterner();
     return soleInterner == null ? table.getKeyCount() : soleInterner.getValueCount();
   }
 
-  /** Returns the keys of the groups {@code [from, from + count)}. */
+  /** Returns the keys of the groups {@code [from, from + count)}, in {@link ScratchArrays}. */
   public Batch getKeys(int from, int count) {
-    int[] groupIds = Vectors.createSequence(from, count);
+    int[] groupIds = ScratchArrays.takeUninitializedInts(count);
+    for (int i = 0; i < count; i++) {
+      groupIds[i] = from + i;
+    }
+    ValueInterner soleInterner = findSoleInterner();
     return Vectors.compactText(
-        findSoleInterner() == null
-            ? restoreColumns(table.getKeys(from, count), groupIds)
-            : selectKeys(groupIds));
+        soleInterner == null
+            ? restoreColumns(table.getKeys(from, count), groupIds, count)
+            : new Batch(
+                count,
+                List.of(ScratchArrays.selectRows(soleInterner.getValues(), groupIds, count))));
   }
 
   /** Returns the keys of {@code groupIds}. Text columns may share the table's bytes. */
   public Batch selectKeys(int[] groupIds) {
     ValueInterner soleInterner = findSoleInterner();
     return soleInterner == null
-        ? restoreColumns(table.selectKeys(groupIds), groupIds)
+        ? ScratchArrays.callAllocating(
+            () -> restoreColumns(table.selectKeys(groupIds), groupIds, groupIds.length))
         : new Batch(
             groupIds.length,
             List.of(soleInterner.getValues().selectRows(groupIds, groupIds.length)));
@@ -288,12 +299,12 @@ public final class GroupTable implements AutoCloseable {
     };
   }
 
-  private Batch restoreColumns(LongVector[] values, int[] groupIds) {
+  private Batch restoreColumns(LongVector[] values, int[] groupIds, int count) {
     List<Vector> vectors = new ArrayList<>(columns.size());
     for (KeyColumn column : columns) {
       vectors.add(restoreColumn(column, values[vectors.size()], groupIds));
     }
-    return new Batch(groupIds.length, vectors);
+    return new Batch(count, vectors);
   }
 
   /** The inverse of {@link #toFixedWidth}, which may modify {@code values}. */
@@ -302,14 +313,15 @@ public final class GroupTable implements AutoCloseable {
       return column.words.decodeWords(values);
     }
     if (column.interner != null) {
-      return column.variants.applyVariants(column.interner.selectValues(values), groupIds);
+      return column.variants.applyVariants(
+          Vectors.selectByCodes(column.interner.getValues(), values), groupIds);
     }
-    for (int i = 0; !column.negativeZeros.isEmpty() && i < groupIds.length; i++) {
+    for (int i = 0; !column.negativeZeros.isEmpty() && i < values.size(); i++) {
       if (column.negativeZeros.get(groupIds[i])) {
         values.values()[i] = SortKeys.fromDoubleWithSignedZero(-0.0);
       }
     }
-    return Vectors.fromSortKeys(column.type, groupIds.length, values.values(), values.nulls());
+    return Vectors.fromSortKeys(column.type, values.size(), values.values(), values.nulls());
   }
 
   @Override

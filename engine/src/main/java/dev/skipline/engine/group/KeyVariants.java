@@ -34,10 +34,10 @@ final class KeyVariants {
       return interned;
     }
     Object[] values = ((ObjectVector) interned).values().clone();
-    for (int i = 0; i < groupIds.length; i++) {
+    for (int i = 0; i < interned.size(); i++) {
       values[i] = valuesByGroup.getOrDefault(groupIds[i], values[i]);
     }
-    return new ObjectVector(groupIds.length, values, interned.nulls());
+    return new ObjectVector(interned.size(), values, interned.nulls());
   }
 
   void clearVariants() {

@@ -4,8 +4,8 @@ import static dev.skipline.engine.group.PackedKeyTable.BLOCK_ROWS;
 
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
 
 /**
  * Maps rows of columns of longs to dense IDs in first-seen order. Rows are packed by the bounds of
@@ -67,7 +67,7 @@ final class LongKeyTable {
     for (int from = 0; from < rowCount; from += BLOCK_ROWS) {
       int count = Math.min(BLOCK_ROWS, rowCount - from);
       if (!hasBounds || !table.hasIdsFor(count) || !packBlock(columns, from, count)) {
-        extendLayout(columns, rowCount);
+        ScratchArrays.callAllocating(() -> extendLayout(columns, rowCount));
         packBlock(columns, from, count);
       }
       table.ensureCapacity(reservedKeyCount);
@@ -98,7 +98,7 @@ final class LongKeyTable {
   }
 
   /** Moves the keys to a layout that also covers {@code columns}, and has IDs for all rows. */
-  private void extendLayout(LongVector[] columns, int rowCount) {
+  private WordLayout extendLayout(LongVector[] columns, int rowCount) {
     WordLayout oldLayout = layout;
     PackedKeyTable oldTable = table;
     int keyCount = oldTable.getKeyCount();
@@ -121,9 +121,10 @@ final class LongKeyTable {
       table.mapKeys(blockWords, count, true, ids, 0);
     }
     oldTable.releaseKeys();
+    return layout;
   }
 
-  /** Returns the columns of the keys {@code [from, from + count)}, in new arrays. */
+  /** Returns the columns of the keys {@code [from, from + count)}, in scratch arrays. */
   LongVector[] getKeys(int from, int count) {
     return unpackRange(layout, table, from, count);
   }
@@ -132,12 +133,14 @@ final class LongKeyTable {
       WordLayout keyLayout, PackedKeyTable keyTable, int from, int count) {
     long[][] words = keyTable.getKeys().clone();
     for (int word = 0; word < words.length && from > 0; word++) {
-      words[word] = Arrays.copyOfRange(words[word], from, from + count);
+      long[] range = ScratchArrays.takeUninitializedLongs(count);
+      System.arraycopy(words[word], from, range, 0, count);
+      words[word] = range;
     }
     return unpackColumns(keyLayout, words, count);
   }
 
-  /** Returns the columns of the keys {@code ids}, in new arrays. */
+  /** Returns the columns of the keys {@code ids}, in scratch arrays. */
   LongVector[] selectKeys(int[] ids) {
     long[][] words = table.getKeys().clone();
     for (int word = 0; word < words.length; word++) {
@@ -149,7 +152,8 @@ final class LongKeyTable {
   private LongVector[] unpackColumns(WordLayout keyLayout, long[][] words, int count) {
     LongVector[] columns = new LongVector[columnCount];
     for (int column = 0; column < columnCount; column++) {
-      columns[column] = keyLayout.unpackColumn(column, words, count, new long[count]);
+      columns[column] =
+          keyLayout.unpackColumn(column, words, count, ScratchArrays.takeUninitializedLongs(count));
     }
     return columns;
   }

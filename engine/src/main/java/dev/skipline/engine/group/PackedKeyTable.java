@@ -138,6 +138,9 @@ final class PackedKeyTable {
   private int findInFirstSlots(long[][] input, int count, int[] ids, int offset) {
     long[] table = slots;
     int[] indexes = firstIndexes;
+    if (width == 1) {
+      return findNarrowKeys(input[0], count, ids, offset);
+    }
     long[] differences = rowWords;
     Arrays.fill(differences, 0, count, 0);
     for (int word = 1; word < width; word++) {
@@ -159,6 +162,27 @@ final class PackedKeyTable {
     for (int i = 0; i < count; i++) {
       rows[missingCount] = i;
       missingCount += ids[offset + i] >>> 31;
+    }
+    return missingCount;
+  }
+
+  private int findNarrowKeys(long[] input, int count, int[] ids, int offset) {
+    long[] table = slots;
+    int[] indexes = firstIndexes;
+    int[] rows = missingRows;
+    long mask = idMask;
+    int missingCount = 0;
+    if (table.length > MAX_CACHED_WORDS) {
+      // A short loop keeps more cache misses in flight.
+      for (int i = 0; i < count; i++) {
+        rowWords[i] = table[indexes[i] & (table.length - 1)];
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      long id = (table[indexes[i] & (table.length - 1)] ^ input[i]) - 1;
+      ids[offset + i] = (int) id;
+      rows[missingCount] = i;
+      missingCount += (int) ((id | (mask - 1 - id)) >>> 63);
     }
     return missingCount;
   }

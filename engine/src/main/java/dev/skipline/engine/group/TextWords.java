@@ -3,12 +3,15 @@ package dev.skipline.engine.group;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.collect.NumericText;
+import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps the strings of one column to longs that are equal exactly if the strings are. The first
@@ -78,28 +81,28 @@ public final class TextWords {
   }
 
   /**
-   * Returns the word of each row. Unless {@code insert} is set, the strings that the dictionary
-   * lacks get a word that no other string has.
+   * Returns the word of each row, in scratch arrays. Unless {@code insert} is set, the strings that
+   * the dictionary lacks get a word that no other string has.
    */
   public LongVector encodeTexts(TextVector text, boolean insert) {
     chooseForm(text);
     if (!packsNumbers()) {
       return internTexts(text, insert);
     }
-    long[] words = new long[text.size()];
+    long[] words = ScratchArrays.takeUninitializedLongs(text.size());
     if (!NumericText.packRows(text, words)) {
       IntArrayList rows = new IntArrayList();
-      for (int row = 0; row < words.length; row++) {
+      for (int row = 0; row < text.size(); row++) {
         if (words[row] == NumericText.NOT_NUMERIC && !text.isNull(row)) {
           rows.add(row);
         }
       }
       long[] ids = internTexts(text.selectRows(rows.elements(), rows.size()), insert).values();
-      for (int i = 0; i < ids.length; i++) {
+      for (int i = 0; i < rows.size(); i++) {
         words[rows.getInt(i)] = FIRST_ID_WORD + ids[i];
       }
     }
-    return new LongVector(words.length, words, text.nulls());
+    return new LongVector(text.size(), words, text.nulls());
   }
 
   private synchronized LongVector internTexts(TextVector text, boolean insert) {
@@ -118,6 +121,11 @@ public final class TextWords {
             || Arrays.stream(words.values(), 0, words.size()).noneMatch(TextWords::isId));
   }
 
+  /** Returns the strings by word, or null unless all words are IDs. */
+  public synchronized @Nullable TextVector findDictionary() {
+    return packsNumbers() ? null : (TextVector) interner.getValues();
+  }
+
   private static boolean isId(long word) {
     return word >>> Integer.SIZE == FIRST_ID_WORD >>> Integer.SIZE;
   }
@@ -128,7 +136,10 @@ public final class TextWords {
       return NumericText.unpackRows(words);
     }
     synchronized (this) {
-      return (TextVector) (packsNumbers() ? decodeMixedWords(words) : interner.selectValues(words));
+      return (TextVector)
+          (packsNumbers()
+              ? decodeMixedWords(words)
+              : Vectors.selectByCodes(interner.getValues(), words));
     }
   }
 

@@ -1,8 +1,8 @@
 package dev.skipline.engine.group;
 
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.vector.Vectors;
 
 /** Assigns dense IDs, in first-seen order, to the distinct values of one variable-width column. */
 interface ValueInterner {
@@ -12,21 +12,15 @@ interface ValueInterner {
    */
   void mapValues(Vector values, int rowCount, boolean insert, int[] ids);
 
-  /** Returns the IDs of {@link #mapValues} as a vector without NULLs. */
+  /** Returns the IDs of {@link #mapValues} as a vector without NULLs, in scratch arrays. */
   default LongVector mapToIds(Vector values, boolean insert) {
-    int[] ids = new int[values.size()];
-    mapValues(values, ids.length, insert, ids);
-    return LongVector.of(Vectors.widenToLongs(ids));
-  }
-
-  /** Returns the values of {@code ids}. */
-  default Vector selectValues(LongVector ids) {
-    long[] longIds = ids.values();
-    int[] rows = new int[ids.size()];
-    for (int row = 0; row < rows.length; row++) {
-      rows[row] = (int) longIds[row];
+    int[] ids = ScratchArrays.takeUninitializedInts(values.size());
+    mapValues(values, values.size(), insert, ids);
+    long[] longIds = ScratchArrays.takeUninitializedLongs(values.size());
+    for (int row = 0; row < values.size(); row++) {
+      longIds[row] = ids[row];
     }
-    return getValues().selectRows(rows, rows.length);
+    return new LongVector(values.size(), longIds, null);
   }
 
   int getValueCount();

@@ -34,7 +34,14 @@ final class WordKernels {
   }
 
   static long packValues(
-      long[] values, boolean[] nulls, int from, int count, long base, int shift, long mask, long[] words) {
+      long[] values,
+      boolean[] nulls,
+      int from,
+      int count,
+      long base,
+      int shift,
+      long mask,
+      long[] words) {
     long union = 0;
     for (int i = 0; i < count; i++) {
       long difference = (values[from + i] - base) & ((nulls[from + i] ? 1L : 0L) - 1);

@@ -1,6 +1,5 @@
 package dev.skipline.engine.group;
 
-
 import dev.skipline.core.vector.LongVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -93,10 +92,21 @@ public final class WordLayout {
       boolean[] nulls = columns[column].nulls();
       long union;
       if (nulls == null) {
-        union = WordKernels.packValues(values, from, count, bases[column], field.shift, field.mask, words[field.word]);
+        union =
+            WordKernels.packValues(
+                values, from, count, bases[column], field.shift, field.mask, words[field.word]);
       } else {
         hasNulls[column] = true;
-        union = WordKernels.packValues(values, nulls, from, count, bases[column], field.shift, field.mask, words[field.word]);
+        union =
+            WordKernels.packValues(
+                values,
+                nulls,
+                from,
+                count,
+                bases[column],
+                field.shift,
+                field.mask,
+                words[field.word]);
         Field nullBit = nullBits[column];
         WordKernels.packFlags(nulls, from, count, 1L << nullBit.shift, words[nullBit.word]);
       }
@@ -119,7 +129,8 @@ public final class WordLayout {
   /** Returns one column of the first {@code count} rows, in {@code target}. A NULL row holds 0. */
   public LongVector unpackColumn(int column, long[][] words, int count, long[] target) {
     Field field = fields[column];
-    WordKernels.unpackValues(words[field.word], count, field.shift, field.mask, bases[column], target);
+    WordKernels.unpackValues(
+        words[field.word], count, field.shift, field.mask, bases[column], target);
     if (!hasNulls[column]) {
       return new LongVector(count, target, null);
     }

@@ -6,6 +6,7 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.UnboxedDecimals;
 import dev.skipline.core.vector.Vector;
@@ -41,7 +42,7 @@ enum ColumnForm {
       return;
     }
     Vector values = this == OBJECT ? ObjectCodec.encodeValues((ObjectVector) column) : column;
-    fields.add(new LongVector(values.size(), RowPacker.toNumbers(values), values.nulls()));
+    fields.add(new LongVector(values.size(), CellColumn.toNumbers(values), values.nulls()));
     if (values instanceof TextVector text) {
       texts.add(text);
     }
@@ -51,15 +52,15 @@ enum ColumnForm {
     UnboxedDecimals decimals = requireNonNull(UnboxedDecimals.find(column));
     long[] lows = decimals.lows();
     long[] highs = decimals.highs();
-    long[] excesses = new long[column.size()];
-    long[] scales = new long[column.size()];
-    for (int row = 0; row < scales.length; row++) {
+    long[] excesses = ScratchArrays.takeUninitializedLongs(column.size());
+    long[] scales = ScratchArrays.takeUninitializedLongs(column.size());
+    for (int row = 0; row < column.size(); row++) {
       excesses[row] = highs == null ? 0 : highs[row] - (lows[row] >> 63);
       scales[row] = decimals.getScale(row);
     }
-    fields.add(new LongVector(scales.length, lows, column.nulls()));
-    fields.add(new LongVector(scales.length, excesses, column.nulls()));
-    fields.add(LongVector.of(scales));
+    fields.add(new LongVector(column.size(), lows, column.nulls()));
+    fields.add(new LongVector(column.size(), excesses, column.nulls()));
+    fields.add(new LongVector(column.size(), scales, null));
   }
 
   /**

@@ -1,32 +1,22 @@
 package dev.skipline.engine.partition;
 
 import dev.skipline.core.vector.Batch;
-import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
-import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.group.KeyHashes;
-import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.io.LittleEndian;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import dev.skipline.core.type.DataType;
-import dev.skipline.core.type.Representation;
-import dev.skipline.engine.collect.NumericText;
-import dev.skipline.engine.vector.TextDictionary;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Radix-partitions a batch into {@link PackedRows}. Every node assigns a key to the same partition.
  */
 public final class RowPacker {
+  private static final int[] ASCENDING_ROWS = Vectors.createSequence(0, 1 << 12);
+
   /** The row numbers ordered by partition. */
   private final int[] rows;
 
@@ -36,7 +26,7 @@ public final class RowPacker {
   private final LongArrayList headers = new LongArrayList();
 
   private RowPacker(int partition, int rowCount) {
-    rows = Vectors.createSequence(0, rowCount);
+    rows = rowCount <= ASCENDING_ROWS.length ? ASCENDING_ROWS : Vectors.createSequence(0, rowCount);
     ends.add(rowCount);
     headers.add(((long) partition << 32) + rowCount);
   }
@@ -67,24 +57,12 @@ public final class RowPacker {
 
   /** Packs each row into the partition of its hash. Rows keep their order within a partition. */
   public static Batch packBatch(Batch batch, long[] hashes) {
-    return new RowPacker(hashes).packColumns(batch.columns().stream().map(ColumnLayout::of).toList());
+    return new RowPacker(hashes).packColumns(batch.columns().stream().map(CellColumn::of).toList());
   }
 
-  /**
-   * Packs all rows, at least one, into one cell of {@code partition}.
-   *
-   * @param types the column types; longs in a TEXT column are strings as {@link NumericText} packs
-   *     them
-   * @param compactsText whether every reader of the cell knows the forms of protocol 5
-   */
-  public static PackedRows packCell(
-      int partition, Batch batch, List<DataType> types, boolean compactsText) {
-    List<ColumnLayout> columns = new ArrayList<>(types.size());
-    for (Vector column : batch.columns()) {
-      boolean isText = types.get(columns.size()).getRepresentation() == Representation.TEXT;
-      columns.add(isText ? ColumnLayout.ofText(column, compactsText) : ColumnLayout.of(column));
-    }
-    return new PackedRows(new RowPacker(partition, batch.rowCount()).packColumns(columns), 0);
+  /** Packs {@code rowCount} rows, at least one, into one cell of {@code partition}. */
+  public static PackedRows packCell(int partition, int rowCount, List<CellColumn> columns) {
+    return new PackedRows(new RowPacker(partition, rowCount).packColumns(columns), 0);
   }
 
   private static int[] sortByPartition(long[] hashes, int[] offsets) {
@@ -103,82 +81,20 @@ public final class RowPacker {
     return cell == 0 ? 0 : ends.getInt(cell - 1);
   }
 
-  /** {@code dictionary} precedes the numbers in each cell, as do the strings of {@code text}. */
-  private record ColumnLayout(
-      @Nullable TextVector text,
-      byte[] dictionary,
-      boolean @Nullable [] nulls,
-      long[] numbers,
-      long base,
-      int width,
-      int format) {
-    static ColumnLayout of(Vector original) {
-      return of(
-          original instanceof ObjectVector objects ? ObjectCodec.encodeValues(objects) : original,
-          ByteArrays.EMPTY_ARRAY,
-          0);
-    }
-
-    static ColumnLayout ofText(Vector column, boolean compactsText) {
-      if (column instanceof LongVector packed) {
-        return compactsText
-            ? of(packed, ByteArrays.EMPTY_ARRAY, PackedRows.PACKED_TEXT)
-            : of(NumericText.unpackRows(packed));
-      }
-      TextDictionary dictionary =
-          compactsText ? TextDictionary.find((TextVector) column, column.size()) : null;
-      return dictionary == null
-          ? of(column)
-          : of(
-              new LongVector(
-                  column.size(), Vectors.widenToLongs(dictionary.codes()), column.nulls()),
-              encodeDictionary(dictionary.values()),
-              PackedRows.DICTIONARY);
-    }
-
-    private static ColumnLayout of(Vector column, byte[] dictionary, int textFormat) {
-      long[] numbers = toNumbers(column);
-      long base = DenseKernels.findGreatest(numbers, column.size(), -1);
-      long range = DenseKernels.findGreatest(numbers, column.size(), 0) - base;
-      return new ColumnLayout(
-          column instanceof TextVector text ? text : null,
-          dictionary,
-          column.nulls(),
-          numbers,
-          base,
-          Long.BYTES - Long.numberOfLeadingZeros(range) / Byte.SIZE,
-          textFormat | (column.nulls() == null ? 0 : PackedRows.HAS_NULLS));
-    }
-  }
-
-  private static byte[] encodeDictionary(TextVector values) {
-    ByteBuffer buffer =
-        ByteBuffer.allocate(
-                (int) Vectors.countTextBytes(values) + Character.BYTES * (values.size() + 1))
-            .order(ByteOrder.LITTLE_ENDIAN);
-    for (int code = 0; code < values.size(); code++) {
-      buffer.put(values.bytes(), values.starts()[code], values.getLength(code));
-    }
-    for (int code = 0; code < values.size(); code++) {
-      buffer.putChar((char) values.getLength(code));
-    }
-    return buffer.putChar((char) values.size()).array();
-  }
-
-  private Batch packColumns(List<ColumnLayout> columns) {
+  private Batch packColumns(List<CellColumn> columns) {
     int cellCount = ends.size();
     int[] starts = new int[cellCount];
     long byteCount = 0;
     for (int cell = 0; cell < cellCount; cell++) {
       starts[cell] = (int) byteCount;
-      for (ColumnLayout column : columns) {
+      for (CellColumn column : columns) {
         byteCount += countBytes(column, getStart(cell), ends.getInt(cell));
       }
     }
     byte[] bytes = new byte[Math.toIntExact(byteCount)];
     int[] offsets = starts.clone();
     // One column at a time, so that the source of the random reads stays in the cache.
-    for (ColumnLayout column : columns) {
+    for (CellColumn column : columns) {
       for (int cell = 0; cell < cellCount; cell++) {
         offsets[cell] =
             writeColumn(column, getStart(cell), ends.getInt(cell), bytes, offsets[cell]);
@@ -190,16 +106,18 @@ public final class RowPacker {
         cellCount, columns.size() == 2 ? List.of(cells, counts, counts) : List.of(cells, counts));
   }
 
-  private long countBytes(ColumnLayout column, int from, int to) {
+  private long countBytes(CellColumn column, int from, int to) {
     long byteCount =
-        PackedRows.TRAILER_BYTES + column.dictionary.length + (to - from) * (column.width + (column.nulls == null ? 0L : 1L));
+        PackedRows.TRAILER_BYTES
+            + column.dictionary.length
+            + (to - from) * (column.width + (column.nulls == null ? 0L : 1L));
     for (int i = from; column.text != null && i < to; i++) {
       byteCount += column.numbers[rows[i]];
     }
     return byteCount;
   }
 
-  private int writeColumn(ColumnLayout column, int from, int to, byte[] target, int offset) {
+  private int writeColumn(CellColumn column, int from, int to, byte[] target, int offset) {
     int end = column.text == null ? offset : writeText(column.text, from, to, target, offset);
     if (column.dictionary.length > 0) {
       System.arraycopy(column.dictionary, 0, target, end, column.dictionary.length);
@@ -215,24 +133,6 @@ public final class RowPacker {
     target[end + Long.BYTES] = (byte) column.width;
     target[end + Long.BYTES + 1] = (byte) column.format;
     return end + PackedRows.TRAILER_BYTES;
-  }
-
-  static long[] toNumbers(Vector column) {
-    if (column instanceof LongVector longs) {
-      return longs.values();
-    }
-    long[] numbers = new long[column.size()];
-    if (column instanceof TextVector text) {
-      for (int row = 0; row < numbers.length; row++) {
-        numbers[row] = text.getLength(row);
-      }
-    } else {
-      double[] values = ((DoubleVector) column).values();
-      for (int row = 0; row < numbers.length; row++) {
-        numbers[row] = Double.doubleToRawLongBits(values[row]);
-      }
-    }
-    return numbers;
   }
 
   private int writeText(TextVector text, int from, int to, byte[] target, int offset) {

@@ -7,7 +7,6 @@ import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,34 +16,34 @@ import java.util.List;
  * follow each other in one array per partition.
  */
 final class RowPages {
-  /** The open pages of all partitions fit the L2 cache. */
-  private static final int PAGE_WORDS = 256;
-
-  /** The first page is smaller, since some partitions never get many rows. */
-  private static final int FIRST_PAGE_WORDS = 32;
+  /** The open pages of all partitions stay in the L2 cache. */
+  static final int MAX_PAGE_WORDS = 128;
 
   private static final int PAGE_OVERHEAD_BYTES = 24;
 
   private final int width;
+  private final int pageWords;
   private final MemoryReservation memory;
-  private final List<List<long[]>> pages = new ArrayList<>(PARTITION_COUNT);
-  private final long[][] openPages = new long[PARTITION_COUNT][];
+  private final List<List<long[]>> fullPages = new ArrayList<>(PARTITION_COUNT);
+
+  /** One page for each partition, which is copied when it is full. */
+  private final long[] openPages;
 
   /** The number of used words of each open page. */
   private final int[] cursors = new int[PARTITION_COUNT];
 
-  private final long[] pageWordCounts = new long[PARTITION_COUNT];
   private final byte[][][] textBytes;
   private final int[][] textLengths;
 
   RowPages(int width, int textColumnCount, MemoryReservation memory) {
     this.width = width;
     this.memory = memory;
+    pageWords = Math.max(1, MAX_PAGE_WORDS / width) * width;
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-      pages.add(new ArrayList<>());
+      fullPages.add(new ArrayList<>());
     }
-    Arrays.fill(openPages, LongArrays.EMPTY_ARRAY);
-    memory.addBytes(PARTITION_COUNT * (48 + 32L * textColumnCount));
+    memory.addBytes(PARTITION_COUNT * (32 + 32L * textColumnCount + (long) Long.BYTES * pageWords));
+    openPages = new long[PARTITION_COUNT * pageWords];
     textBytes = new byte[textColumnCount][PARTITION_COUNT][];
     textLengths = new int[textColumnCount][PARTITION_COUNT];
     for (byte[][] column : textBytes) {
@@ -54,60 +53,74 @@ final class RowPages {
 
   /** Adds the first {@code count} rows of {@code words}, whose hashes start at {@code from}. */
   void addRows(long[][] words, long[] hashes, int from, int count) {
-    switch (width) {
-      case 1 -> addNarrowRows(words[0], hashes, from, count);
-      case 2 -> addTwoWordRows(words[0], words[1], hashes, from, count);
-      default -> addWideRows(words, hashes, from, count);
-    }
-  }
-
-  private void addNarrowRows(long[] words, long[] hashes, int from, int count) {
-    for (int i = 0; i < count; i++) {
-      int partition = selectPartition(hashes[from + i]);
-      int cursor = allocateRow(partition, 1);
-      openPages[partition][cursor] = words[i];
-    }
-  }
-
-  private void addTwoWordRows(long[] first, long[] second, long[] hashes, int from, int count) {
-    for (int i = 0; i < count; i++) {
-      int partition = selectPartition(hashes[from + i]);
-      int cursor = allocateRow(partition, 2);
-      long[] page = openPages[partition];
-      page[cursor] = first[i];
-      page[cursor + 1] = second[i];
-    }
-  }
-
-  private void addWideRows(long[][] words, long[] hashes, int from, int count) {
-    for (int i = 0; i < count; i++) {
-      int partition = selectPartition(hashes[from + i]);
-      int cursor = allocateRow(partition, width);
-      long[] page = openPages[partition];
-      for (int word = 0; word < width; word++) {
-        page[cursor + word] = words[word][i];
+    // The loops stop at a full page, so that they contain no call.
+    for (int row = 0; row < count; ) {
+      row =
+          switch (width) {
+            case 1 -> addNarrowRows(words[0], hashes, from, row, count);
+            case 2 -> addTwoWordRows(words[0], words[1], hashes, from, row, count);
+            default -> addWideRows(words, hashes, from, row, count);
+          };
+      int partition = selectPartition(hashes[from + row - 1]);
+      if (cursors[partition] == pageWords) {
+        memory.addBytes(getPageBytes());
+        int start = partition * pageWords;
+        fullPages.get(partition).add(Arrays.copyOfRange(openPages, start, start + pageWords));
+        cursors[partition] = 0;
       }
     }
   }
 
-  /** Returns the index of a new row in the open page. */
-  private int allocateRow(int partition, int wordCount) {
-    int cursor = cursors[partition];
-    if (cursor == openPages[partition].length) {
-      addPage(partition);
-      cursor = 0;
-    }
-    cursors[partition] = cursor + wordCount;
-    return cursor;
+  private long getPageBytes() {
+    return PAGE_OVERHEAD_BYTES + (long) Long.BYTES * pageWords;
   }
 
-  private void addPage(int partition) {
-    int maxWordCount = pageWordCounts[partition] == 0 ? FIRST_PAGE_WORDS : PAGE_WORDS;
-    int wordCount = Math.max(1, maxWordCount / width) * width;
-    memory.addBytes(PAGE_OVERHEAD_BYTES + (long) Long.BYTES * wordCount);
-    openPages[partition] = new long[wordCount];
-    pages.get(partition).add(openPages[partition]);
-    pageWordCounts[partition] += wordCount;
+  /** Adds rows from {@code firstRow} on until one fills its page, and returns the next row. */
+  private int addNarrowRows(long[] words, long[] hashes, int from, int firstRow, int endRow) {
+    long[] pages = openPages;
+    int[] usedWords = cursors;
+    for (int row = firstRow; row < endRow; row++) {
+      int partition = selectPartition(hashes[from + row]);
+      int cursor = usedWords[partition];
+      pages[partition * MAX_PAGE_WORDS + cursor] = words[row];
+      usedWords[partition] = cursor + 1;
+      if (cursor + 1 == MAX_PAGE_WORDS) {
+        return row + 1;
+      }
+    }
+    return endRow;
+  }
+
+  private int addTwoWordRows(
+      long[] first, long[] second, long[] hashes, int from, int firstRow, int endRow) {
+    long[] pages = openPages;
+    int[] usedWords = cursors;
+    for (int row = firstRow; row < endRow; row++) {
+      int partition = selectPartition(hashes[from + row]);
+      int cursor = usedWords[partition];
+      pages[partition * MAX_PAGE_WORDS + cursor] = first[row];
+      pages[partition * MAX_PAGE_WORDS + cursor + 1] = second[row];
+      usedWords[partition] = cursor + 2;
+      if (cursor + 2 == MAX_PAGE_WORDS) {
+        return row + 1;
+      }
+    }
+    return endRow;
+  }
+
+  private int addWideRows(long[][] words, long[] hashes, int from, int firstRow, int endRow) {
+    for (int row = firstRow; row < endRow; row++) {
+      int partition = selectPartition(hashes[from + row]);
+      int index = partition * pageWords + cursors[partition];
+      for (int word = 0; word < width; word++) {
+        openPages[index + word] = words[word][row];
+      }
+      cursors[partition] += width;
+      if (cursors[partition] == pageWords) {
+        return row + 1;
+      }
+    }
+    return endRow;
   }
 
   /** Adds the strings of {@code count} rows from {@code from} on, of which a NULL has none. */
@@ -127,7 +140,7 @@ final class RowPages {
   }
 
   long countRows(int partition) {
-    return (pageWordCounts[partition] - openPages[partition].length + cursors[partition]) / width;
+    return ((long) fullPages.get(partition).size() * pageWords + cursors[partition]) / width;
   }
 
   /** Returns the strings of one column. Added rows never change the bytes of earlier ones. */
@@ -137,37 +150,53 @@ final class RowPages {
 
   /** Reads the rows of one partition in order. */
   final class Cursor {
-    private final List<long[]> partitionPages;
-    private long remainingRows;
+    private final int partition;
+    private final List<long[]> pages;
     private int pageIndex;
-    private int offset;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchPages}. */
+    long prefetchedBits;
 
     Cursor(int partition) {
-      partitionPages = pages.get(partition);
-      remainingRows = countRows(partition);
+      this.partition = partition;
+      pages = fullPages.get(partition);
     }
 
-    /** Copies up to {@code maxCount} rows to {@code words}, and returns their number. */
+    /**
+     * Copies whole pages, at most {@code maxCount} rows, to {@code words}; returns the row count.
+     */
     int readRows(long[][] words, int maxCount) {
-      int rowCount = (int) Math.min(maxCount, remainingRows);
-      for (int row = 0, count; row < rowCount; row += count) {
-        long[] page = partitionPages.get(pageIndex);
-        count = Math.min(rowCount - row, (page.length - offset) / width);
-        if (width == 1) {
-          System.arraycopy(page, offset, words[0], row, count);
-        } else {
-          for (int word = 0; word < width; word++) {
-            copyWords(page, offset + word, width, words[word], row, count);
-          }
-        }
-        offset += count * width;
-        if (offset == page.length) {
-          pageIndex++;
-          offset = 0;
-        }
+      int pageRows = pageWords / width;
+      int endPage = Math.min(pages.size(), pageIndex + maxCount / pageRows);
+      prefetchPages(endPage);
+      int rowCount = 0;
+      for (; pageIndex < endPage; pageIndex++, rowCount += pageRows) {
+        copyRows(pages.get(pageIndex), 0, words, rowCount, pageRows);
       }
-      remainingRows -= rowCount;
+      int openRows = cursors[partition] / width;
+      if (pageIndex == pages.size() && rowCount + openRows <= maxCount) {
+        copyRows(openPages, partition * pageWords, words, rowCount, openRows);
+        pageIndex++;
+        rowCount += openRows;
+      }
       return rowCount;
+    }
+
+    /** Touches the start of each page, so that their cache and TLB misses overlap. */
+    private void prefetchPages(int endPage) {
+      for (int index = pageIndex; index < endPage; index++) {
+        prefetchedBits |= pages.get(index)[0];
+      }
+    }
+  }
+
+  private void copyRows(long[] page, int offset, long[][] words, int firstRow, int count) {
+    if (width == 1) {
+      System.arraycopy(page, offset, words[0], firstRow, count);
+      return;
+    }
+    for (int word = 0; word < width; word++) {
+      copyWords(page, offset + word, width, words[word], firstRow, count);
     }
   }
 
@@ -179,18 +208,14 @@ final class RowPages {
   }
 
   void releasePartition(int partition) {
-    long byteCount =
-        Long.BYTES * pageWordCounts[partition]
-            + (long) PAGE_OVERHEAD_BYTES * pages.get(partition).size();
+    long byteCount = getPageBytes() * fullPages.get(partition).size();
     for (int column = 0; column < textBytes.length; column++) {
       byteCount += textBytes[column][partition].length;
       textBytes[column][partition] = ByteArrays.EMPTY_ARRAY;
       textLengths[column][partition] = 0;
     }
-    pages.get(partition).clear();
-    openPages[partition] = LongArrays.EMPTY_ARRAY;
+    fullPages.get(partition).clear();
     cursors[partition] = 0;
-    pageWordCounts[partition] = 0;
     memory.addBytes(-byteCount);
   }
 }

@@ -4,14 +4,19 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.storage.io.LittleEndian;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
+import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.collect.NumericText;
+import dev.skipline.engine.group.GroupTable;
+import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.engine.vector.Vectors;
+import dev.skipline.storage.io.LittleEndian;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Turns {@link PackedRows} back into batches. */
@@ -19,42 +24,31 @@ public final class RowUnpacker {
   private static final int MIN_BATCH_ROWS = 1024;
 
   private final List<DataType> types;
-  private final long[][] buffers;
-
-  public RowUnpacker(List<DataType> types) {
-    this.types = types;
-    buffers = new long[types.size()][0];
-  }
-
-  /** Supplies a TEXT column from its strings as {@link NumericText} packs them. */
-  public interface PackedTextConverter {
-    Vector convertColumn(int column, LongVector packed);
-  }
+  private final @Nullable GroupTable keyTable;
 
   /**
-   * Passes the rows to {@code consumer}, which must not retain the LONG columns. Those of the first
-   * {@code keyCount} columns that are packed text go through {@code converter}.
+   * The leading columns are keys of {@code keyTable}, and may be returned as its interned values.
    */
-  public void unpackRows(
-      List<PackedRows> packed, int keyCount, PackedTextConverter converter, Consumer<Batch> consumer) {
-    int end = 0;
-    while (end < packed.size()) {
-      int start = end;
-      int rowCount = 0;
-      while (end < packed.size() && rowCount < MIN_BATCH_ROWS) {
-        rowCount += packed.get(end++).getRowCount();
+  public RowUnpacker(List<DataType> types, @Nullable GroupTable keyTable) {
+    this.types = types;
+    this.keyTable = keyTable;
+  }
+
+  /** Divides {@code cells} into those of batches that stay in the CPU cache. */
+  public static List<List<PackedRows>> divideCells(List<PackedRows> cells) {
+    List<List<PackedRows>> batches = new ArrayList<>();
+    for (int start = 0, end = 0; start < cells.size(); start = end) {
+      for (int rowCount = 0; end < cells.size() && rowCount < MIN_BATCH_ROWS; end++) {
+        rowCount += cells.get(end).getRowCount();
       }
-      consumer.accept(unpackCells(packed.subList(start, end), rowCount, keyCount, converter));
+      batches.add(cells.subList(start, end));
     }
+    return batches;
   }
 
   /** Returns the rows of {@code packed} as one batch, which the caller may retain. */
   public static Batch unpackBatch(List<DataType> types, List<PackedRows> packed) {
-    int rowCount = 0;
-    for (PackedRows rows : packed) {
-      rowCount += rows.getRowCount();
-    }
-    return new RowUnpacker(types).unpackCells(packed, rowCount, 0, (_, values) -> values);
+    return ScratchArrays.callAllocating(() -> new RowUnpacker(types, null).unpackCells(packed));
   }
 
   /** The unread start of one cell. */
@@ -73,19 +67,31 @@ public final class RowUnpacker {
     }
   }
 
-  private Batch unpackCells(List<PackedRows> packed, int rowCount, int keyCount, PackedTextConverter converter) {
+  /**
+   * Returns the rows of {@code packed} in {@link ScratchArrays}, except for the strings of states.
+   */
+  public Batch unpackCells(List<PackedRows> packed) {
     Cell[] cells = new Cell[packed.size()];
-    Arrays.setAll(cells, index -> new Cell(packed.get(index)));
+    int rowCount = 0;
+    for (int index = 0; index < cells.length; index++) {
+      cells[index] = new Cell(packed.get(index));
+      rowCount += cells[index].rowCount;
+    }
     Vector[] columns = new Vector[types.size()];
     for (int column = columns.length - 1; column >= 0; column--) {
-      buffers[column] = LongArrays.grow(buffers[column], rowCount, 0);
-      LongVector numbers = unpackNumbers(cells, buffers[column], rowCount);
+      LongVector numbers =
+          unpackNumbers(cells, ScratchArrays.takeUninitializedLongs(rowCount), rowCount);
       columns[column] =
           switch (types.get(column).getRepresentation()) {
             case LONG -> numbers;
             case DOUBLE -> toDoubles(numbers.values(), rowCount, numbers.nulls());
-            case TEXT -> column < keyCount && arePackedText(cells) ? converter.convertColumn(column, numbers) : unpackText(cells, numbers);
-            case OBJECT -> ObjectCodec.decodeValues(types.get(column), unpackText(cells, numbers));
+            case TEXT ->
+                keyTable != null && column < keyTable.getColumnCount()
+                    ? unpackKeys(cells, numbers, keyTable, column)
+                    : unpackText(cells, numbers, byte[]::new);
+            case OBJECT ->
+                ObjectCodec.decodeValues(
+                    types.get(column), unpackText(cells, numbers, byte[]::new));
           };
     }
     return new Batch(rowCount, Arrays.asList(columns));
@@ -132,26 +138,61 @@ public final class RowUnpacker {
   }
 
   static Vector toDoubles(long[] bits, int rowCount, boolean @Nullable [] nulls) {
-    double[] values = new double[rowCount];
+    double[] values = ScratchArrays.takeUninitializedDoubles(rowCount);
     for (int row = 0; row < rowCount; row++) {
       values[row] = Double.longBitsToDouble(bits[row]);
     }
     return new DoubleVector(rowCount, values, nulls);
   }
 
-  private static boolean arePackedText(Cell[] cells) {
+  private static boolean haveFormat(Cell[] cells, int formatBit) {
     for (Cell cell : cells) {
-      if ((cell.format & PackedRows.PACKED_TEXT) == 0) {
+      if ((cell.format & formatBit) == 0) {
         return false;
       }
     }
     return true;
   }
 
-  private static TextVector unpackText(Cell[] cells, LongVector numbers) {
+  private static Vector unpackKeys(Cell[] cells, LongVector numbers, GroupTable table, int key) {
+    if (haveFormat(cells, PackedRows.PACKED_TEXT)) {
+      return table.internPackedText(key, numbers);
+    }
+    if (haveFormat(cells, PackedRows.DICTIONARY)) {
+      Vector dictionary = table.internValues(key, joinDictionaries(cells, numbers));
+      return Vectors.selectByCodes(dictionary, numbers);
+    }
+    return unpackText(cells, numbers, ScratchArrays::takeUninitializedBytes);
+  }
+
+  /** Returns the entries of all cells, then NULL if needed, and makes {@code codes} index them. */
+  private static Vector joinDictionaries(Cell[] cells, LongVector codes) {
+    VectorBuilder entries = new VectorBuilder(DataType.TEXT, 0);
+    long[] values = codes.values();
+    int firstRow = 0;
+    for (Cell cell : cells) {
+      for (int i = 0, firstCode = entries.size(); firstCode > 0 && i < cell.rowCount; i++) {
+        values[firstRow + i] += firstCode;
+      }
+      firstRow += cell.rowCount;
+      int[] bounds = readDictionaryBounds(cell, 0);
+      cell.end -= bounds[bounds.length - 1];
+      for (int code = 0; code < bounds.length - 1; code++) {
+        entries.appendText(cell.bytes, cell.end + bounds[code], cell.end + bounds[code + 1]);
+      }
+    }
+    if (codes.nulls() != null) {
+      DenseKernels.replaceNulls(values, codes.nulls(), codes.size(), entries.size(), values);
+      entries.appendNull();
+    }
+    return entries.build();
+  }
+
+  private static TextVector unpackText(
+      Cell[] cells, LongVector numbers, IntFunction<byte[]> allocator) {
     long[] values = numbers.values();
-    int[] starts = new int[numbers.size()];
-    int[] ends = new int[numbers.size()];
+    int[] starts = ScratchArrays.takeUninitializedInts(numbers.size());
+    int[] ends = ScratchArrays.takeUninitializedInts(numbers.size());
     int[] offsets = new int[cells.length + 1];
     int paddingBytes = 0;
     for (int i = 0, row = 0; i < cells.length; row += cells[i++].rowCount) {
@@ -159,7 +200,7 @@ public final class RowUnpacker {
       paddingBytes =
           (cells[i].format & PackedRows.PACKED_TEXT) == 0 ? paddingBytes : NumericText.MAX_LENGTH;
     }
-    byte[] bytes = new byte[offsets[cells.length] + paddingBytes];
+    byte[] bytes = allocator.apply(offsets[cells.length] + paddingBytes);
     for (int i = 0, firstRow = 0; i < cells.length; firstRow += cells[i++].rowCount) {
       Cell cell = cells[i];
       if ((cell.format & PackedRows.PACKED_TEXT) == 0) {
@@ -171,7 +212,7 @@ public final class RowUnpacker {
         }
       }
     }
-    return new TextVector(starts.length, bytes, starts, ends, numbers.nulls());
+    return new TextVector(numbers.size(), bytes, starts, ends, numbers.nulls());
   }
 
   /** Sets the ranges of a cell's rows for strings from {@code offset} on, and returns their end. */

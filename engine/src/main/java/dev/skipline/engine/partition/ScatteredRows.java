@@ -5,6 +5,7 @@ import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.group.ColumnBounds;
@@ -30,7 +31,8 @@ public final class ScatteredRows implements AutoCloseable {
   private record Generation(
       List<ColumnForm> forms, int fieldCount, int textCount, WordLayout layout, RowPages pages) {
     int getBlockRows() {
-      return Math.clamp(BLOCK_VALUES / fieldCount, 1, MAX_BLOCK_ROWS);
+      int pageRows = Math.ceilDiv(RowPages.MAX_PAGE_WORDS, layout.getWordCount());
+      return Math.clamp(BLOCK_VALUES / fieldCount, pageRows, MAX_BLOCK_ROWS);
     }
   }
 
@@ -44,6 +46,7 @@ public final class ScatteredRows implements AutoCloseable {
   public static final class Buffers {
     private long[][] words = {};
     private long[][] fields = {};
+    private final ScratchArrays scratchArrays = new ScratchArrays();
 
     private long[][] getWords(Generation generation) {
       words = growArrays(words, generation.layout.getWordCount(), generation.getBlockRows());
@@ -70,6 +73,10 @@ public final class ScatteredRows implements AutoCloseable {
 
   /** Adds each row of {@code batch}, which is not retained, to the partition of its hash. */
   public void addRows(Batch batch, long[] hashes) {
+    packingBuffers.scratchArrays.runReusing(() -> scatterRows(batch, hashes));
+  }
+
+  private void scatterRows(Batch batch, long[] hashes) {
     List<ColumnForm> forms = chooseForms(batch);
     List<LongVector> fieldList = new ArrayList<>();
     List<TextVector> texts = new ArrayList<>();
@@ -129,7 +136,9 @@ public final class ScatteredRows implements AutoCloseable {
     return rowCount;
   }
 
-  /** Passes the rows of a partition to {@code consumer}, which may retain only their strings. */
+  /**
+   * Passes the rows of a partition to {@code consumer}, which may retain only the bytes of strings.
+   */
   public void readPartition(int partition, Buffers buffers, Consumer<Batch> consumer) {
     for (Generation generation : generations) {
       if (generation.pages.countRows(partition) > 0) {
@@ -161,28 +170,32 @@ public final class ScatteredRows implements AutoCloseable {
         for (int field = 0; field < fields.length; field++) {
           fields[field] = generation.layout.unpackColumn(field, words, count, targets[field]);
         }
-        Iterator<LongVector> unread = Arrays.asList(fields).iterator();
-        List<Vector> columns = new ArrayList<>(types.size());
-        textColumn = 0;
-        for (ColumnForm form : generation.forms) {
-          columns.add(form.joinColumn(types.get(columns.size()), unread, this::readTexts));
-        }
-        consumer.accept(new Batch(count, columns));
+        buffers.scratchArrays.runReusing(() -> consumer.accept(joinColumns(fields)));
       }
     }
 
+    private Batch joinColumns(LongVector[] fields) {
+      Iterator<LongVector> unread = Arrays.asList(fields).iterator();
+      List<Vector> columns = new ArrayList<>(types.size());
+      textColumn = 0;
+      for (ColumnForm form : generation.forms) {
+        columns.add(form.joinColumn(types.get(columns.size()), unread, this::readTexts));
+      }
+      return new Batch(fields[0].size(), columns);
+    }
+
     private TextVector readTexts(LongVector lengths) {
-      int[] starts = new int[lengths.size()];
-      int[] ends = new int[lengths.size()];
+      int[] starts = ScratchArrays.takeUninitializedInts(lengths.size());
+      int[] ends = ScratchArrays.takeUninitializedInts(lengths.size());
       int offset = textOffsets[textColumn];
-      for (int row = 0; row < starts.length; row++) {
+      for (int row = 0; row < lengths.size(); row++) {
         starts[row] = offset;
         offset += (int) lengths.values()[row];
         ends[row] = offset;
       }
       textOffsets[textColumn] = offset;
       byte[] bytes = generation.pages.getTextBytes(textColumn++, partition);
-      return new TextVector(starts.length, bytes, starts, ends, lengths.nulls());
+      return new TextVector(lengths.size(), bytes, starts, ends, lengths.nulls());
     }
   }
 

@@ -14,7 +14,11 @@ import dev.skipline.core.task.WorkloadGroup;
  * @param compactsText whether packed groups may hold text in the forms of protocol 5
  */
 public record ScanOptions(
-    boolean pruning, long maxResultBytes, MemoryBudget memory, ResourceAccount account, boolean compactsText) {
+    boolean pruning,
+    long maxResultBytes,
+    MemoryBudget memory,
+    ResourceAccount account,
+    boolean compactsText) {
   /** Creates the options of a scan whose result any release can read. */
   public ScanOptions(
       boolean pruning, long maxResultBytes, MemoryBudget memory, ResourceAccount account) {

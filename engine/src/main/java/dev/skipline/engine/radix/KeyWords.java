@@ -11,13 +11,14 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.group.TextWords;
+import dev.skipline.engine.partition.CellColumn;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the TEXT keys of one aggregation by {@link TextWords}, which all its threads share. A key
- * whose dictionary has outgrown the CPU cache stays TEXT from then on. Thread-safe.
+ * Replaces the TEXT keys of one aggregation by {@link TextWords}, which all its threads share. A
+ * key whose dictionary has outgrown the CPU cache stays TEXT from then on. Thread-safe.
  */
 public final class KeyWords implements AutoCloseable {
   private static final int MAX_DICTIONARY_VALUES = 1 << 16;
@@ -71,18 +72,32 @@ public final class KeyWords implements AutoCloseable {
     return new Batch(rows.rowCount(), columns);
   }
 
-  /** Decodes the words of the keys of {@code rows}, except those that need no dictionary. */
-  Batch removeDictionaries(Batch rows) {
-    List<Vector> columns = new ArrayList<>(rows.columns());
-    for (int key = 0; key < words.length; key++) {
-      TextWords keyWords = words[key];
-      if (keyWords != null
-          && columns.get(key) instanceof LongVector encoded
-          && !keyWords.arePackedText(encoded)) {
-        columns.set(key, keyWords.decodeWords(encoded));
-      }
+  /**
+   * Returns the columns of {@code rows} for a cell, in which no key needs these dictionaries.
+   *
+   * @param compactsText whether the cell may hold text in the forms of protocol 5
+   */
+  List<CellColumn> toCellColumns(Batch rows, boolean compactsText) {
+    List<CellColumn> columns = new ArrayList<>();
+    for (Vector column : rows.columns()) {
+      TextWords keyWords = columns.size() < words.length ? words[columns.size()] : null;
+      columns.add(
+          keyWords != null && column instanceof LongVector encoded
+              ? toCellColumn(keyWords, encoded, compactsText)
+              : CellColumn.of(column));
     }
-    return new Batch(rows.rowCount(), columns);
+    return columns;
+  }
+
+  private static CellColumn toCellColumn(
+      TextWords keyWords, LongVector encoded, boolean compactsText) {
+    if (compactsText && keyWords.arePackedText(encoded)) {
+      return CellColumn.ofPackedText(encoded);
+    }
+    TextVector dictionary = compactsText ? keyWords.findDictionary() : null;
+    return dictionary == null
+        ? CellColumn.of(keyWords.decodeWords(encoded))
+        : CellColumn.ofCodes(dictionary, encoded);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.partition.ScatteredRows;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Aggregates one partition after another on one thread, in a table that it reuses. */
 final class PartitionAggregator implements AutoCloseable {
@@ -34,19 +35,22 @@ final class PartitionAggregator implements AutoCloseable {
     aggregator = aggregation.createAggregator(keyTypes);
   }
 
-  /** Returns partial batches with encoded keys, which may repeat, valid until the next call. */
-  List<Batch> aggregatePartition(List<RadixBuffer> sources, int partition, int maxBatchRows) {
+  /**
+   * Passes partial batches with encoded keys, which may repeat, to {@code visitor}, as {@link
+   * Aggregator#visitPartialBatches} does.
+   */
+  void aggregatePartition(
+      List<RadixBuffer> sources, int partition, int maxBatchRows, Consumer<Batch> visitor) {
     long rowCount = 0;
     for (RadixBuffer source : sources) {
       rowCount += source.countRows(partition);
     }
     if (rowCount == 0) {
-      return List.of();
+      return;
     }
     boolean skipsTable = skipCount > 0 && rowCount < MAX_SKIPPED_SIZE_RATIO * trialRowCount;
     aggregator.clearGroups();
     aggregator.allowDuplicateKeys(skipsTable);
-    aggregator.reserveGroups(Math.clamp(rowCount, 0, Integer.MAX_VALUE));
     for (RadixBuffer source : sources) {
       source.getStates().readPartition(partition, buffers, this::mergeStates);
       source.getRows().readPartition(partition, buffers, this::addRows);
@@ -57,7 +61,7 @@ final class PartitionAggregator implements AutoCloseable {
       skipCount = rowCount < MIN_ROWS_PER_GROUP * aggregator.getGroupCount() ? SKIPS_PER_TRIAL : 0;
       trialRowCount = rowCount;
     }
-    return aggregator.buildPartialBatches(maxBatchRows);
+    aggregator.visitPartialBatches(maxBatchRows, visitor);
   }
 
   private void mergeStates(Batch states) {

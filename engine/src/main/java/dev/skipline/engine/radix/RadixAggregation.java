@@ -27,7 +27,7 @@ public final class RadixAggregation {
   /** For states that can take kilobytes each. */
   private static final int LARGE_STATE_CELL_ROWS = 256;
 
-  private static final int BATCH_BYTES = 1 << 20;
+  private static final int BATCH_BYTES = 256 << 10;
 
   /** A thread with a smaller buffer leaves the partitions to the others. */
   private static final long MIN_SHARED_BYTES = 4 << 20;
@@ -57,7 +57,7 @@ public final class RadixAggregation {
   /**
    * Creates an aggregation of {@code output}, a {@code Groups} or {@code MergedGroups} with keys.
    *
-   * @param compactsText as in {@link RowPacker#packCell}
+   * @param compactsText whether cells may hold text in the forms of protocol 5
    */
   public RadixAggregation(ScanOutput output, boolean compactsText, MemoryBudget budget) {
     this.compactsText = compactsText;
@@ -139,23 +139,23 @@ public final class RadixAggregation {
 
   private void aggregatePartitions(Round started) {
     List<PackedRows> cells = new ArrayList<>();
-    long byteCount = 0;
     try (PartitionAggregator aggregator = new PartitionAggregator(this)) {
-      for (int partition = started.nextPartition.getAndIncrement();
-          partition < PackedRows.PARTITION_COUNT;
-          partition = started.nextPartition.getAndIncrement()) {
-        List<Batch> partials = aggregator.aggregatePartition(started.buffers, partition, cellRows);
-        for (RadixBuffer buffer : started.buffers) {
-          buffer.releasePartition(partition);
+      while (true) {
+        int partition = started.nextPartition.getAndIncrement();
+        if (partition >= PackedRows.PARTITION_COUNT) {
+          break;
         }
-        for (Batch partial : partials) {
-          cells.add(packCell(partition, partial, compactsText));
-          byteCount += cells.getLast().getByteCount();
-          if (byteCount >= BATCH_BYTES) {
-            drainCells(cells);
-            byteCount = 0;
-          }
-        }
+        aggregator.aggregatePartition(
+            started.buffers,
+            partition,
+            cellRows,
+            partial -> {
+              cells.add(packCell(partition, partial, compactsText));
+              if (PackedRows.sumBytes(cells) >= BATCH_BYTES) {
+                drainCells(cells);
+              }
+            });
+        started.buffers.forEach(buffer -> buffer.releasePartition(partition));
       }
     }
     if (!cells.isEmpty()) {
@@ -165,7 +165,7 @@ public final class RadixAggregation {
 
   PackedRows packCell(int partition, Batch partial, boolean usesCompactText) {
     return RowPacker.packCell(
-        partition, keyWords.removeDictionaries(partial), partialTypes, usesCompactText);
+        partition, partial.rowCount(), keyWords.toCellColumns(partial, usesCompactText));
   }
 
   private void drainCells(List<PackedRows> cells) {

@@ -11,6 +11,7 @@ import dev.skipline.engine.partition.ScatteredRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * What one thread has added to a {@link RadixAggregation}: rows, and the states of groups. If keys
@@ -46,7 +47,8 @@ public final class RadixBuffer implements AutoCloseable {
   /**
    * Adds {@code batch}, which is not retained.
    *
-   * @param batch the keys as {@link KeyWords} encodes them, then {@link RadixAggregation#listValues}
+   * @param batch the keys as {@link KeyWords} encodes them, then {@link
+   *     RadixAggregation#listValues}
    * @param hashes the {@link KeyHashes} of the keys before their encoding
    */
   public void addRows(Batch batch, long[] hashes) {
@@ -96,24 +98,26 @@ public final class RadixBuffer implements AutoCloseable {
     while (countRows(sample) * PARTITION_COUNT > totalRowCount) {
       sample++;
     }
-    long byteCount = 0;
-    for (Batch partial : aggregator.aggregatePartition(List.of(this), sample, BATCH_ROWS)) {
-      int cellBytes = aggregation.packCell(sample, partial, true).getByteCount();
-      byteCount += Math.max(cellBytes, (long) Long.BYTES * partial.rowCount());
-    }
-    return byteCount * PARTITION_COUNT;
+    AtomicLong byteCount = new AtomicLong();
+    aggregator.aggregatePartition(
+        List.of(this),
+        sample,
+        BATCH_ROWS,
+        partial -> {
+          int cellBytes = aggregation.packCell(0, partial, true).getByteCount();
+          byteCount.addAndGet(Math.max(cellBytes, (long) Long.BYTES * partial.rowCount()));
+        });
+    return byteCount.get() * PARTITION_COUNT;
   }
 
   private void compactRows(PartitionAggregator aggregator) {
     ScatteredRows compacted = new ScatteredRows(aggregation.getPartialTypes(), budget);
     long[] hashes = new long[BATCH_ROWS];
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-      List<Batch> partials = aggregator.aggregatePartition(List.of(this), partition, BATCH_ROWS);
+      Arrays.fill(hashes, RowPacker.toHash(partition));
+      aggregator.aggregatePartition(
+          List.of(this), partition, BATCH_ROWS, partial -> compacted.addRows(partial, hashes));
       releasePartition(partition);
-      for (Batch partial : partials) {
-        Arrays.fill(hashes, 0, partial.rowCount(), RowPacker.toHash(partition));
-        compacted.addRows(partial, hashes);
-      }
     }
     close();
     states = compacted;

@@ -34,7 +34,9 @@ final class RowInputs {
     }
   }
 
-  /** Calls have equal arguments and filters exactly if they had, so their states keep their layout. */
+  /**
+   * Calls have equal arguments and filters exactly if they had, so their states keep their layout.
+   */
   private AggregateCall mapCall(AggregateCall call) {
     List<Expression> arguments = new ArrayList<>(call.arguments());
     for (int i = 0; i < Math.min(arguments.size(), call.function().getMaxValueCount()); i++) {
@@ -48,7 +50,9 @@ final class RowInputs {
         call.type());
   }
 
-  /** Returns what replaces {@code value}, which must not fail in a row that fails {@code filter}. */
+  /**
+   * Returns what replaces {@code value}, which must not fail in a row that fails {@code filter}.
+   */
   private Expression addValue(Expression value, Expression filter) {
     if (value instanceof Expression.Constant) {
       return value;

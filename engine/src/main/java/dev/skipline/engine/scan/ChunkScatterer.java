@@ -28,7 +28,7 @@ final class ChunkScatterer {
   }
 
   void addGroups(Aggregator aggregator) {
-    aggregator.buildPartialBatches(RowBlock.MAX_ROWS).forEach(buffer::addPartial);
+    aggregator.visitPartialBatches(Aggregator.TRANSIENT_BATCH_ROWS, buffer::addPartial);
   }
 
   void addRows(RowSelection selection) {

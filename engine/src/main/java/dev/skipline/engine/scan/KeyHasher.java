@@ -89,7 +89,8 @@ final class KeyHasher {
     if (key.codedValues == null) {
       Vector values = key.expression.readTransient(block);
       if (keyWords != null) {
-        encodedKeys.add(keyWords.encodeKey(index, values));
+        KeyWords encoder = keyWords;
+        encodedKeys.add(key.scratchArrays.callReusing(() -> encoder.encodeKey(index, values)));
       }
       return KeyHashes.toWords(values, count, words);
     }

@@ -53,6 +53,13 @@ public final class Sorter implements AutoCloseable {
     }
   }
 
+  /** Like {@link #addBatch}, but retains only the bytes of strings. */
+  public void addTransientBatch(Batch batch) {
+    int rowCount = batch.rowCount();
+    addBatch(
+        lastRow == null ? batch.selectRows(Vectors.createSequence(0, rowCount), rowCount) : batch);
+  }
+
   private void addRows(Batch batch) {
     Batch candidates = lastRow == null ? batch : selectCandidates(batch, lastRow);
     if (candidates.rowCount() == 0 || limit == 0) {

@@ -1,5 +1,6 @@
 package dev.skipline.engine.vector;
 
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ public record TextDictionary(TextVector values, int[] codes) {
   /** Lengths and codes thus fit 16 bits. */
   private static final int MAX_BYTES = 60_000;
 
-  /** Returns null unless the first {@code rowCount} rows use each byte twice on average. */
+  /** Returns null unless the first {@code rowCount} rows use each byte eight times on average. */
   public static @Nullable TextDictionary find(TextVector text, int rowCount) {
     int byteCount = text.bytes().length;
     if (rowCount < MIN_ROWS || byteCount > MAX_BYTES) {
@@ -28,7 +29,7 @@ public record TextDictionary(TextVector values, int[] codes) {
     for (int row = 0; row < rowCount; row++) {
       usedBytes += ends[row] - starts[row];
     }
-    return usedBytes < 2L * byteCount ? null : assignCodes(text, rowCount);
+    return usedBytes < 8L * byteCount ? null : assignCodes(text, rowCount);
   }
 
   /** Returns null if two rows have the same start and different ends. */
@@ -38,8 +39,8 @@ public record TextDictionary(TextVector values, int[] codes) {
     boolean[] nulls = text.nulls();
     int emptyIndex = text.bytes().length;
     // The length times 2^16 plus the code plus one, by start, and then for '' and for NULL.
-    int[] entries = new int[emptyIndex + 2];
-    int[] codes = new int[rowCount];
+    int[] entries = ScratchArrays.takeInts(emptyIndex + 2);
+    int[] codes = ScratchArrays.takeUninitializedInts(rowCount);
     IntArrayList firstRows = new IntArrayList();
     for (int row = 0; row < rowCount; row++) {
       boolean isNull = nulls != null && nulls[row];

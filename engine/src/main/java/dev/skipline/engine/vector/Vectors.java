@@ -8,6 +8,7 @@ import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.ObjectVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.storage.io.LittleEndian;
@@ -214,6 +215,16 @@ public final class Vectors {
               rowCount));
     }
     return new Batch(rowCount, columns);
+  }
+
+  /** Returns the rows of {@code dictionary} that {@code codes} index, in scratch arrays. */
+  public static Vector selectByCodes(Vector dictionary, LongVector codes) {
+    long[] values = codes.values();
+    int[] rows = ScratchArrays.takeUninitializedInts(codes.size());
+    for (int row = 0, count = codes.size(); row < count; row++) {
+      rows[row] = (int) values[row];
+    }
+    return ScratchArrays.selectRows(dictionary, rows, codes.size());
   }
 
   /** Returns the {@code rows} of a nonempty vector, and NULL for each negative index. */

@@ -23,13 +23,14 @@ public final class TestMerges {
     int runCount = byValue || !groups.keys().isEmpty() ? RUN_COUNT : 1;
     int runLength = Math.ceilDiv(byValue ? RUN_COUNT : Partitioning.BUCKET_COUNT, runCount);
     List<Batch> results = new ArrayList<>();
-    try (TaskOutput output = new TaskOutput(new OutputSpace(SpillSpace.NONE, 0), budget, 0)) {
+    try (TaskOutput output = new TaskOutput(new OutputSpace(SpillSpace.NONE, 0), budget, 0);
+        BucketMerger merger = new BucketMerger(merge, budget)) {
       partials.forEach(partial -> merge.packPartial(partial).forEach(output::addPacked));
       output.seal();
       CellReader reader = output.openReader(1 << 10);
       for (int run = 0; run < runCount; run++) {
         try (BatchCursor cursor =
-            merge.mergeBuckets(reader, run * runLength, (run + 1) * runLength, budget)) {
+            merger.mergeBuckets(reader, run * runLength, (run + 1) * runLength, budget)) {
           for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
             results.add(batch);
           }

@@ -188,7 +188,12 @@ public final class ReadService implements AutoCloseable {
     return executor.submitScan(
         resultGroups,
         request.output(),
-        new ScanOptions(request.pruningEnabled(), maxResultBytes, memory, task.getAccount(), request.compactsText()),
+        new ScanOptions(
+            request.pruningEnabled(),
+            maxResultBytes,
+            memory,
+            task.getAccount(),
+            request.compactsText()),
         files::getSegment);
   }
 

@@ -1,0 +1,61 @@
+package dev.skipline.engine.exchange;
+
+import dev.skipline.core.memory.MemoryBudget;
+import dev.skipline.core.task.Cancellation;
+import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
+import dev.skipline.core.vector.ChargedCursor;
+import dev.skipline.engine.aggregate.PartialMerger;
+import dev.skipline.engine.partition.PackedRows;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs a {@link GroupMerge} on one run of buckets after another, in a hash table that it reuses.
+ */
+final class BucketMerger implements AutoCloseable {
+  /** Cells keep their page alive, so few wait for the merge. */
+  private static final long MAX_PENDING_BYTES = 64 << 10;
+
+  private final GroupMerge merge;
+  private final PartialMerger merger;
+
+  BucketMerger(GroupMerge merge, MemoryBudget budget) {
+    this.merge = merge;
+    merger = new PartialMerger(merge.groups(), budget);
+  }
+
+  /**
+   * Merges the unread cells of the buckets from {@code firstBucket} to before {@code endBucket}.
+   *
+   * @param resultMemory charged for the final groups
+   */
+  BatchCursor mergeBuckets(
+      CellReader reader, int firstBucket, int endBucket, MemoryBudget resultMemory) {
+    List<PackedRows> cells = new ArrayList<>();
+    long byteCount = 0;
+    for (PackedRows cell = reader.readCell(endBucket);
+        cell != null;
+        cell = reader.readCell(endBucket)) {
+      // An operator that ended early has left cells of earlier buckets.
+      if (cell.getPartition() >= firstBucket) {
+        cells.add(cell);
+        byteCount += cell.getByteCount();
+      }
+      if (byteCount >= MAX_PENDING_BYTES) {
+        merger.addCells(cells);
+        cells.clear();
+        byteCount = 0;
+      }
+    }
+    merger.addCells(cells);
+    List<Batch> batches = merger.buildFinalBatches(merge.selection(), Cancellation::checkCurrent);
+    merger.clearGroups();
+    return new ChargedCursor(batches, resultMemory);
+  }
+
+  @Override
+  public void close() {
+    merger.close();
+  }
+}
