@@ -124,7 +124,12 @@ public final class Aggregator implements AutoCloseable {
       Cancellation.checkCurrent();
       AggregateInput input = states.get(index).input;
       if (input.filter().equals(Expression.TRUE)) {
-        addRows(index, groupIds, evaluateAll(input.values(), columns, rowCount));
+        Batch values = evaluateAll(input.values(), columns, rowCount);
+        if (keys.isEmpty() && rowCount > 0) {
+          addRows(index, 0, values);
+        } else {
+          addRows(index, groupIds, values);
+        }
         continue;
       }
       LongVector matches =

@@ -1,5 +1,6 @@
 package dev.skipline.engine.aggregate;
 
+import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
@@ -76,6 +77,21 @@ final class LongSumAccumulator implements Accumulator {
       long count = nulls != null && nulls[row] ? 0 : 1;
       addSum(groupIds[row], count, values[row] & -count);
     }
+  }
+
+  @Override
+  public void addValues(int groupId, Batch batch) {
+    long[] values = Accumulator.getLongs(batch, 0);
+    int rowCount = batch.rowCount();
+    if (batch.getColumn(0).nulls() != null || !DenseKernels.fitInBits(values, rowCount, 31)) {
+      Accumulator.super.addValues(groupId, batch);
+      return;
+    }
+    long sum = 0;
+    for (int row = 0; row < rowCount; row++) {
+      sum += values[row];
+    }
+    addSum(groupId, rowCount, sum);
   }
 
   @Override

@@ -104,7 +104,7 @@ final class PackedKeyTable {
         ids[offset + rows[i]] = mapKey(input, rows[i], insert);
       }
     }
-    hadManyNewKeys = 4 * (keyCount - oldKeyCount) > count;
+    hadManyNewKeys = 2 * (keyCount - oldKeyCount) > count;
   }
 
   private void findFirstIndexes(long[][] input, int count) {
@@ -187,10 +187,6 @@ final class PackedKeyTable {
     return missingCount;
   }
 
-  /**
-   * Adds keys of one word. Whether a key is new is unpredictable, so both cases run the same stores
-   * and only a collision branches.
-   */
   private void addNarrowKeys(long[] input, int[] rows, int count, int[] ids, int offset) {
     long[] table = slots;
     long[] keyWords = keys[0];
@@ -200,23 +196,23 @@ final class PackedKeyTable {
     for (int i = 0; i < count; i++) {
       int row = rows[i];
       long key = input[row];
-      int index = indexes[row] & (table.length - 1);
-      long entry = table[index];
-      while (areBothNonzero(entry, (entry & ~mask) ^ key)) {
-        index = (index + 1) & (table.length - 1);
-        entry = table[index];
+      for (int index = indexes[row]; ; index++) {
+        long entry = table[index & (table.length - 1)];
+        if (entry == 0) {
+          table[index & (table.length - 1)] = key + nextId + 1;
+          keyWords[nextId] = key;
+          ids[offset + row] = nextId++;
+          break;
+        }
+        if ((entry & ~mask) == key) {
+          ids[offset + row] = (int) (entry & mask) - 1;
+          break;
+        }
       }
-      long newMask = ((entry & mask) - 1) >> 63;
-      entry |= (key + nextId + 1) & newMask;
-      table[index] = entry;
-      keyWords[nextId] = key;
-      nextId -= (int) newMask;
-      ids[offset + row] = (int) (entry & mask) - 1;
     }
     keyCount = nextId;
   }
 
-  /** Like {@link #addNarrowKeys}, for keys of two words. */
   private void addWideKeys(
       long[] firstWords, long[] secondWords, int[] rows, int count, int[] ids, int offset) {
     long[] table = slots;
@@ -229,26 +225,23 @@ final class PackedKeyTable {
       int row = rows[i];
       long first = firstWords[row];
       long second = secondWords[row];
-      int index = indexes[row];
-      long entry = table[index];
-      while (areBothNonzero(entry, ((entry & ~mask) ^ first) | (table[index + 1] ^ second))) {
-        index = (index + 2) & (table.length - 1);
-        entry = table[index];
+      for (int index = indexes[row]; ; index = (index + 2) & (table.length - 1)) {
+        long entry = table[index];
+        if (entry == 0) {
+          table[index] = first + nextId + 1;
+          table[index + 1] = second;
+          firstKeyWords[nextId] = first;
+          secondKeyWords[nextId] = second;
+          ids[offset + row] = nextId++;
+          break;
+        }
+        if ((((entry & ~mask) ^ first) | (table[index + 1] ^ second)) == 0) {
+          ids[offset + row] = (int) (entry & mask) - 1;
+          break;
+        }
       }
-      long newMask = ((entry & mask) - 1) >> 63;
-      entry |= (first + nextId + 1) & newMask;
-      table[index] = entry;
-      table[index + 1] = second;
-      firstKeyWords[nextId] = first;
-      secondKeyWords[nextId] = second;
-      nextId -= (int) newMask;
-      ids[offset + row] = (int) (entry & mask) - 1;
     }
     keyCount = nextId;
-  }
-
-  private static boolean areBothNonzero(long left, long right) {
-    return ((left | -left) & (right | -right)) < 0;
   }
 
   private int mapKey(long[][] input, int row, boolean insert) {
@@ -287,7 +280,7 @@ final class PackedKeyTable {
       keys[word] = memory.growArray(keys[word], capacity);
     }
     // A table that fits the CPU cache stays sparser, since each collision is a branch miss.
-    long minSlots = (capacity < 1 << 13 ? 4L : 2L) * capacity + 1;
+    long minSlots = (capacity < (1 << 14) / width ? 4L : 2L) * capacity + 1;
     if (appendsOnly || slots.length >= minSlots * width) {
       return;
     }

@@ -147,8 +147,13 @@ public final class RowPacker {
 
   private int writeNumbers(
       long[] numbers, int from, int to, long base, int width, byte[] target, int offset) {
-    for (int i = from; i < to; i++) {
-      LittleEndian.putLong(target, offset + (i - from) * width, numbers[rows[i]] - base);
+    // The rows of a sole cell are in their original order.
+    if (ends.size() == 1) {
+      CellKernels.writeNumbers(numbers, to, base, width, target, offset);
+    } else {
+      for (int i = from; i < to; i++) {
+        LittleEndian.putLong(target, offset + (i - from) * width, numbers[rows[i]] - base);
+      }
     }
     return offset + (to - from) * width;
   }

@@ -104,7 +104,7 @@ public final class RowUnpacker {
       int trailer = cell.end - PackedRows.TRAILER_BYTES;
       int width = cell.bytes[trailer + Long.BYTES];
       cell.end = trailer - cell.rowCount * width;
-      readNumbers(
+      CellKernels.readNumbers(
           cell.bytes,
           cell.end,
           width,
@@ -123,18 +123,6 @@ public final class RowUnpacker {
       firstRow += cell.rowCount;
     }
     return new LongVector(rowCount, numbers, nulls);
-  }
-
-  private static void readNumbers(
-      byte[] bytes, int offset, int width, long base, long[] numbers, int firstRow, int count) {
-    if (width == 0) {
-      Arrays.fill(numbers, firstRow, firstRow + count, base);
-      return;
-    }
-    long mask = -1L >>> (Long.SIZE - 8 * width);
-    for (int i = 0; i < count; i++) {
-      numbers[firstRow + i] = base + (LittleEndian.getLong(bytes, offset + i * width) & mask);
-    }
   }
 
   static Vector toDoubles(long[] bits, int rowCount, boolean @Nullable [] nulls) {

@@ -53,7 +53,6 @@ public final class RadixBuffer implements AutoCloseable {
    */
   public void addRows(Batch batch, long[] hashes) {
     rows.addRows(batch, hashes);
-    compactIfGrown();
   }
 
   /** Adds a partial batch, which is not retained. */
@@ -67,7 +66,8 @@ public final class RadixBuffer implements AutoCloseable {
     states.addRows(new Batch(partial.rowCount(), columns), hashes);
   }
 
-  private void compactIfGrown() {
+  /** Merges equal keys if a sample shows that it would free most of the memory. */
+  public void compactIfGrown() {
     long byteCount = getByteCount();
     if (byteCount < forcedSampleBytes) {
       return;

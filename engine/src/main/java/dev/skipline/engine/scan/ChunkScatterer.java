@@ -29,6 +29,7 @@ final class ChunkScatterer {
 
   void addGroups(Aggregator aggregator) {
     aggregator.visitPartialBatches(Aggregator.TRANSIENT_BATCH_ROWS, buffer::addPartial);
+    buffer.compactIfGrown();
   }
 
   void addRows(RowSelection selection) {
@@ -43,6 +44,7 @@ final class ChunkScatterer {
     List<Vector> columns = new ArrayList<>(keys.getEncodedKeys());
     values.forEach(value -> columns.add(value.readTransient(block)));
     buffer.addRows(new Batch(block.getCount(), columns), hashes);
+    buffer.compactIfGrown();
   }
 
   void finishRows() {

@@ -13,12 +13,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Aggregates matching rows into partial batches. Each worker has a hash table, until the groups of
- * one outgrow the CPU cache. From then on, all workers share a {@link RadixAggregation}.
+ * Aggregates matching rows into partial batches. Each worker has a hash table, whose groups move to
+ * a shared {@link RadixAggregation} when they outgrow the CPU cache. Unless the table has removed
+ * most rows, all later rows go there directly.
  */
 final class GroupResultBuilder implements ResultBuilder {
-  /** The most groups for which one large table is cheaper than partitioning repeated keys. */
-  private static final int MAX_TABLE_GROUPS = 1 << 19;
+  /** The most groups for which one table is cheaper than partitioning their rows. */
+  private static final int MAX_TABLE_GROUPS = 1 << 18;
+
+  /** With so many rows per group, a table that is emptied now and then still pays. */
+  private static final int MIN_ROWS_PER_GROUP = 6;
+
+  /** The rows from which the rate of new groups is measured. */
+  private static final int MIN_SAMPLE_ROWS = 1 << 14;
 
   /** Larger batches hold collected values, which a merge on this node would hardly shrink. */
   private static final long MAX_MERGED_BATCH_BYTES = 32 << 20;
@@ -33,6 +40,7 @@ final class GroupResultBuilder implements ResultBuilder {
 
   private int unpartitionedWorkerCount;
   private volatile boolean exceedsGroupLimit;
+  private volatile boolean skipsTables;
   private volatile @Nullable RadixAggregation partitions;
 
   /**
@@ -102,10 +110,15 @@ final class GroupResultBuilder implements ResultBuilder {
 
   private final class GroupCollector implements Collector {
     private final ChunkReader reader;
-    private final Aggregator aggregator = Aggregator.create(output, memory);
-    private final ChunkAggregator chunkAggregator;
+    private Aggregator aggregator = Aggregator.create(output, memory);
+    private ChunkAggregator chunkAggregator;
     private @Nullable ChunkScatterer scatterer;
+
+    /** The rows in the table, and its rows and groups when the current sample began. */
     private long rowCount;
+
+    private long sampleStartRowCount;
+    private int sampleStartGroupCount;
 
     GroupCollector(ChunkReader reader) {
       this.reader = reader;
@@ -114,51 +127,70 @@ final class GroupResultBuilder implements ResultBuilder {
 
     @Override
     public void collectRows(FileId segmentId, RowSelection selection) {
-      if (partitions != null || hasOutgrownTable()) {
-        moveToPartitions().addRows(selection);
+      if (skipsTables) {
+        moveGroups().addRows(selection);
         return;
       }
       chunkAggregator.addRows(selection);
       rowCount += selection.countRows();
-      if (!allowsPartitions
-          && aggregator.getGroupCount() > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
-        exceedsGroupLimit = true;
-      }
-    }
-
-    private boolean hasOutgrownTable() {
       int groupCount = aggregator.getGroupCount();
-      return allowsPartitions && groupCount >= selectGroupLimit((double) rowCount / groupCount);
-    }
-
-    private int selectGroupLimit(double rowsPerGroup) {
-      if (rowsPerGroup > 4) {
-        return MAX_TABLE_GROUPS;
+      if (!allowsPartitions) {
+        if (groupCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
+          exceedsGroupLimit = true;
+        }
+      } else if (estimateGroupCount() >= MAX_TABLE_GROUPS) {
+        if (rowCount < (long) MIN_ROWS_PER_GROUP * groupCount) {
+          skipsTables = true;
+        }
+        moveGroups();
       }
-      // One chunk of almost unique keys is evidence enough, except in a rollup, where keys repeat
-      // only from one time bucket to the next.
-      return PartialMerger.MAX_UNPARTITIONED_GROUPS
-          / (rowsPerGroup < 1.3 && !aggregator.mergesInput() ? 2 : 1);
     }
 
-    private ChunkScatterer moveToPartitions() {
-      if (scatterer == null) {
-        scatterer = new ChunkScatterer(getPartitions(), reader);
+    /** If a share of the latest rows had new keys, at least that share of all keys is unseen. */
+    private double estimateGroupCount() {
+      int groupCount = aggregator.getGroupCount();
+      long sampleRowCount = rowCount - sampleStartRowCount;
+      if (sampleRowCount < MIN_SAMPLE_ROWS) {
+        return groupCount;
+      }
+      double newShare = (double) (groupCount - sampleStartGroupCount) / sampleRowCount;
+      sampleStartRowCount = rowCount;
+      sampleStartGroupCount = groupCount;
+      // The keys of a rollup repeat only from one time bucket to the next.
+      int minGroupCount = PartialMerger.MAX_UNPARTITIONED_GROUPS / (aggregator.mergesInput() ? 1 : 2);
+      return groupCount < minGroupCount ? groupCount : groupCount / Math.max(0, 1 - newShare);
+    }
+
+    /** Empties the table into the partitions, and returns their entry for further rows. */
+    private ChunkScatterer moveGroups() {
+      ChunkScatterer opened =
+          scatterer == null ? new ChunkScatterer(getPartitions(), reader) : scatterer;
+      scatterer = opened;
+      if (rowCount > 0) {
         chunkAggregator.flushStates();
-        scatterer.addGroups(aggregator);
+        opened.addGroups(aggregator);
         aggregator.close();
+        aggregator = Aggregator.create(output, memory);
+        chunkAggregator = new ChunkAggregator(aggregator, reader);
+        rowCount = 0;
+        sampleStartRowCount = 0;
+        sampleStartGroupCount = 0;
       }
-      return scatterer;
+      return opened;
     }
 
     @Override
     public void flushRows() {
       if (exceedsGroupLimit) {
         aggregator.close();
-      } else if (partitions != null || hasOutgrownTable()) {
-        moveToPartitions().finishRows();
+        return;
+      }
+      chunkAggregator.flushStates();
+      if (partitions != null
+          || (allowsPartitions
+              && aggregator.getGroupCount() >= PartialMerger.MAX_UNPARTITIONED_GROUPS)) {
+        moveGroups().finishRows();
       } else {
-        chunkAggregator.flushStates();
         addUnpartitioned(aggregator);
       }
     }
