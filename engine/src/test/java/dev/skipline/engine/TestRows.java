@@ -9,6 +9,7 @@ import dev.skipline.core.vector.VectorBuilder;
 import dev.skipline.engine.plan.SortKey;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
@@ -49,6 +50,31 @@ public final class TestRows {
       columns.add(VectorBuilder.buildVector(type, values));
     }
     return new Batch(rowCount, columns);
+  }
+
+  /** Returns phone numbers, among which there may be NULLs and strings of other forms. */
+  public static Vector generateNumericTexts(Random random, int rowCount, int cardinality) {
+    List<String> others =
+        Arrays.asList(
+            null,
+            "",
+            "0",
+            "00",
+            "+",
+            "999999999999999",
+            "9999999999999999",
+            "12345678901234567",
+            "anonymous",
+            "+3538é");
+    double otherShare = pickElement(random, List.of(0.0, 0.0, 0.02, 0.7));
+    List<String> values = new ArrayList<>();
+    for (int row = 0; row < rowCount; row++) {
+      values.add(
+          random.nextDouble() < otherShare
+              ? pickElement(random, others)
+              : "+3538" + 37L * random.nextInt(cardinality));
+    }
+    return VectorBuilder.buildVector(DataType.TEXT, values);
   }
 
   private static Object generateValue(Random random, DataType type, int shift) {

@@ -342,6 +342,11 @@ public final class Aggregator implements AutoCloseable {
     return states.get(input).type;
   }
 
+  /** Whether a state grows with the rows of its group. */
+  public boolean hasUnboundedState() {
+    return states.stream().anyMatch(state -> state.type.isUnbounded());
+  }
+
   /** Whether the inputs are a rollup's states instead of values. */
   public boolean mergesInput() {
     return mergesInput;

@@ -1,6 +1,5 @@
 package dev.skipline.engine.aggregate;
 
-import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.expression.AggregateCall;
@@ -19,6 +18,7 @@ import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.UnboxedDecimals;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.core.vector.VectorBuilder;
+import dev.skipline.engine.vector.DenseKernels;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.math.BigDecimal;
 import java.math.BigInteger;

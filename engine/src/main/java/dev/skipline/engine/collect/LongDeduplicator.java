@@ -1,22 +1,38 @@
 package dev.skipline.engine.collect;
 
+import static dev.skipline.storage.encoding.Species.HAS_COMPRESS;
+import static dev.skipline.storage.encoding.Species.LONGS;
+import static dev.skipline.storage.encoding.Species.LONG_LANES;
+
 import dev.skipline.core.memory.MemoryReservation;
+import java.util.Arrays;
 import java.util.List;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
 
 /**
- * Removes duplicate longs without probing. In each round, every value writes its index to its hash
- * slot and then reads the slot back. The value that finds its own index is kept, its equals are
- * dropped, and the few others go to the next round. No branch depends on the data, and the table is
- * never cleared.
+ * Removes duplicate longs without probing. In each round, every value is written to its hash slot,
+ * and then reads the slot back. The values that the table kept are distinct, and the few that find
+ * another value go to the next round. No branch depends on the data.
  */
 final class LongDeduplicator {
+  private static final int MIN_TABLE_BITS = 4;
   private static final int MAX_TABLE_BITS = 22;
 
+  /** Up to so many values are compared with each other. */
+  private static final int MAX_COMPARED_VALUES = 8;
+
+  /** Marks slot 0, to which the value 0 hashes, as empty. It hashes to another slot itself. */
+  private static final long EMPTY_FIRST_SLOT = Long.MIN_VALUE;
+
   private final MemoryReservation memory;
-  private int[] table = {};
+
+  /** All zeros between rounds. */
+  private long[] table = {};
+
   private int[] slots = {};
   private long[] distinctValues = {};
-  private long[] collidingValues = {};
   private int distinctCount;
   private long[] partitionValues = {};
   private long[] block = {};
@@ -65,17 +81,32 @@ final class LongDeduplicator {
   /** Overwrites {@code values}. */
   private int findDistinct(long[] values, int count) {
     slots = memory.growArray(slots, count);
-    distinctValues = memory.growArray(distinctValues, count);
-    collidingValues = memory.growArray(collidingValues, count);
+    distinctValues = memory.growArray(distinctValues, (long) count + LONG_LANES);
     distinctCount = 0;
     int remaining = count;
-    for (long multiplier = 0xD6E8FEB86659FD93L; remaining > 0; multiplier *= 0xC4CEB9FE1A85EC53L) {
-      int bits = Math.min(MAX_TABLE_BITS, 33 - Integer.numberOfLeadingZeros(remaining));
+    for (long multiplier = 0xD6E8FEB86659FD93L;
+        remaining > MAX_COMPARED_VALUES;
+        multiplier *= 0xC4CEB9FE1A85EC53L) {
+      int bits =
+          Math.clamp(32 - Integer.numberOfLeadingZeros(remaining), MIN_TABLE_BITS, MAX_TABLE_BITS);
       table = memory.growArray(table, 1L << bits);
       hashValues(values, remaining, multiplier, bits, slots);
-      claimSlots(slots, remaining, table);
-      remaining = divideValues(values, remaining);
-      System.arraycopy(collidingValues, 0, values, 0, remaining);
+      table[0] = EMPTY_FIRST_SLOT;
+      claimSlots(values, slots, remaining, table);
+      remaining = retainColliding(values, slots, remaining, table);
+      if (table[0] != EMPTY_FIRST_SLOT) {
+        distinctValues[distinctCount++] = table[0];
+      }
+      table[0] = 0;
+      distinctCount = drainTable(table, 1 << bits, distinctValues, distinctCount);
+    }
+    for (int i = 0; i < remaining; i++) {
+      int first = 0;
+      while (values[first] != values[i]) {
+        first++;
+      }
+      distinctValues[distinctCount] = values[i];
+      distinctCount += first == i ? 1 : 0;
     }
     return distinctCount;
   }
@@ -86,33 +117,48 @@ final class LongDeduplicator {
     }
   }
 
-  /** Replaces each slot by the last index that has it. */
-  private static void claimSlots(int[] slots, int count, int[] table) {
+  private static void claimSlots(long[] values, int[] slots, int count, long[] table) {
     for (int i = 0; i < count; i++) {
-      table[slots[i] & (table.length - 1)] = i;
-    }
-    for (int i = 0; i < count; i++) {
-      slots[i] = table[slots[i] & (table.length - 1)];
+      table[slots[i] & (table.length - 1)] = values[i];
     }
   }
 
-  /** Appends to the distinct values, and returns the number of colliding ones. */
-  private int divideValues(long[] values, int count) {
-    int[] owners = slots;
-    long[] distinct = distinctValues;
-    long[] colliding = collidingValues;
-    int distinctEnd = distinctCount;
-    int collidingEnd = 0;
-    for (int i = 0; i < count; i++) {
-      long difference = values[owners[i]] ^ values[i];
-      colliding[collidingEnd] = values[i];
-      collidingEnd += (int) ((difference | -difference) >>> 63);
+  /** Moves the values whose slot holds another to the start, and returns their number. */
+  private static int retainColliding(long[] values, int[] slots, int count, long[] table) {
+    int end = 0;
+    int i = 0;
+    for (; HAS_COMPRESS && i <= count - LONG_LANES; i += LONG_LANES) {
+      LongVector lanes = LongVector.fromArray(LONGS, values, i);
+      VectorMask<Long> collides =
+          lanes.compare(VectorOperators.NE, LongVector.fromArray(LONGS, table, 0, slots, i));
+      lanes.compress(collides).intoArray(values, end);
+      end += collides.trueCount();
     }
-    for (int i = 0; i < count; i++) {
-      distinct[distinctEnd] = values[i];
-      distinctEnd += ((owners[i] ^ i) - 1) >>> 31;
+    for (; i < count; i++) {
+      long difference = table[slots[i] & (table.length - 1)] ^ values[i];
+      values[end] = values[i];
+      end += (int) ((difference | -difference) >>> 63);
     }
-    distinctCount = distinctEnd;
-    return collidingEnd;
+    return end;
+  }
+
+  /**
+   * Moves the slots that are not 0 to {@code target} from {@code offset}, and returns their end.
+   */
+  private static int drainTable(long[] table, int length, long[] target, int offset) {
+    int end = offset;
+    int i = 0;
+    for (; HAS_COMPRESS && i < length; i += LONG_LANES) {
+      LongVector lanes = LongVector.fromArray(LONGS, table, i);
+      VectorMask<Long> isUsed = lanes.compare(VectorOperators.NE, 0);
+      lanes.compress(isUsed).intoArray(target, end);
+      end += isUsed.trueCount();
+    }
+    for (; i < length; i++) {
+      target[end] = table[i];
+      end += (int) ((table[i] | -table[i]) >>> 63);
+    }
+    Arrays.fill(table, 0, length, 0);
+    return end;
   }
 }

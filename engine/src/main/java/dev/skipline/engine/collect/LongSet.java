@@ -50,7 +50,7 @@ final class LongSet {
     this.deduplicator = deduplicator;
   }
 
-  /** Suits ascending values, or a sole set, whose bitmap stays in the CPU cache. */
+  /** Suits ascending values, or many for one set, whose bitmap stays in the CPU cache. */
   void addValues(long[] values, int count) {
     int index = 0;
     while (index < count) {
@@ -82,9 +82,7 @@ final class LongSet {
     LongSection kind = LongSection.readKind(section);
     if (kind == LongSection.RUN) {
       addRun(section);
-      if (!moveToBitmap(0)) {
-        getOverflow().runs.compactIfGrown();
-      }
+      compactRuns();
       return;
     }
     if (kind == LongSection.GAPS) {
@@ -93,6 +91,12 @@ final class LongSet {
     }
     if (kind != LongSection.BITMAP || !addBitmap(section)) {
       LongSection.readValues(section, deduplicator.getBlock(), this::addValues);
+    }
+  }
+
+  private void compactRuns() {
+    if (!moveToBitmap(0)) {
+      getOverflow().runs.compactIfGrown();
     }
   }
 
@@ -147,6 +151,12 @@ final class LongSet {
 
   /** Leaves room for at least one value in the full buffer. */
   private void freeBuffer() {
+    if (hasRuns() && buffer.length >= MAX_BUFFER_VALUES) {
+      // The run finds the bounds of the buffer, which saves a pass.
+      moveBufferToRun();
+      compactRuns();
+      return;
+    }
     if (bufferSize >= MIN_COMPACTED_VALUES && !moveToBitmap(0) && !hasRuns()) {
       bufferSize = deduplicator.removeDuplicates(buffer, bufferSize);
     }

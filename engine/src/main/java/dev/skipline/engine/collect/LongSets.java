@@ -4,6 +4,7 @@ import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.vector.DenseKernels;
 import dev.skipline.engine.vector.Vectors;
 import java.util.List;
 
@@ -37,8 +38,8 @@ final class LongSets implements GroupValues {
     LongSet[] setsByGroup = sets;
     long[] values = Vectors.toSortKeys(vector);
     boolean[] nulls = vector.nulls();
-    if (groupCount == 1 && nulls == null) {
-      setsByGroup[0].addValues(values, vector.size());
+    if (nulls == null && vector.size() > 0 && isOneGroup(groupIds, vector.size())) {
+      setsByGroup[groupIds[0]].addValues(values, vector.size());
       return;
     }
     for (int row = 0, count = vector.size(); row < count; row++) {
@@ -46,6 +47,11 @@ final class LongSets implements GroupValues {
         setsByGroup[groupIds[row]].addValue(values[row]);
       }
     }
+  }
+
+  private static boolean isOneGroup(int[] groupIds, int count) {
+    return groupIds[0] == groupIds[count - 1]
+        && DenseKernels.countEqual(groupIds, count, groupIds[0]) == count;
   }
 
   @Override

@@ -60,7 +60,8 @@ final class CellKernels {
     VectorShuffle<Byte> widening =
         ByteVector.fromArray(BYTES, WIDENING_INDEXES, width * BYTE_LANES).toShuffle();
     long mask = -1L >>> (Long.SIZE - Byte.SIZE * width);
-    int last = Math.min(count - LONG_LANES, Math.floorDiv(bytes.length - BYTE_LANES - offset, width));
+    int last =
+        Math.min(count - LONG_LANES, Math.floorDiv(bytes.length - BYTE_LANES - offset, width));
     int i = 0;
     for (; i <= last; i += LONG_LANES) {
       ByteVector.fromArray(BYTES, bytes, offset + i * width)

@@ -27,6 +27,16 @@ final class GroupResultBuilder implements ResultBuilder {
   /** The rows from which the rate of new groups is measured. */
   private static final int MIN_SAMPLE_ROWS = 1 << 14;
 
+  /**
+   * Fewer groups outgrow the cache too if their sets or lists keep most rows: when the table grows
+   * by these bytes per row although few rows have new keys.
+   */
+  private static final int MIN_COLLECTED_ROW_BYTES = 2;
+
+  private static final double MAX_SETTLED_NEW_SHARE = 0.25;
+  private static final int MIN_COLLECTING_GROUPS = 2048;
+  private static final long MIN_COLLECTED_BYTES = 4 << 20;
+
   /** Larger batches hold collected values, which a merge on this node would hardly shrink. */
   private static final long MAX_MERGED_BATCH_BYTES = 32 << 20;
 
@@ -114,11 +124,12 @@ final class GroupResultBuilder implements ResultBuilder {
     private ChunkAggregator chunkAggregator;
     private @Nullable ChunkScatterer scatterer;
 
-    /** The rows in the table, and its rows and groups when the current sample began. */
+    /** The rows in the table, and its rows, groups and bytes when the current sample began. */
     private long rowCount;
 
     private long sampleStartRowCount;
     private int sampleStartGroupCount;
+    private long sampleStartBytes;
 
     GroupCollector(ChunkReader reader) {
       this.reader = reader;
@@ -138,8 +149,27 @@ final class GroupResultBuilder implements ResultBuilder {
         if (groupCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
           exceedsGroupLimit = true;
         }
-      } else if (estimateGroupCount() >= MAX_TABLE_GROUPS) {
-        if (rowCount < (long) MIN_ROWS_PER_GROUP * groupCount) {
+      } else if (rowCount - sampleStartRowCount >= MIN_SAMPLE_ROWS) {
+        evaluateSample();
+      }
+    }
+
+    private void evaluateSample() {
+      int groupCount = aggregator.getGroupCount();
+      long byteCount = aggregator.estimateBytes();
+      long sampleRowCount = rowCount - sampleStartRowCount;
+      double newShare = (double) (groupCount - sampleStartGroupCount) / sampleRowCount;
+      boolean collectsRows =
+          groupCount >= MIN_COLLECTING_GROUPS
+              && newShare < MAX_SETTLED_NEW_SHARE
+              && byteCount - sampleStartBytes >= MIN_COLLECTED_ROW_BYTES * sampleRowCount
+              && byteCount >= MIN_COLLECTED_BYTES
+              && aggregator.hasUnboundedState();
+      sampleStartRowCount = rowCount;
+      sampleStartGroupCount = groupCount;
+      sampleStartBytes = byteCount;
+      if (collectsRows || estimateGroupCount(groupCount, newShare) >= MAX_TABLE_GROUPS) {
+        if (collectsRows || rowCount < (long) MIN_ROWS_PER_GROUP * groupCount) {
           skipsTables = true;
         }
         moveGroups();
@@ -147,17 +177,10 @@ final class GroupResultBuilder implements ResultBuilder {
     }
 
     /** If a share of the latest rows had new keys, at least that share of all keys is unseen. */
-    private double estimateGroupCount() {
-      int groupCount = aggregator.getGroupCount();
-      long sampleRowCount = rowCount - sampleStartRowCount;
-      if (sampleRowCount < MIN_SAMPLE_ROWS) {
-        return groupCount;
-      }
-      double newShare = (double) (groupCount - sampleStartGroupCount) / sampleRowCount;
-      sampleStartRowCount = rowCount;
-      sampleStartGroupCount = groupCount;
+    private double estimateGroupCount(int groupCount, double newShare) {
       // The keys of a rollup repeat only from one time bucket to the next.
-      int minGroupCount = PartialMerger.MAX_UNPARTITIONED_GROUPS / (aggregator.mergesInput() ? 1 : 2);
+      int minGroupCount =
+          PartialMerger.MAX_UNPARTITIONED_GROUPS / (aggregator.mergesInput() ? 1 : 2);
       return groupCount < minGroupCount ? groupCount : groupCount / Math.max(0, 1 - newShare);
     }
 
@@ -175,6 +198,7 @@ final class GroupResultBuilder implements ResultBuilder {
         rowCount = 0;
         sampleStartRowCount = 0;
         sampleStartGroupCount = 0;
+        sampleStartBytes = 0;
       }
       return opened;
     }

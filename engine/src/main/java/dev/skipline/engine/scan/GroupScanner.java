@@ -65,10 +65,7 @@ public final class GroupScanner implements AutoCloseable {
   private int addChunks(Segment segment, int firstChunk, ChunkFilter filter, Runnable beforeChunk) {
 
     if (chunkAggregator == null) {
-      aggregator =
-          output instanceof ScanOutput.Groups groups
-              ? new Aggregator(groups, context.getMemory())
-              : new Aggregator((ScanOutput.MergedGroups) output, context.getMemory());
+      aggregator = Aggregator.create(output, context.getMemory());
       chunkAggregator = new ColumnwiseAggregator(aggregator, reader, context.getMemory());
     }
     int chunk = firstChunk;

@@ -18,8 +18,11 @@ import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.TestExpressions;
 import dev.skipline.engine.TestRows;
+import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.aggregate.Aggregator;
+import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.plan.ScanResult;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.segment.Segment;
@@ -77,6 +80,46 @@ class RandomScanTest extends ScanFixture {
             mergeGroups(output, scanRepeatedly(predicate, output, true, 1)),
             TestRows.listRows(expected.buildFinalBatches()),
             output + " where " + predicate);
+      }
+    }
+  }
+
+  /** The first chunk has so many groups that the others are scattered. */
+  @Test
+  void manyGroupsMatchRowWiseEvaluation() throws IOException {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 16) / 8; seed++) {
+      Random random = new Random(seed);
+      clearSegments();
+      List<Batch> batches = new ArrayList<>();
+      for (int rowCount : new int[] {40_000, 9000, 9000, 30}) {
+        List<Vector> columns =
+            new ArrayList<>(TestRows.generateBatch(random, TYPES, rowCount).columns());
+        long range = batches.isEmpty() ? 1 << 30 : 3000;
+        columns.set(0, LongVector.of(random.longs(rowCount, 0, range).toArray()));
+        columns.set(6, TestRows.generateNumericTexts(random, rowCount, 5));
+        batches.add(new Batch(rowCount, columns));
+      }
+      addSegment(batches);
+      Batch stored = Vectors.concatenateBatches(TYPES, chunks);
+      Expression integer = COLUMNS.get(1);
+      AggregateCall guardedQuotient =
+          addFilter(
+              createAggregate("max", createCall("/", NUMBER, createCall("%", integer, 3))),
+              createCall("<>", createCall("%", integer, 3), 0));
+      for (Expression key : List.of(COLUMNS.get(3), COLUMNS.get(6), generateValue(random))) {
+        ScanOutput.Groups output =
+            new ScanOutput.Groups(
+                List.of(key, NUMBER),
+                List.of(generateAggregate(random), generateAggregate(random), guardedQuotient));
+        ScanResult result = scanRepeatedly(Expression.TRUE, output, true, 1);
+        assertThat(result.partials().getFirst())
+            .allMatch(batch -> PackedRows.isPacked(batch, AggregateStates.getPartialTypes(output)));
+        Aggregator expected = new Aggregator(output, TestRows.createBudget());
+        expected.addInput(stored::getColumn, stored.rowCount());
+        assertSameRows(
+            mergeGroups(output, result),
+            TestRows.listRows(expected.buildFinalBatches()),
+            output.toString());
       }
     }
   }
