@@ -105,7 +105,7 @@ class RadixAggregationTest {
           case 2 -> createAggregate(random.nextBoolean() ? "min" : "max", value);
           case 3 -> createAggregate("sum", createCall("*", NUMERIC, NUMBER));
           case 4 -> createAggregate("avg", INTEGER);
-          case 5 -> createAggregate("mode", INTEGER);
+          case 5 -> createAggregate("mode", INTEGER, Expression.TRUE);
           case 6 -> createAggregate("count", value);
           default -> createAggregate("sum", exact);
         };
