@@ -56,12 +56,12 @@ class SpillTest extends SessionFixture {
     List<String> actual = runSql(sql);
     assertThat(space.getWrittenBytes()).as("bytes spilled by %s", sql).isGreaterThan(writtenBytes);
     assertThat(space.getUsedBytes()).isZero();
-    assertThat(actual).as(sql).isNotEmpty().isEqualTo(runWithoutSpilling(sql));
+    assertThat(actual).as(sql).isNotEmpty().isEqualTo(runSqlWith(SpillSpace.NONE, sql));
   }
 
-  private List<String> runWithoutSpilling(String sql) {
+  private List<String> runSqlWith(SpillSpace otherSpace, String sql) {
     Session spilling = session;
-    try (SessionManager other = createManager(SpillSpace.NONE, logDirectory.resolve("other"));
+    try (SessionManager other = createManager(otherSpace, logDirectory.resolve("other"));
         Session inMemory = other.openSession(InMemoryDatabase.ADMIN, Map.of())) {
       session = inMemory;
       return runSql(sql);
@@ -84,6 +84,21 @@ class SpillTest extends SessionFixture {
       })
   void operatorsKeepTheirResults(String sql) {
     assertSpillingKeepsResult(sql);
+  }
+
+  /** The groups outgrow one table, and under the lower limit also their partitions in memory. */
+  @ParameterizedTest
+  @ValueSource(longs = {16 << 20, 1 << 30})
+  void manyGroupsKeepTheirResults(long maxOperatorBytes) {
+    SpillSpace larger = new SpillSpace(logDirectory.resolve("larger"), 1L << 30, maxOperatorBytes);
+    String sql =
+        """
+        SELECT count(*), count(*) FILTER (WHERE total = 5 * first + 2000000 AND last = first + 800000)
+        FROM (SELECT min(n) AS first, sum(n) AS total, max(n) AS last
+          FROM generate_series(0, 999999) n GROUP BY n % 200000, 'label ' || n % 5) g
+        """;
+    assertThat(runSqlWith(larger, sql)).containsExactly("200000|200000");
+    assertThat(larger.getWrittenBytes() > 0).isEqualTo(maxOperatorBytes < 1 << 30);
   }
 
   @ParameterizedTest

@@ -150,7 +150,8 @@ public final class Aggregator implements AutoCloseable {
     }
   }
 
-  private static Batch evaluateAll(
+  /** Returns the values of {@code expressions} over {@code columns}. */
+  public static Batch evaluateAll(
       List<Expression> expressions, IntFunction<Vector> columns, int rowCount) {
     return TaskMemory.callScoped(() -> {
       List<Vector> vectors = new ArrayList<>(expressions.size());

@@ -1,6 +1,6 @@
 package dev.skipline.engine.collect;
 
-import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.engine.vector.LongBounds;
 import dev.skipline.storage.io.LittleEndian;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +44,9 @@ final class LongRun {
 
   /** Returns a run of {@code values[0..count)}, at least one. */
   static ByteRange writeRun(long[] values, int count) {
-    long min = DenseKernels.findGreatest(values, count, -1);
-    long max = DenseKernels.findGreatest(values, count, 0);
+    LongBounds bounds = LongBounds.of(values, count);
+    long min = bounds.min();
+    long max = bounds.max();
     int width = getWidth(min, max);
     int[] counts = countPartitions(values, count);
     int[] offsets = new int[PARTITION_COUNT];

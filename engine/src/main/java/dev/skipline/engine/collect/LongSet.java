@@ -1,7 +1,7 @@
 package dev.skipline.engine.collect;
 
 import dev.skipline.core.memory.MemoryReservation;
-import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.engine.vector.LongBounds;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -144,9 +144,8 @@ final class LongSet {
   }
 
   private void extendBoundsToBuffer() {
-    extendBounds(
-        DenseKernels.findGreatest(buffer, bufferSize, -1),
-        DenseKernels.findGreatest(buffer, bufferSize, 0));
+    LongBounds bounds = LongBounds.of(buffer, bufferSize);
+    extendBounds(bounds.min(), bounds.max());
   }
 
   /** Leaves room for at least one value in the full buffer. */

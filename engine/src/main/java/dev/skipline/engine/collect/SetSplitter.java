@@ -1,7 +1,7 @@
 package dev.skipline.engine.collect;
 
 import dev.skipline.core.vector.TextVector;
-import dev.skipline.engine.group.KeyHashes;
+import dev.skipline.engine.vector.TextHashes;
 import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -142,7 +142,7 @@ public final class SetSplitter {
     while (offset < end) {
       int size = TextEntries.readSize(entries, offset);
       // Bits 16 to 31: deduplication uses the lowest and the highest bits of the same hash.
-      int hash = (int) KeyHashes.hashBytes(entries, offset, size) >>> 16;
+      int hash = (int) TextHashes.hashBytes(entries, offset, size) >>> 16;
       appendRange((hash * partitionCount) >>> 16, new ByteRange(entries, offset, offset + size));
       offset += size;
     }

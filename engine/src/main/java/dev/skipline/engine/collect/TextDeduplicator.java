@@ -1,7 +1,7 @@
 package dev.skipline.engine.collect;
 
 import dev.skipline.core.memory.MemoryReservation;
-import dev.skipline.engine.group.KeyHashes;
+import dev.skipline.engine.vector.TextHashes;
 import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
 import java.util.List;
@@ -65,7 +65,7 @@ final class TextDeduplicator {
   }
 
   private static int selectPartition(byte[] bytes, int offset, int size, int bits) {
-    return (int) KeyHashes.hashBytes(bytes, offset, size) & ((1 << bits) - 1);
+    return (int) TextHashes.hashBytes(bytes, offset, size) & ((1 << bits) - 1);
   }
 
   /**
@@ -109,7 +109,7 @@ final class TextDeduplicator {
       if (count == hashes.length) {
         hashes = memory.growArray(hashes, count + 1L);
       }
-      hashes[count++] = (KeyHashes.hashBytes(entries, offset, size) & (-1L << 32)) + size;
+      hashes[count++] = (TextHashes.hashBytes(entries, offset, size) & (-1L << 32)) + size;
       offset += size;
     }
     return count;

@@ -12,7 +12,6 @@ import dev.skipline.engine.operator.OperatorContext;
 import dev.skipline.engine.partition.RowPacker;
 import dev.skipline.engine.plan.SortKey;
 import dev.skipline.engine.sort.RowComparator;
-import dev.skipline.engine.vector.Vectors;
 import dev.skipline.storage.part.BucketLayout;
 import dev.skipline.storage.part.KeyHash;
 import java.util.Arrays;
@@ -151,7 +150,7 @@ final class RowPartitioner {
         .takeWhile(key ->
             batch.getColumn(key.column()) instanceof LongVector
                 || batch.getColumn(key.column()) instanceof DoubleVector)
-        .map(key -> toOrderedWords(batch.getColumn(key.column()), key))
+        .map(key -> RowComparator.toOrderedWords(batch.getColumn(key.column()), key))
         .toArray(long[][]::new);
   }
 
@@ -164,17 +163,5 @@ final class RowPartitioner {
       }
     }
     return 0;
-  }
-
-  /** Returns a word per row, such that unequal words are in the order of their rows. */
-  static long[] toOrderedWords(Vector column, SortKey key) {
-    long[] words = new long[column.size()];
-    long[] sortKeys = Vectors.toSortKeys(column);
-    long nullWord = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
-    for (int row = 0; row < words.length; row++) {
-      words[row] =
-          column.isNull(row) ? nullWord : key.descending() ? ~sortKeys[row] : sortKeys[row];
-    }
-    return words;
   }
 }

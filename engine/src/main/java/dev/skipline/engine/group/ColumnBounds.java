@@ -1,7 +1,7 @@
 package dev.skipline.engine.group;
 
 import dev.skipline.core.vector.LongVector;
-import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.engine.vector.LongBounds;
 import java.util.Arrays;
 
 /** The least and greatest value so far of each of several columns of longs. */
@@ -26,8 +26,9 @@ public final class ColumnBounds {
   private void addValues(int column, LongVector vector) {
     long[] values = vector.values();
     if (vector.nulls() == null) {
-      mins[column] = Math.min(mins[column], DenseKernels.findGreatest(values, vector.size(), -1));
-      maxs[column] = Math.max(maxs[column], DenseKernels.findGreatest(values, vector.size(), 0));
+      LongBounds bounds = LongBounds.of(values, vector.size());
+      mins[column] = Math.min(mins[column], bounds.min());
+      maxs[column] = Math.max(maxs[column], bounds.max());
       return;
     }
     for (int row = 0; row < vector.size(); row++) {

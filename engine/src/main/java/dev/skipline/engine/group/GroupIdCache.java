@@ -3,7 +3,7 @@ package dev.skipline.engine.group;
 import com.google.common.math.LongMath;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.LongVector;
-import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.engine.vector.LongBounds;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -104,8 +104,9 @@ final class GroupIdCache {
     boolean wasValid = isValid;
     double slotCount = 1;
     for (int column = 0; column < values.length; column++) {
-      long min = DenseKernels.findGreatest(values[column].values(), rowCount, -1);
-      long max = DenseKernels.findGreatest(values[column].values(), rowCount, 0);
+      LongBounds bounds = LongBounds.of(values[column].values(), rowCount);
+      long min = bounds.min();
+      long max = bounds.max();
       if (!wasValid || min < firsts[column] || max > lasts[column]) {
         isValid = false;
         // A range that is exceeded grows by a quarter more, so that it settles.

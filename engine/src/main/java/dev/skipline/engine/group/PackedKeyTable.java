@@ -8,8 +8,8 @@ import java.util.Arrays;
 
 /**
  * A linear-probing table of keys of a fixed number of 64-bit words, given as one array per word.
- * The low bits of a key's first word are zero; in a slot they hold the key's ID plus one, so a hit
- * reads one cache line.
+ * The low bits of a key's first word are zero; in a slot they hold the key's ID plus one. A slot
+ * holds a key of up to two words, so a hit reads one cache line, and only the hash of a longer key.
  */
 final class PackedKeyTable {
   /** The most keys of one call. */
@@ -21,6 +21,7 @@ final class PackedKeyTable {
   private static final int[] ALL_ROWS = Vectors.createSequence(0, BLOCK_ROWS);
 
   private final int width;
+  private final int slotWidth;
   private final long idMask;
   private final MemoryReservation memory;
   private long[] slots = {};
@@ -40,11 +41,14 @@ final class PackedKeyTable {
   /** The index in {@link #slots} at which the search for each row starts. */
   private int[] firstIndexes = {};
 
-  /** Each row's hash, and then its difference from its first slot. */
-  private long[] rowWords = {};
+  private long[] hashes = {};
+
+  /** Each row's difference from the key in its first slot. */
+  private long[] differences = {};
 
   PackedKeyTable(int width, int idBitCount, MemoryReservation memory) {
     this.width = width;
+    slotWidth = width == 2 ? 2 : 1;
     this.memory = memory;
     idMask = (1L << idBitCount) - 1;
     keys = new long[width][];
@@ -108,14 +112,15 @@ final class PackedKeyTable {
   }
 
   private void findFirstIndexes(long[][] input, int count) {
-    rowWords = LongArrays.grow(rowWords, count, 0);
+    hashes = LongArrays.grow(hashes, count, 0);
+    differences = LongArrays.grow(differences, count, 0);
     firstIndexes = IntArrays.grow(firstIndexes, count, 0);
     missingRows = IntArrays.grow(missingRows, count, 0);
-    Arrays.fill(rowWords, 0, count, 0);
+    Arrays.fill(hashes, 0, count, 0);
     for (int word = 0; word < width; word++) {
-      mixWords(input[word], count, rowWords);
+      mixWords(input[word], count, hashes);
     }
-    convertToIndexes(rowWords, count, Long.SIZE - slotBits, width, firstIndexes);
+    convertToIndexes(hashes, count, Long.SIZE - slotBits, slotWidth, firstIndexes);
   }
 
   private static void mixWords(long[] words, int count, long[] hashes) {
@@ -136,26 +141,13 @@ final class PackedKeyTable {
    * branch and no store to the table, the cache misses of the rows overlap.
    */
   private int findInFirstSlots(long[][] input, int count, int[] ids, int offset) {
-    long[] table = slots;
-    int[] indexes = firstIndexes;
     if (width == 1) {
       return findNarrowKeys(input[0], count, ids, offset);
     }
-    long[] differences = rowWords;
-    Arrays.fill(differences, 0, count, 0);
-    for (int word = 1; word < width; word++) {
-      long[] words = input[word];
-      for (int i = 0; i < count; i++) {
-        differences[i] |= table[indexes[i] + word] ^ words[i];
-      }
-    }
-    long[] firstWords = input[0];
-    long keyMask = ~idMask;
-    for (int i = 0; i < count; i++) {
-      // This is the slot's ID plus one if the slot holds the key.
-      long entry = table[indexes[i]] ^ firstWords[i];
-      long difference = (entry & keyMask) | differences[i];
-      ids[offset + i] = (int) ((entry - 1) | ((difference | -difference) >> 63));
+    if (width == 2) {
+      findWideKeys(input[0], input[1], count, ids, offset);
+    } else {
+      findLongKeys(input, count, ids, offset);
     }
     int[] rows = missingRows;
     int missingCount = 0;
@@ -164,6 +156,40 @@ final class PackedKeyTable {
       missingCount += ids[offset + i] >>> 31;
     }
     return missingCount;
+  }
+
+  /** Returns the ID in a slot, given its XOR with a key, or -1 if it does not hold the key. */
+  private int toId(long firstDifference, long otherDifferences) {
+    long difference = (firstDifference & ~idMask) | otherDifferences;
+    return (int) ((firstDifference - 1) | ((difference | -difference) >> 63));
+  }
+
+  private void findWideKeys(long[] first, long[] second, int count, int[] ids, int offset) {
+    long[] table = slots;
+    int[] indexes = firstIndexes;
+    for (int i = 0; i < count; i++) {
+      ids[offset + i] = toId(table[indexes[i]] ^ first[i], table[indexes[i] + 1] ^ second[i]);
+    }
+  }
+
+  /** Works word by word, so that the loops are short enough for many loads to be in flight. */
+  private void findLongKeys(long[][] input, int count, int[] ids, int offset) {
+    long[] table = slots;
+    long[] rowDifferences = differences;
+    for (int i = 0; i < count; i++) {
+      ids[offset + i] = toId(table[firstIndexes[i]] ^ (hashes[i] & ~idMask), 0);
+      rowDifferences[i] = 0;
+    }
+    for (int word = 0; word < width && keyCount > 0; word++) {
+      long[] keyWords = keys[word];
+      long[] words = input[word];
+      for (int i = 0; i < count; i++) {
+        rowDifferences[i] |= keyWords[Math.max(0, ids[offset + i])] ^ words[i];
+      }
+    }
+    for (int i = 0; i < count; i++) {
+      ids[offset + i] |= (int) ((rowDifferences[i] | -rowDifferences[i]) >> 63);
+    }
   }
 
   private int findNarrowKeys(long[] input, int count, int[] ids, int offset) {
@@ -175,7 +201,7 @@ final class PackedKeyTable {
     if (table.length > MAX_CACHED_WORDS) {
       // A short loop keeps more cache misses in flight.
       for (int i = 0; i < count; i++) {
-        rowWords[i] = table[indexes[i] & (table.length - 1)];
+        differences[i] = table[indexes[i] & (table.length - 1)];
       }
     }
     for (int i = 0; i < count; i++) {
@@ -245,29 +271,36 @@ final class PackedKeyTable {
   }
 
   private int mapKey(long[][] input, int row, boolean insert) {
+    long firstWord = width > 2 ? hashes[row] & ~idMask : input[0][row];
     int index = firstIndexes[row];
     for (; slots[index] != 0; index = findNextIndex(index)) {
-      long difference = (slots[index] & ~idMask) ^ input[0][row];
-      for (int word = 1; word < width && difference == 0; word++) {
-        difference = slots[index + word] ^ input[word][row];
-      }
-      if (difference == 0) {
-        return (int) (slots[index] & idMask) - 1;
+      int id = toId(slots[index] ^ firstWord, 0);
+      if (id >= 0 && hasKey(id, input, row)) {
+        return id;
       }
     }
     if (!insert) {
       return -1;
     }
+    // Keys of up to two words are added by their own loops.
     for (int word = 0; word < width; word++) {
-      slots[index + word] = input[word][row];
       keys[word][keyCount] = input[word][row];
     }
-    slots[index] |= keyCount + 1L;
+    slots[index] = firstWord + keyCount + 1;
     return keyCount++;
   }
 
+  private boolean hasKey(int id, long[][] input, int row) {
+    for (int word = 0; word < width && width > 1; word++) {
+      if (keys[word][id] != input[word][row]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private int findNextIndex(int index) {
-    return index + width == slots.length ? 0 : index + width;
+    return (index + slotWidth) & (slots.length - 1);
   }
 
   private static long mixWord(long hash, long word) {
@@ -280,16 +313,16 @@ final class PackedKeyTable {
       keys[word] = memory.growArray(keys[word], capacity);
     }
     // A table that fits the CPU cache stays sparser, since each collision is a branch miss.
-    long minSlots = (capacity < (1 << 14) / width ? 4L : 2L) * capacity + 1;
-    if (appendsOnly || slots.length >= minSlots * width) {
+    long minSlots = (capacity < (1 << 14) / slotWidth ? 4L : 2L) * capacity + 1;
+    if (appendsOnly || slots.length >= minSlots * slotWidth) {
       return;
     }
     int newSlotBits = Long.SIZE - Long.numberOfLeadingZeros(minSlots);
     long[] oldSlots = slots;
-    slots = memory.growArray(LongArrays.EMPTY_ARRAY, (long) width << newSlotBits);
+    slots = memory.growArray(LongArrays.EMPTY_ARRAY, (long) slotWidth << newSlotBits);
     slotBits = newSlotBits;
     // A slot index is a prefix of the hash, so both tables are traversed sequentially.
-    for (int oldIndex = 0; oldIndex < oldSlots.length; oldIndex += width) {
+    for (int oldIndex = 0; oldIndex < oldSlots.length; oldIndex += slotWidth) {
       if (oldSlots[oldIndex] != 0) {
         moveSlot(oldSlots, oldIndex);
       }
@@ -298,17 +331,15 @@ final class PackedKeyTable {
   }
 
   private void moveSlot(long[] oldSlots, int oldIndex) {
-    long hash = mixWord(0, oldSlots[oldIndex] & ~idMask);
-    for (int word = 1; word < width; word++) {
-      hash = mixWord(hash, oldSlots[oldIndex + word]);
-    }
-    int index = width * (int) (hash >>> -slotBits);
+    long firstWord = oldSlots[oldIndex] & ~idMask;
+    long hash = width > 2 ? firstWord : mixWord(0, firstWord);
+    hash = width == 2 ? mixWord(hash, oldSlots[oldIndex + 1]) : hash;
+    int index = slotWidth * (int) (hash >>> -slotBits);
     while (slots[index] != 0) {
       index = findNextIndex(index);
     }
-    for (int word = 0; word < width; word++) {
-      slots[index + word] = oldSlots[oldIndex + word];
-    }
+    slots[index] = oldSlots[oldIndex];
+    slots[index + slotWidth - 1] = oldSlots[oldIndex + slotWidth - 1];
   }
 
   /** Frees the slots. Only {@link #getKeys} and {@link #releaseKeys} may be called afterwards. */

@@ -4,6 +4,7 @@ import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.TextDictionary;
+import dev.skipline.engine.vector.TextHashes;
 import dev.skipline.engine.vector.Vectors;
 import java.util.Arrays;
 
@@ -79,7 +80,7 @@ final class TextInterner implements ValueInterner {
 
   private void mapRows(TextVector text, int rowCount, boolean insert, int[] ids) {
     hashes = memory.growArray(hashes, rowCount);
-    KeyHashes.hashTexts(text, rowCount, hashes);
+    TextHashes.hashTexts(text, rowCount, hashes);
     for (int from = 0; from < rowCount; from += BLOCK_ROWS) {
       int to = Math.min(rowCount, from + BLOCK_ROWS);
       boolean exceedsCache = valueCount > MAX_CACHED_VALUES;

@@ -6,11 +6,11 @@ import dev.skipline.core.vector.ChargedCursor;
 import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.plan.ScanOutput;
+import dev.skipline.engine.radix.RadixAggregation;
+import dev.skipline.engine.radix.RadixBuffer;
 import dev.skipline.engine.spill.SpillPolicy;
 import dev.skipline.engine.spill.SpilledPartitions;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class AggregateCursor extends ChainedCursor {
   /** From so many groups on, a partial aggregation must shrink its input to be worth its table. */
   private static final int CACHED_GROUPS = 1 << 15;
+
+  /** From so many groups on, a complete aggregation scatters its rows instead of hashing them. */
+  private static final int MAX_TABLE_GROUPS = 1 << 17;
 
   private static final double MIN_ROWS_PER_GROUP = 1.2;
 
@@ -31,7 +34,10 @@ final class AggregateCursor extends ChainedCursor {
 
   private final BatchCursor input;
   private final ScanOutput.Groups groups;
-  private final BiConsumer<Aggregator, Batch> adder;
+
+  /** Null if the input is partial batches. */
+  private final @Nullable BatchEvaluator evaluator;
+
   private final boolean isPartial;
   private final OperatorContext context;
   private final int depth;
@@ -43,13 +49,13 @@ final class AggregateCursor extends ChainedCursor {
   private AggregateCursor(
       BatchCursor input,
       ScanOutput.Groups groups,
-      BiConsumer<Aggregator, Batch> adder,
+      @Nullable BatchEvaluator evaluator,
       boolean isPartial,
       OperatorContext context,
       int depth) {
     this.input = input;
     this.groups = groups;
-    this.adder = adder;
+    this.evaluator = evaluator;
     this.isPartial = isPartial;
     this.context = context;
     this.depth = depth;
@@ -58,20 +64,12 @@ final class AggregateCursor extends ChainedCursor {
 
   static BatchCursor aggregateRows(
       BatchCursor input, AggregateInputs inputs, boolean isPartial, OperatorContext context) {
-    return new AggregateCursor(
-        input,
-        inputs.groups(),
-        (aggregator, batch) ->
-            aggregator.addInput(
-                inputs.evaluator().evaluateBatch(batch)::getColumn, batch.rowCount()),
-        isPartial,
-        context,
-        0);
+    return new AggregateCursor(input, inputs.groups(), inputs.evaluator(), isPartial, context, 0);
   }
 
   static BatchCursor mergeStates(
       BatchCursor input, ScanOutput.Groups groups, OperatorContext context, int depth) {
-    return new AggregateCursor(input, groups, Aggregator::mergePartial, false, context, depth);
+    return new AggregateCursor(input, groups, null, false, context, depth);
   }
 
   @Override
@@ -79,9 +77,9 @@ final class AggregateCursor extends ChainedCursor {
     if (hasInputEnded) {
       return null;
     }
-    List<Batch> batches = aggregateInput(!isPartial);
+    BatchCursor firstGroups = aggregateInput(!isPartial);
     if (hasInputEnded || isPartial) {
-      return new ChargedCursor(batches, context.memory());
+      return firstGroups;
     }
     SpilledPartitions partitions =
         context.createPartitions(
@@ -90,11 +88,9 @@ final class AggregateCursor extends ChainedCursor {
                 new Batch(states.rowCount(), states.columns().subList(0, groups.keys().size())),
             depth);
     addCloser(partitions::close);
-    RowCollector.consumeBatches(
-        new ChargedCursor(drainList(batches), context.memory()), partitions::addBatch);
+    RowCollector.consumeBatches(firstGroups, partitions::addBatch);
     while (!hasInputEnded) {
-      RowCollector.consumeBatches(
-          new ChargedCursor(aggregateInput(false), context.memory()), partitions::addBatch);
+      RowCollector.consumeBatches(aggregateInput(false), partitions::addBatch);
     }
     partitions.flushRows();
     return ofCursors(
@@ -102,19 +98,13 @@ final class AggregateCursor extends ChainedCursor {
         partition -> mergeStates(partitions.openPartition(partition), groups, context, depth + 1));
   }
 
-  /** Lets each batch be freed once it is written. */
-  private static List<Batch> drainList(List<Batch> batches) {
-    List<Batch> drained = List.copyOf(batches);
-    batches.clear();
-    return drained;
-  }
-
   /**
    * Aggregates until the input ends or memory is short.
    *
    * @param mayFinish whether to return results instead of states if the input ends
    */
-  private List<Batch> aggregateInput(boolean mayFinish) {
+  private BatchCursor aggregateInput(boolean mayFinish) {
+    List<Batch> batches;
     try (Aggregator aggregator = new Aggregator(groups, context.memory())) {
       aggregator.allowDuplicateKeys(bypassCount > 0);
       long rowCount = 0;
@@ -127,7 +117,16 @@ final class AggregateCursor extends ChainedCursor {
           hasInputEnded = true;
           break;
         }
-        adder.accept(aggregator, batch);
+        if (evaluator == null) {
+          aggregator.mergePartial(batch);
+        } else {
+          aggregator.addInput(evaluator.evaluateBatch(batch)::getColumn, batch.rowCount());
+        }
+        if (mayFinish
+            && aggregator.getGroupCount() >= MAX_TABLE_GROUPS
+            && !context.shouldSpill(aggregator.estimateBytes())) {
+          return partitionInput(aggregator);
+        }
         if (rowCount == 0
             && batch.rowCount() >= MIN_SAMPLE_ROWS
             && batch.rowCount() < MIN_ROWS_PER_GROUP * aggregator.getGroupCount()) {
@@ -144,10 +143,35 @@ final class AggregateCursor extends ChainedCursor {
           break;
         }
       }
-      return new ArrayList<>(
+      batches =
           hasInputEnded && mayFinish
               ? aggregator.buildFinalBatches()
-              : aggregator.buildPartialBatches());
+              : aggregator.buildPartialBatches();
     }
+    return new ChargedCursor(batches, context.memory());
+  }
+
+  /** Continues {@link #aggregateInput} without the table of {@code aggregator}. */
+  private BatchCursor partitionInput(Aggregator aggregator) {
+    RadixAggregation aggregation = new RadixAggregation(groups, false, context.memory());
+    addCloser(aggregation::close);
+    RadixBuffer buffer = aggregation.openBuffer();
+    aggregator.visitPartialBatches(Aggregator.TRANSIENT_BATCH_ROWS, buffer::addPartial);
+    aggregator.close();
+    while (depth == SpillPolicy.MAX_PARTITION_DEPTH
+        || !context.shouldSpill(buffer.getByteCount())) {
+      Batch batch = input.readBatch();
+      if (batch == null) {
+        hasInputEnded = true;
+        break;
+      }
+      if (evaluator == null) {
+        buffer.addPartial(batch);
+      } else {
+        buffer.addInput(evaluator.evaluateBatch(batch)::getColumn, batch.rowCount());
+      }
+      buffer.compactIfGrown();
+    }
+    return aggregation.openGroups(buffer, hasInputEnded);
   }
 }

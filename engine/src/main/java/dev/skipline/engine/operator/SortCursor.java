@@ -1,12 +1,14 @@
 package dev.skipline.engine.operator;
 
 import com.google.common.collect.Lists;
+import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.memory.MemoryReservation;
 import dev.skipline.core.task.TaskMemory;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.plan.SortKey;
+import dev.skipline.engine.sort.FirstRowFilter;
 import dev.skipline.engine.sort.RowSorter;
 import dev.skipline.engine.spill.RowBuffer;
 import dev.skipline.engine.spill.SpillFile;
@@ -20,6 +22,12 @@ import org.jspecify.annotations.Nullable;
 /** A stable sort, which writes sorted runs to disk and merges them if memory is short. */
 final class SortCursor extends ChainedCursor {
   private static final int MIN_REDUCED_ROWS = 1 << 16;
+
+  private static final int MIN_HASHED_ROWS = 256;
+  private static final int MAX_HASHED_LIMIT = 64;
+
+  /** With less free memory, a hash table of the keys might not fit. */
+  private static final long MIN_HASHING_BYTES_PER_VALUE = 64;
 
   private final BatchCursor input;
   private final List<DataType> types;
@@ -94,7 +102,7 @@ final class SortCursor extends ChainedCursor {
 
   /** Empties the buffer, and gathers its rows in order as they are read. */
   private BatchCursor sortBuffer(int batchRows) {
-    Batch rows = buffer.drainRows();
+    Batch rows = dropLaterRows(buffer.drainRows());
     memory.setBytes((long) RowSorter.BYTES_PER_ROW * rows.rowCount());
     int[] permutation =
         TaskMemory.callScoped(() -> limitGroups(rows, RowSorter.sortRows(rows, order)));
@@ -110,6 +118,42 @@ final class SortCursor extends ChainedCursor {
           return BatchCursor.of(
               List.of(Vectors.compactText(rows.selectRows(selected, selected.length))));
         });
+  }
+
+  /** Hashing the groups costs a fraction of sorting them. */
+  private Batch dropLaterRows(Batch rows) {
+    if (groupLimit == null
+        || rows.rowCount() < MIN_HASHED_ROWS
+        || groupLimit.rowCount < 1
+        || groupLimit.rowCount > MAX_HASHED_LIMIT
+        || groupLimit.keyCount == order.size()
+        || !Vectors.hasSortKeys(types.get(order.get(groupLimit.keyCount).column()))) {
+      return rows;
+    }
+    List<Integer> columns = order.stream().limit(groupLimit.keyCount).map(SortKey::column).toList();
+    SortKey leading = order.get(groupLimit.keyCount);
+    MemoryBudget budget = context.memory();
+    if (budget.getAvailableBytes()
+        < MIN_HASHING_BYTES_PER_VALUE * (columns.size() + 1) * rows.rowCount()
+            + 3 * rows.estimateCopyBytes(0, rows.rowCount())) {
+      return rows;
+    }
+    try (FirstRowFilter filter =
+        new FirstRowFilter(
+            columns.stream().map(types::get).toList(),
+            leading,
+            (int) groupLimit.rowCount,
+            budget)) {
+      int[] groupIds =
+          filter.assignGroups(
+              new Batch(rows.rowCount(), columns.stream().map(rows::getColumn).toList()));
+      if (3 * groupLimit.rowCount * filter.getGroupCount() > 2L * rows.rowCount()) {
+        return rows;
+      }
+      int[] kept = new int[rows.rowCount()];
+      return rows.selectRows(
+          kept, filter.selectRows(groupIds, rows.getColumn(leading.column()), kept));
+    }
   }
 
   private int[] limitGroups(Batch rows, int[] permutation) {

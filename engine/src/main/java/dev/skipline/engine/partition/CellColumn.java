@@ -6,7 +6,7 @@ import dev.skipline.core.vector.ObjectVector;
 import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
-import dev.skipline.engine.vector.DenseKernels;
+import dev.skipline.engine.vector.LongBounds;
 import dev.skipline.engine.vector.Vectors;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -34,8 +34,9 @@ public final class CellColumn {
     text = column instanceof TextVector strings ? strings : null;
     nulls = column.nulls();
     numbers = toNumbers(column);
-    base = DenseKernels.findGreatest(numbers, column.size(), -1);
-    long range = DenseKernels.findGreatest(numbers, column.size(), 0) - base;
+    LongBounds bounds = LongBounds.of(numbers, column.size());
+    base = bounds.min();
+    long range = bounds.max() - base;
     width = Long.BYTES - Long.numberOfLeadingZeros(range) / Byte.SIZE;
     format = textFormat | (nulls == null ? 0 : PackedRows.HAS_NULLS);
   }

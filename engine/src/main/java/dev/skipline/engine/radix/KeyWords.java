@@ -8,10 +8,12 @@ import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.LongVector;
+import dev.skipline.core.vector.ScratchArrays;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.group.TextWords;
 import dev.skipline.engine.partition.CellColumn;
+import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,10 @@ public final class KeyWords implements AutoCloseable {
       types.set(key, hasWords(key) ? DataType.BIGINT : types.get(key));
     }
     return types;
+  }
+
+  Batch decodeKeys(Batch rows) {
+    return Vectors.compactText(ScratchArrays.callAllocating(() -> convertKeys(rows, keyTypes)));
   }
 
   /** Decodes the words of the keys of {@code rows} that are TEXT in {@code storedTypes}. */

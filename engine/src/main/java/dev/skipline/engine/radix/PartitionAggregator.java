@@ -49,12 +49,7 @@ final class PartitionAggregator implements AutoCloseable {
       return;
     }
     boolean skipsTable = skipCount > 0 && rowCount < MAX_SKIPPED_SIZE_RATIO * trialRowCount;
-    aggregator.clearGroups();
-    aggregator.allowDuplicateKeys(skipsTable);
-    for (RadixBuffer source : sources) {
-      source.getStates().readPartition(partition, buffers, this::mergeStates);
-      source.getRows().readPartition(partition, buffers, this::addRows);
-    }
+    readPartition(sources, partition, skipsTable);
     if (skipsTable) {
       skipCount--;
     } else {
@@ -62,6 +57,23 @@ final class PartitionAggregator implements AutoCloseable {
       trialRowCount = rowCount;
     }
     aggregator.visitPartialBatches(maxBatchRows, visitor);
+  }
+
+  /** Returns the final or else the partial batches of a partition, with unique, decoded keys. */
+  List<Batch> buildGroups(RadixBuffer source, int partition, boolean isFinal) {
+    readPartition(List.of(source), partition, false);
+    List<Batch> batches =
+        isFinal ? aggregator.buildFinalBatches() : aggregator.buildPartialBatches();
+    return batches.stream().map(keyWords::decodeKeys).toList();
+  }
+
+  private void readPartition(List<RadixBuffer> sources, int partition, boolean skipsTable) {
+    aggregator.clearGroups();
+    aggregator.allowDuplicateKeys(skipsTable);
+    for (RadixBuffer source : sources) {
+      source.getStates().readPartition(partition, buffers, this::mergeStates);
+      source.getRows().readPartition(partition, buffers, this::addRows);
+    }
   }
 
   private void mergeStates(Batch states) {

@@ -5,23 +5,27 @@ import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.task.CpuScheduler;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.partition.RowPacker;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.vector.Vectors;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A partial aggregation of more groups than fit the CPU cache. Each thread scatters its rows into a
- * {@link RadixBuffer}, with no hash table. At the end, the threads aggregate each partition of all
- * buffers into cells, which are the buckets of an exchange. Thread-safe.
+ * An aggregation of more groups than fit the CPU cache. Each thread scatters its rows into a {@link
+ * RadixBuffer}, with no hash table. At the end, the threads aggregate each partition of all buffers
+ * into cells, which are the buckets of an exchange. Thread-safe.
  */
-public final class RadixAggregation {
+public final class RadixAggregation implements AutoCloseable {
   private static final int CELL_ROWS = 4096;
 
   /** For states that can take kilobytes each. */
@@ -178,12 +182,45 @@ public final class RadixAggregation {
   }
 
   /**
-   * Returns packed partial batches, which stay charged, and frees everything else. All calls of
-   * {@link #finishBuffer} must have returned.
+   * Returns packed partial batches, which stay charged. All calls of {@link #finishBuffer} must
+   * have returned.
    */
   public synchronized List<Batch> takeResults() {
+    close();
+    return results;
+  }
+
+  /**
+   * Instead of {@link #finishBuffer}, returns the final or else the partial batches of the only
+   * buffer, one partition at a time. Closing the cursor closes this aggregation.
+   */
+  public BatchCursor openGroups(RadixBuffer buffer, boolean isFinal) {
+    PartitionAggregator aggregator = new PartitionAggregator(this);
+    Queue<Batch> batches = new ArrayDeque<>();
+    return new BatchCursor() {
+      private int nextPartition;
+
+      @Override
+      public @Nullable Batch readBatch() {
+        for (; batches.isEmpty() && nextPartition < PackedRows.PARTITION_COUNT; nextPartition++) {
+          batches.addAll(aggregator.buildGroups(buffer, nextPartition, isFinal));
+          buffer.releasePartition(nextPartition);
+        }
+        return batches.poll();
+      }
+
+      @Override
+      public void close() {
+        aggregator.close();
+        RadixAggregation.this.close();
+      }
+    };
+  }
+
+  /** Frees everything but the results. */
+  @Override
+  public synchronized void close() {
     buffers.forEach(RadixBuffer::close);
     keyWords.close();
-    return results;
   }
 }

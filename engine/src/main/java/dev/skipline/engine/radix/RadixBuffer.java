@@ -2,9 +2,11 @@ package dev.skipline.engine.radix;
 
 import static dev.skipline.engine.partition.PackedRows.PARTITION_COUNT;
 
+import dev.skipline.core.expression.Expression;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
+import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.group.KeyHashes;
 import dev.skipline.engine.partition.RowPacker;
 import dev.skipline.engine.partition.ScatteredRows;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 
 /**
  * What one thread has added to a {@link RadixAggregation}: rows, and the states of groups. If keys
@@ -55,15 +58,29 @@ public final class RadixBuffer implements AutoCloseable {
     rows.addRows(batch, hashes);
   }
 
+  /** Evaluates the keys, filters and arguments over {@code columns}, and adds the rows. */
+  public void addInput(IntFunction<Vector> columns, int rowCount) {
+    List<Expression> expressions = new ArrayList<>(aggregation.getKeys());
+    expressions.addAll(aggregation.listValues());
+    addDecoded(Aggregator.evaluateAll(expressions, columns, rowCount), rows);
+  }
+
   /** Adds a partial batch, which is not retained. */
   public void addPartial(Batch partial) {
-    List<Vector> columns = new ArrayList<>(partial.columns());
+    addDecoded(partial, states);
+  }
+
+  private void addDecoded(Batch batch, ScatteredRows target) {
+    if (batch.rowCount() == 0) {
+      return;
+    }
+    List<Vector> columns = new ArrayList<>(batch.columns());
     List<Vector> keys = columns.subList(0, aggregation.getKeys().size());
-    long[] hashes = KeyHashes.hashRows(keys, partial.rowCount());
+    long[] hashes = KeyHashes.hashRows(keys, batch.rowCount());
     for (int key = 0; key < keys.size(); key++) {
       keys.set(key, aggregation.getKeyWords().encodeKey(key, keys.get(key)));
     }
-    states.addRows(new Batch(partial.rowCount(), columns), hashes);
+    target.addRows(new Batch(batch.rowCount(), columns), hashes);
   }
 
   /** Merges equal keys if a sample shows that it would free most of the memory. */
@@ -131,7 +148,7 @@ public final class RadixBuffer implements AutoCloseable {
     return states;
   }
 
-  long getByteCount() {
+  public long getByteCount() {
     return rows.getByteCount() + states.getByteCount();
   }
 

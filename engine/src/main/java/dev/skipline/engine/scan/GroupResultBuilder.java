@@ -4,6 +4,7 @@ import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.PartialMerger;
+import dev.skipline.engine.group.GroupCounts;
 import dev.skipline.engine.plan.ScanOptions;
 import dev.skipline.engine.plan.ScanOutput;
 import dev.skipline.engine.radix.RadixAggregation;
@@ -23,9 +24,6 @@ final class GroupResultBuilder implements ResultBuilder {
 
   /** With so many rows per group, a table that is emptied now and then still pays. */
   private static final int MIN_ROWS_PER_GROUP = 6;
-
-  /** The rows from which the rate of new groups is measured. */
-  private static final int MIN_SAMPLE_ROWS = 1 << 14;
 
   /**
    * Fewer groups outgrow the cache too if their sets or lists keep most rows: when the table grows
@@ -149,7 +147,7 @@ final class GroupResultBuilder implements ResultBuilder {
         if (groupCount > ScanOutput.LeadingGroups.MAX_GROUP_COUNT) {
           exceedsGroupLimit = true;
         }
-      } else if (rowCount - sampleStartRowCount >= MIN_SAMPLE_ROWS) {
+      } else if (rowCount - sampleStartRowCount >= GroupCounts.MIN_SAMPLE_ROWS) {
         evaluateSample();
       }
     }
@@ -165,23 +163,22 @@ final class GroupResultBuilder implements ResultBuilder {
               && byteCount - sampleStartBytes >= MIN_COLLECTED_ROW_BYTES * sampleRowCount
               && byteCount >= MIN_COLLECTED_BYTES
               && aggregator.hasUnboundedState();
+      // The keys of a rollup repeat only from one time bucket to the next.
+      int minGroupCount =
+          PartialMerger.MAX_UNPARTITIONED_GROUPS / (aggregator.mergesInput() ? 1 : 2);
+      boolean hasManyGroups =
+          groupCount >= minGroupCount
+              && GroupCounts.estimateTotal(sampleStartGroupCount, groupCount, sampleRowCount)
+                  >= MAX_TABLE_GROUPS;
       sampleStartRowCount = rowCount;
       sampleStartGroupCount = groupCount;
       sampleStartBytes = byteCount;
-      if (collectsRows || estimateGroupCount(groupCount, newShare) >= MAX_TABLE_GROUPS) {
+      if (collectsRows || hasManyGroups) {
         if (collectsRows || rowCount < (long) MIN_ROWS_PER_GROUP * groupCount) {
           skipsTables = true;
         }
         moveGroups();
       }
-    }
-
-    /** If a share of the latest rows had new keys, at least that share of all keys is unseen. */
-    private double estimateGroupCount(int groupCount, double newShare) {
-      // The keys of a rollup repeat only from one time bucket to the next.
-      int minGroupCount =
-          PartialMerger.MAX_UNPARTITIONED_GROUPS / (aggregator.mergesInput() ? 1 : 2);
-      return groupCount < minGroupCount ? groupCount : groupCount / Math.max(0, 1 - newShare);
     }
 
     /** Empties the table into the partitions, and returns their entry for further rows. */

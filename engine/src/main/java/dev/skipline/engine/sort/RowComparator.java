@@ -4,6 +4,7 @@ import dev.skipline.core.type.ValueOrder;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.plan.SortKey;
+import dev.skipline.engine.vector.Vectors;
 import java.util.List;
 
 /** Compares rows in PostgreSQL's order with the C collation. */
@@ -32,5 +33,17 @@ public final class RowComparator {
     int result =
         isLeftNull ? 0 : Integer.signum(ValueOrder.compareRows(left, leftRow, right, rightRow));
     return key.descending() ? -result : result;
+  }
+
+  /** Returns a word per row, such that unequal words are in the order of their rows. */
+  public static long[] toOrderedWords(Vector column, SortKey key) {
+    long[] words = new long[column.size()];
+    long[] sortKeys = Vectors.toSortKeys(column);
+    long nullWord = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+    for (int row = 0; row < words.length; row++) {
+      words[row] =
+          column.isNull(row) ? nullWord : key.descending() ? ~sortKeys[row] : sortKeys[row];
+    }
+    return words;
   }
 }

@@ -12,10 +12,10 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import dev.skipline.core.expression.AggregateCall;
 import dev.skipline.core.expression.Expression;
-import dev.skipline.core.expression.ExpressionEvaluator;
 import dev.skipline.core.memory.MemoryBudget;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.Batch;
+import dev.skipline.core.vector.BatchCursor;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.UnboxedDecimals;
 import dev.skipline.core.vector.Vector;
@@ -25,7 +25,6 @@ import dev.skipline.engine.aggregate.AggregateStates;
 import dev.skipline.engine.aggregate.Aggregator;
 import dev.skipline.engine.aggregate.PartialPartitioner;
 import dev.skipline.engine.exchange.TestMerges;
-import dev.skipline.engine.group.KeyHashes;
 import dev.skipline.engine.partition.PackedRows;
 import dev.skipline.engine.partition.RowPacker;
 import dev.skipline.engine.partition.RowUnpacker;
@@ -81,7 +80,28 @@ class RadixAggregationTest {
       partials.addAll(aggregateRows(groups, batches.subList(4, 6), 1, seed % 2 == 0, budget));
       assertThat(budget.getReservedBytes()).isEqualTo(Batch.sumBytes(partials));
       assertSameGroups(groups, partials, batches);
+      assertSameResults(groups, readFinalGroups(groups, batches), batches);
     }
+  }
+
+  /** Adds the first batch as states, as an operator does with its table. */
+  private static List<Batch> readFinalGroups(ScanOutput.Groups groups, List<Batch> batches) {
+    MemoryBudget budget = TestRows.createBudget();
+    RadixAggregation aggregation = new RadixAggregation(groups, false, budget);
+    RadixBuffer buffer = aggregation.openBuffer();
+    try (Aggregator table = new Aggregator(groups, budget)) {
+      table.addInput(batches.getFirst()::getColumn, batches.getFirst().rowCount());
+      table.visitPartialBatches(1000, buffer::addPartial);
+    }
+    batches.stream().skip(1).forEach(batch -> buffer.addInput(batch::getColumn, batch.rowCount()));
+    List<Batch> results = new ArrayList<>();
+    try (BatchCursor cursor = aggregation.openGroups(buffer, true)) {
+      for (Batch batch = cursor.readBatch(); batch != null; batch = cursor.readBatch()) {
+        results.add(batch);
+      }
+    }
+    assertThat(budget.getReservedBytes()).isZero();
+    return results;
   }
 
   private static Batch generateBatch(Random random) {
@@ -220,7 +240,8 @@ class RadixAggregationTest {
       threads.add(
           CompletableFuture.runAsync(() -> {
             for (int index = first; index < batches.size(); index += threadCount) {
-              addBatch(aggregation, buffer, batches.get(index));
+              buffer.addInput(batches.get(index)::getColumn, batches.get(index).rowCount());
+              buffer.compactIfGrown();
             }
             aggregation.finishBuffer(buffer);
           }));
@@ -229,29 +250,18 @@ class RadixAggregationTest {
     return aggregation.takeResults();
   }
 
-  private static void addBatch(RadixAggregation aggregation, RadixBuffer buffer, Batch batch) {
-    List<Vector> columns = new ArrayList<>();
-    for (Expression key : aggregation.getKeys()) {
-      columns.add(ExpressionEvaluator.evaluate(key, batch::getColumn, batch.rowCount()));
-    }
-    long[] hashes = KeyHashes.hashRows(columns, batch.rowCount());
-    for (int key = 0; key < columns.size(); key++) {
-      columns.set(key, aggregation.getKeyWords().encodeKey(key, columns.get(key)));
-    }
-    for (Expression value : aggregation.listValues()) {
-      columns.add(ExpressionEvaluator.evaluate(value, batch::getColumn, batch.rowCount()));
-    }
-    buffer.addRows(new Batch(batch.rowCount(), columns), hashes);
-    buffer.compactIfGrown();
-  }
-
   private static void assertSameGroups(
       ScanOutput.Groups groups, List<Batch> partials, List<Batch> input) {
+    assertSameResults(
+        groups, TestMerges.mergeByBucket(groups, partials, false, TestRows.createBudget()), input);
+  }
+
+  private static void assertSameResults(
+      ScanOutput.Groups groups, List<Batch> results, List<Batch> input) {
     Aggregator table = new Aggregator(groups, TestRows.createBudget());
     input.forEach(batch -> table.addInput(batch::getColumn, batch.rowCount()));
     Multiset<List<Object>> expected = collectRows(table.buildFinalBatches());
-    Multiset<List<Object>> actual =
-        collectRows(TestMerges.mergeByBucket(groups, partials, false, TestRows.createBudget()));
+    Multiset<List<Object>> actual = collectRows(results);
     assertThat(Multisets.difference(actual, expected).stream().limit(3)).as("%s", groups).isEmpty();
     assertThat(actual.size()).as("%s", groups).isEqualTo(expected.size());
   }
