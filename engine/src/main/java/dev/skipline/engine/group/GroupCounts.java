@@ -14,6 +14,6 @@ public final class GroupCounts {
    */
   public static double estimateTotal(int oldGroupCount, int groupCount, long rowCount) {
     double knownShare = 1 - (double) (groupCount - oldGroupCount) / rowCount;
-    return Math.max(groupCount, (oldGroupCount + groupCount) / 2.0 / Math.max(0, knownShare));
+    return groupCount / Math.max(0, knownShare);
   }
 }
