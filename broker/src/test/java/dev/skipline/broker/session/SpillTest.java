@@ -88,16 +88,16 @@ class SpillTest extends SessionFixture {
 
   /** The groups outgrow one table, and under the lower limit also their partitions in memory. */
   @ParameterizedTest
-  @ValueSource(longs = {16 << 20, 1 << 30})
+  @ValueSource(longs = {20 << 20, 1 << 30})
   void manyGroupsKeepTheirResults(long maxOperatorBytes) {
     SpillSpace larger = new SpillSpace(logDirectory.resolve("larger"), 1L << 30, maxOperatorBytes);
     String sql =
         """
-        SELECT count(*), count(*) FILTER (WHERE total = 5 * first + 2000000 AND last = first + 800000)
+        SELECT count(*), count(*) FILTER (WHERE total = 5 * first + 6000000 AND last = first + 2400000)
         FROM (SELECT min(n) AS first, sum(n) AS total, max(n) AS last
-          FROM generate_series(0, 999999) n GROUP BY n % 200000, 'label ' || n % 5) g
+          FROM generate_series(0, 2999999) n GROUP BY n % 600000, 'label ' || n % 5) g
         """;
-    assertThat(runSqlWith(larger, sql)).containsExactly("200000|200000");
+    assertThat(runSqlWith(larger, sql)).containsExactly("600000|600000");
     assertThat(larger.getWrittenBytes() > 0).isEqualTo(maxOperatorBytes < 1 << 30);
   }
 
