@@ -87,7 +87,7 @@ public final class ShapesCommand implements Callable<Integer> {
       names = "--query-seed",
       paramLabel = "N",
       defaultValue = "1",
-      description = "Determines the templates' windows and literals.")
+      description = "Determines the random shapes, and the templates' windows and literals.")
   private long querySeed;
 
   @Option(

@@ -19,7 +19,7 @@ public enum DimensionTable {
   SUBSCRIBERS;
 
   /** The first field is the unique key. */
-  private List<Field> listFields() {
+  public List<Field> listFields() {
     return switch (this) {
       case TOWERS -> listTowerFields(CallFields.TOWER_ID);
       case HANDSETS -> listHandsetFields(CallFields.HANDSET_MODEL);

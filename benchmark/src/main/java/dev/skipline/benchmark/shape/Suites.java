@@ -26,7 +26,10 @@ public final class Suites {
 
   private Suites() {}
 
-  /** Returns the suites {@code sweep} and {@code relational}, and one suite for each mix. */
+  /**
+   * Returns the suites {@code sweep} and {@code relational}, those of {@link RandomAggregates}, and
+   * one suite for each mix.
+   */
   public static List<Shape> listShapes(
       Dataset dataset, int loadCount, TemplateSet templateSet, long seed) {
     List<GeneratedTable> dimensions =
@@ -42,6 +45,7 @@ public final class Suites {
       mixes.put(kind.toString(), TemplateMix.create(kind, templateSet, dataset, seed));
     }
     List<Shape> shapes = new ArrayList<>(Sweep.listShapes());
+    shapes.addAll(new RandomAggregates(dataset, loadCount, seed).sampleShapes(dimensions));
     mixes.forEach((suiteName, mix) -> {
       for (SqlTemplate template : mix.templates()) {
         List<PortableSql> queries =

@@ -43,7 +43,7 @@ public final class ClauseSampler {
     return sampleField(field -> field.usage() == Field.Usage.DIMENSION);
   }
 
-  Field sampleMeasure() {
+  public Field sampleMeasure() {
     return sampleField(field -> field.usage() == Field.Usage.MEASURE);
   }
 
@@ -75,7 +75,7 @@ public final class ClauseSampler {
   }
 
   /** Draws a predicate on any dimension or measure, with literals from load {@code loadIndex}. */
-  Condition sampleCondition(int loadIndex) {
+  public Condition sampleCondition(int loadIndex) {
     if (sampleBoolean(0.1)) {
       return new Condition.Or(sampleCondition(loadIndex), sampleCondition(loadIndex));
     }
@@ -118,21 +118,23 @@ public final class ClauseSampler {
 
   /** Returns count(*) and one or two aggregates of any measure. */
   List<Aggregate> sampleArbitraryAggregates() {
-    return sampleAggregates(() -> {
-      Field field = sampleMeasure();
-      Output.Kind kind =
-          sampleElement(
-              List.of(
-                  Output.Kind.AVG,
-                  Output.Kind.AVG,
-                  Output.Kind.SUM,
-                  Output.Kind.SUM,
-                  Output.Kind.MIN,
-                  Output.Kind.MAX));
-      // The engines disagree on the precision of sum(REAL).
-      boolean isRealSum = kind == Output.Kind.SUM && field.type().kind() == ValueType.Kind.REAL;
-      return new Aggregate(isRealSum ? Output.Kind.AVG : kind, field);
-    });
+    return sampleAggregates(this::sampleMeasureAggregate);
+  }
+
+  public Aggregate sampleMeasureAggregate() {
+    Field field = sampleMeasure();
+    Output.Kind kind =
+        sampleElement(
+            List.of(
+                Output.Kind.AVG,
+                Output.Kind.AVG,
+                Output.Kind.SUM,
+                Output.Kind.SUM,
+                Output.Kind.MIN,
+                Output.Kind.MAX));
+    // The engines disagree on the precision of sum(REAL).
+    boolean isRealSum = kind == Output.Kind.SUM && field.type().kind() == ValueType.Kind.REAL;
+    return new Aggregate(isRealSum ? Output.Kind.AVG : kind, field);
   }
 
   private List<Aggregate> sampleAggregates(Supplier<Aggregate> supplier) {
