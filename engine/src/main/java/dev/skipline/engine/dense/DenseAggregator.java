@@ -1,5 +1,7 @@
 package dev.skipline.engine.dense;
 
+import static java.util.Objects.requireNonNull;
+import dev.skipline.storage.encoding.KeyRange;
 import dev.skipline.core.type.Representation;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.core.vector.Vector;
@@ -33,12 +35,10 @@ public final class DenseAggregator {
   private static final int MIN_ROW_COUNT = 128;
   private static final int MIN_ROWS_PER_CODE = 4;
 
-  /** Up to this many codes are counted faster by one SIMD pass each than by a scalar pass. */
-  private static final int MAX_SIMD_COUNTED_CODES = 12;
-
   private final Aggregator aggregator;
   private final UnaryOperator<int[]> groupsByCodes;
   private final List<SlotAccumulator> accumulators = new ArrayList<>();
+  private final SlotRows rows = new SlotRows();
   private int[] inputs = {};
   private boolean supportsInputs = true;
   private int codeCount;
@@ -143,38 +143,51 @@ public final class DenseAggregator {
    * @param values the values of each input; no column for {@code count(*)}
    */
   public boolean addRows(int @Nullable [] codes, int rowCount, List<Batch> values) {
-    boolean hasValues = false;
+    List<SlotArgument> arguments = new ArrayList<>(values.size());
+    values.forEach(batch -> arguments.add(() -> batch));
+    return addArguments(codes, rowCount, arguments);
+  }
+
+  /** Like {@link #addRows}, and reads each argument in the narrowest form that it has. */
+  public boolean addArguments(int @Nullable [] codes, int rowCount, List<SlotArgument> arguments) {
+    rows.beginBlock(codes, rowCount, codeCount, replicaCount);
+    @Nullable Batch[] values = new Batch[inputs.length];
     for (int input = 0; input < inputs.length; input++) {
-      for (Vector vector : values.get(input).columns()) {
-        if (!accumulators.get(input).acceptsValues(vector)) {
+      KeyRange range = arguments.get(input).findKeyRange();
+      if (range == null || !accumulators.get(input).acceptsOffsets(range, rows)) {
+        Batch batch = arguments.get(input).readValues();
+        if (!batch.columns().stream().allMatch(accumulators.get(input)::acceptsValues)) {
           return false;
         }
-        hasValues = true;
+        values[input] = batch;
       }
     }
-    long countUnit = 1L << LongSumSlots.COUNT_SHIFT;
-    boolean needsCount = countingSum == null;
-    if (needsCount && codes != null && codeCount <= MAX_SIMD_COUNTED_CODES) {
-      for (int code = 0, remaining = rowCount; remaining > 0; code++) {
-        int count =
-            code == codeCount - 1 ? remaining : DenseKernels.countEqual(codes, rowCount, code);
-        packedCounts[code * replicaCount] += count * countUnit;
-        remaining -= count;
-      }
-      needsCount = false;
-    }
-    if (codes != null && replicaCount > 1 && (needsCount || hasValues)) {
-      DenseKernels.spreadOverReplicas(codes, rowCount, replicaCount);
-    }
-    if (needsCount) {
-      DenseKernels.addConstant(codes, rowCount, countUnit, packedCounts);
+    if (countingSum == null) {
+      countRows();
     }
     for (int input = 0; input < inputs.length; input++) {
-      for (Vector vector : values.get(input).columns()) {
-        accumulators.get(input).addValues(codes, vector);
+      SlotArgument argument = arguments.get(input);
+      Batch batch = values[input];
+      if (batch == null) {
+        accumulators
+            .get(input)
+            .addOffsets(rows, argument.readOffsets(), requireNonNull(argument.findKeyRange()));
+      } else if (!batch.columns().isEmpty()) {
+        accumulators.get(input).addValues(rows.getSlots(), batch.getColumn(0));
       }
     }
     return true;
+  }
+
+  private void countRows() {
+    long countUnit = 1L << LongSumSlots.COUNT_SHIFT;
+    if (!rows.prefersMaskedCounts()) {
+      DenseKernels.addConstant(rows.getSlots(), rows.getRowCount(), countUnit, packedCounts);
+      return;
+    }
+    for (int code = 0; code < codeCount; code++) {
+      packedCounts[rows.getFirstSlot(code)] += rows.countRows(code) * countUnit;
+    }
   }
 
   /** Moves the states to the aggregator, and returns the IDs of their groups. */

@@ -1,5 +1,6 @@
 package dev.skipline.engine.dense;
 
+import dev.skipline.storage.encoding.KeyRange;
 import com.google.common.math.IntMath;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
@@ -47,6 +48,18 @@ final class DoubleSumSlots extends SlotAccumulator {
   @Override
   boolean acceptsValues(Vector vector) {
     return DenseKernels.areWithin(((DoubleVector) vector).values(), vector.size(), MAX_MAGNITUDE);
+  }
+
+  @Override
+  boolean acceptsOffsets(KeyRange range, SlotRows rows) {
+    return range.hasDecimals();
+  }
+
+  @Override
+  void addOffsets(SlotRows rows, int[] offsets, KeyRange range) {
+    buffer = DoubleArrays.grow(buffer, rows.getRowCount(), 0);
+    range.decodeDecimals(offsets, rows.getRowCount(), buffer);
+    DenseKernels.addDoubles(rows.getSlots(), buffer, rows.getRowCount(), sums, errors);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.skipline.engine.dense;
 
+import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+import dev.skipline.storage.encoding.KeyRange;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
@@ -20,6 +23,12 @@ final class ExtremeSlots extends SlotAccumulator {
   private long[] extremes = {};
   private long[] sortKeys = {};
 
+  /** The range of {@link #extremeOffsets}; null if they are not in use. */
+  private @Nullable KeyRange offsetRange;
+
+  /** Like {@link #extremes}, for the rows since the range changed; the least int without a row. */
+  private int[] extremeOffsets = {};
+
   ExtremeSlots(DataType type, boolean isMaximum) {
     this.type = type;
     inversion = isMaximum ? 0 : -1;
@@ -29,6 +38,50 @@ final class ExtremeSlots extends SlotAccumulator {
   void resetSlots(int count) {
     super.resetSlots(count);
     extremes = fillSlots(extremes, count, Long.MIN_VALUE);
+    offsetRange = null;
+  }
+
+  /** Each change of the range visits all slots, which a chunk with few rows does not repay. */
+  @Override
+  boolean acceptsOffsets(KeyRange range, SlotRows rows) {
+    return range.equals(offsetRange)
+        || rows.prefersMaskedPasses()
+        || getSlotCount() <= 4 * rows.getRowCount();
+  }
+
+  @Override
+  void addOffsets(SlotRows rows, int[] offsets, KeyRange range) {
+    if (!range.equals(offsetRange)) {
+      mergeOffsets();
+      offsetRange = range;
+      extremeOffsets =
+          extremeOffsets.length == extremes.length ? extremeOffsets : new int[extremes.length];
+      Arrays.fill(extremeOffsets, 0, getSlotCount(), Integer.MIN_VALUE);
+    }
+    int count = rows.getRowCount();
+    if (!rows.prefersMaskedPasses()) {
+      OffsetKernels.keepGreatest(
+          requireNonNull(rows.getSlots()), offsets, count, (int) inversion, extremeOffsets);
+      return;
+    }
+    for (int code = 0; code < rows.getCodeCount(); code++) {
+      int slot = rows.getFirstSlot(code);
+      extremeOffsets[slot] =
+          Math.max(
+              extremeOffsets[slot],
+              OffsetKernels.findGreatest(rows.getCodes(), code, offsets, count, (int) inversion));
+    }
+  }
+
+  private void mergeOffsets() {
+    KeyRange range = offsetRange;
+    for (int slot = 0; range != null && slot < getSlotCount(); slot++) {
+      if (extremeOffsets[slot] != Integer.MIN_VALUE) {
+        long key = range.getSortKey(extremeOffsets[slot] ^ (int) inversion);
+        extremes[slot] = Math.max(extremes[slot], key ^ inversion);
+      }
+    }
+    offsetRange = null;
   }
 
   @Override
@@ -52,6 +105,7 @@ final class ExtremeSlots extends SlotAccumulator {
 
   @Override
   List<Vector> buildStates(OccupiedCodes occupied) {
+    mergeOffsets();
     long[] valueCounts = countValues(occupied);
     long[] keys = new long[valueCounts.length];
     boolean[] nulls = new boolean[keys.length];

@@ -1,5 +1,7 @@
 package dev.skipline.engine.dense;
 
+import static java.util.Objects.requireNonNull;
+import dev.skipline.storage.encoding.KeyRange;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
 import dev.skipline.engine.vector.DenseKernels;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class LongSumSlots extends SlotAccumulator {
   static final int COUNT_SHIFT = 43;
   private static final int NARROW_BITS = 22;
+
+  /** No sum of {@link DenseAggregator#MAX_ROW_COUNT} values of this many bits overflows. */
+  private static final int MAX_TOTALED_BITS = COUNT_SHIFT - 1;
 
   private long[] packedSums = {};
   private long[] highSums = {};
@@ -39,13 +44,50 @@ final class LongSumSlots extends SlotAccumulator {
       DenseKernels.addLongs(slots, values, count, 1L << COUNT_SHIFT, packedSums);
       return;
     }
+    prepareHighSums();
+    DenseKernels.addFields(
+        slots, values, count, 0, (1L << NARROW_BITS) - 1, 1L << COUNT_SHIFT, packedSums);
+    DenseKernels.addFields(slots, values, count, NARROW_BITS, -1, 0, highSums);
+  }
+
+  private void prepareHighSums() {
     if (!hasHighSums) {
       highSums = fillSlots(highSums, packedSums.length, 0);
       hasHighSums = true;
     }
-    DenseKernels.addFields(
-        slots, values, count, 0, (1L << NARROW_BITS) - 1, 1L << COUNT_SHIFT, packedSums);
-    DenseKernels.addFields(slots, values, count, NARROW_BITS, -1, 0, highSums);
+  }
+
+  @Override
+  boolean acceptsOffsets(KeyRange range, SlotRows rows) {
+    long limit = 1L << (rows.prefersMaskedPasses() ? MAX_TOTALED_BITS : NARROW_BITS);
+    return range.first() >= -limit && range.getLastKey() < limit;
+  }
+
+  @Override
+  void addOffsets(SlotRows rows, int[] offsets, KeyRange range) {
+    if (!rows.prefersMaskedPasses()) {
+      OffsetKernels.addOffsets(
+          requireNonNull(rows.getSlots()),
+          offsets,
+          rows.getRowCount(),
+          range.step(),
+          range.first() + (1L << COUNT_SHIFT),
+          packedSums);
+      return;
+    }
+    prepareHighSums();
+    for (int code = 0; code < rows.getCodeCount(); code++) {
+      long rowCount = rows.countRows(code);
+      if (rowCount > 0) {
+        long offsetSum =
+            OffsetKernels.sumOffsets(
+                rows.getCodes(), code, offsets, rows.getRowCount(), range.maxOffset());
+        long sum = range.first() * rowCount + range.step() * offsetSum;
+        int slot = rows.getFirstSlot(code);
+        packedSums[slot] += (rowCount << COUNT_SHIFT) + (sum & ((1L << NARROW_BITS) - 1));
+        highSums[slot] += sum >> NARROW_BITS;
+      }
+    }
   }
 
   @Override

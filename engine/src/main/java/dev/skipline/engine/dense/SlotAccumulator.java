@@ -1,5 +1,6 @@
 package dev.skipline.engine.dense;
 
+import dev.skipline.storage.encoding.KeyRange;
 import com.google.common.math.IntMath;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.Vector;
@@ -55,9 +56,23 @@ class SlotAccumulator {
     return true;
   }
 
+  /** Whether {@link #addOffsets} takes {@code rows} of a column with this {@code range}. */
+  boolean acceptsOffsets(KeyRange range, SlotRows rows) {
+    return false;
+  }
+
+  /** Adds rows that are not NULL, given as offsets in {@code range}. */
+  void addOffsets(SlotRows rows, int[] offsets, KeyRange range) {
+    throw new UnsupportedOperationException("the accumulator takes no offsets");
+  }
+
   /** Returns the state columns of {@code occupied}. */
   List<Vector> buildStates(OccupiedCodes occupied) {
     return List.of(LongVector.of(countValues(occupied)));
+  }
+
+  final int getSlotCount() {
+    return slotCount;
   }
 
   final long[] countValues(OccupiedCodes occupied) {

@@ -1,5 +1,7 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.engine.dense.SlotArgument;
+import dev.skipline.storage.encoding.KeyRange;
 import dev.skipline.core.vector.Batch;
 import dev.skipline.engine.vector.Vectors;
 import java.util.ArrayList;
@@ -50,16 +52,36 @@ record AggregationPass(
     return isUniform() ? Vectors.repeatValue(group, block.getCount()) : groups.assignGroups(block);
   }
 
-  /** Returns the arguments of each input. */
-  List<Batch> readValues(RowBlock block) {
-    if (nonNullColumn != null) {
-      return List.of(
-          new Batch(block.getCount(), List.of(nonNullColumn.readTransient(block, false))));
-    }
-    List<Batch> values = new ArrayList<>(inputs.size());
+  /** Returns the argument of each input. */
+  List<SlotArgument> listArguments(RowBlock block) {
+    List<SlotArgument> arguments = new ArrayList<>(inputs.size());
     for (ChunkInput input : inputs) {
-      values.add(input.readValues(block));
+      ColumnReader column = input.findPlainColumn();
+      if (column == null || (nonNullColumn == null && column.accessPages(0).getNullCount() > 0)) {
+        arguments.add(() -> input.readValues(block));
+      } else if (input.countsValues()) {
+        arguments.add(() -> new Batch(block.getCount(), List.of()));
+      } else {
+        arguments.add(new NonNullArgument(column, block));
+      }
     }
-    return values;
+    return arguments;
+  }
+
+  private record NonNullArgument(ColumnReader column, RowBlock block) implements SlotArgument {
+    @Override
+    public Batch readValues() {
+      return new Batch(block.getCount(), List.of(column.readTransient(block, false)));
+    }
+
+    @Override
+    public @Nullable KeyRange findKeyRange() {
+      return column.accessPages(0).findKeyRange();
+    }
+
+    @Override
+    public int[] readOffsets() {
+      return column.readTransientOffsets(block);
+    }
   }
 }

@@ -1,5 +1,8 @@
 package dev.skipline.engine.scan;
 
+import java.util.Collections;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.filter.Domain;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;
@@ -21,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * change each aggregate.
  */
 final class ChunkAggregator {
-  /** A column with a NULL in this many rows gets its own pass over the other rows. */
-  private static final int MAX_ROWS_PER_NULL = 8;
-
   /** {@code strategies} serves the input when it has its own pass. */
   private record Member(ChunkInput input, StrategyChooser strategies) {}
 
@@ -34,6 +34,7 @@ final class ChunkAggregator {
   private final Aggregator aggregator;
   private final ChunkReader reader;
   private final GroupAssigner groups;
+  private final RecordedCombinations combinations;
   private final AggregationStrategy summaries;
   private final Map<Expression, InputSet> inputSets = new LinkedHashMap<>();
   private final List<ChunkInput> inputs = new ArrayList<>();
@@ -45,6 +46,7 @@ final class ChunkAggregator {
     this.reader = reader;
     charge = reader.getMemory().createCharge();
     groups = new GroupAssigner(aggregator, reader, this::flushCodeStates);
+    combinations = new RecordedCombinations(groups, reader.getMemory());
     summaries = new SummaryStrategy(aggregator, reader);
     // The unfiltered pass creates the groups, even if it has no input.
     inputSets.put(Expression.TRUE, new InputSet(null, new ArrayList<>(), createChooser()));
@@ -63,12 +65,14 @@ final class ChunkAggregator {
   }
 
   private StrategyChooser createChooser() {
-    choosers.add(new StrategyChooser(aggregator, groups));
+    choosers.add(new StrategyChooser(aggregator, groups, combinations));
     return choosers.getLast();
   }
 
   /** Adds rows of the current chunk, which the aggregator may lack until {@link #flushStates}. */
   void addRows(RowSelection selection) {
+    reader.setSelectedPages(selection.getPages());
+    combinations.beginChunk();
     groups.prepareChunk(selection.countRows());
     charge.declareBytes(
         groups.countArrayBytes() + CodeSlotStrategy.estimateBytes(inputs.size(), groups));
@@ -118,6 +122,7 @@ final class ChunkAggregator {
   private void divideByInput(RowSelection rows, int group, InputSet inputSet) {
     int rowCount = rows.countRows();
     List<ChunkInput> sharingInputs = new ArrayList<>(inputSet.members.size());
+    List<Member> nullableMembers = new ArrayList<>();
     List<Member> boundedMembers = new ArrayList<>();
     for (Member member : inputSet.members) {
       AggregationPass pass =
@@ -129,9 +134,8 @@ final class ChunkAggregator {
       ColumnReader column = findSeparableColumn(member.input, rowCount);
       if (column != null && reader.isPruningEnabled() && ExtremeBounds.isBoundable(pass)) {
         boundedMembers.add(member);
-      } else if (column != null
-          && column.accessPages(0).getNullCount() > reader.getRowCount() / MAX_ROWS_PER_NULL) {
-        addDomain(rows, group, member, LongDomain.NOT_NULL);
+      } else if (column != null && column.accessPages(0).getNullCount() > 0) {
+        nullableMembers.add(member);
       } else {
         sharingInputs.add(member.input);
       }
@@ -143,20 +147,28 @@ final class ChunkAggregator {
         inputSet.strategies.addRows(shared);
       }
       addExtremes(shared, boundedMembers, new int[] {group});
-      return;
+    } else {
+      if (inputSets.size() > 1 || !nullableMembers.isEmpty() || !boundedMembers.isEmpty()) {
+        combinations.startRecording(rowCount);
+      }
+      AggregationStrategy strategy = inputSet.strategies.addRows(shared);
+      if (!boundedMembers.isEmpty()) {
+        addExtremes(shared, boundedMembers, strategy.flushPassGroups());
+      }
     }
-    AggregationStrategy strategy = inputSet.strategies.addRows(shared);
-    if (!boundedMembers.isEmpty()) {
-      addExtremes(shared, boundedMembers, strategy.flushPassGroups());
+    for (Member member : nullableMembers) {
+      DataType type = requireNonNull(member.input.findPlainColumn()).getType();
+      addDomain(
+          rows, group, member, Domain.ofValues(type, Collections.singleton(null)).complement());
     }
   }
 
-  /** Returns the numeric column of an input that ignores NULLs and can afford its own pass. */
+  /** Returns the column of an input that ignores NULLs and can afford its own pass. */
   private @Nullable ColumnReader findSeparableColumn(ChunkInput input, int rowCount) {
     ColumnReader column = input.findPlainColumn();
     return column != null
             && !input.stateType().boxed()
-            && Vectors.hasSortKeys(column.getType())
+            && (Vectors.hasSortKeys(column.getType()) || input.countsValues())
             && groups.isDense()
             && rowCount >= RowBlock.MIN_BITMAP_ROWS
         ? column
@@ -179,7 +191,7 @@ final class ChunkAggregator {
   }
 
   /** Adds the rows in which the column of {@code member} is in {@code domain}, which lacks NULL. */
-  private void addDomain(RowSelection rows, int group, Member member, LongDomain domain) {
+  private void addDomain(RowSelection rows, int group, Member member, Domain domain) {
     ColumnReader column = requireNonNull(member.input.findPlainColumn());
     RowSelection matches = rows.getScratch();
     long pages =

@@ -56,6 +56,10 @@ final class ChunkExpression {
   private @Nullable TimeCoder timeCoder;
   private @Nullable WidenedCodes widenedCodes;
   private final @Nullable LookupCodes lookupCodes;
+  private @Nullable BranchCodes branchCodes;
+
+  /** Positive until {@link #branchCodes} has been created, which few rows would not repay. */
+  private int rowsUntilBranches;
 
   /** Whether decoding and evaluating a row is faster than looking up its code. */
   private final boolean isCheap;
@@ -88,6 +92,7 @@ final class ChunkExpression {
         hasLookup && LookupCodes.isCodedColumn(expression)
             ? new LookupCodes((Expression.Call) expression, reader)
             : null;
+    rowsUntilBranches = reader.isPruningEnabled() && !hasLookup ? MIN_ANALYZED_ROWS : 0;
     isCheap = Vectors.hasSortKeys(expression.type()) && !ExpressionOperands.isCostly(expression);
     Set<Expression.ColumnReference> references = Expressions.collectColumns(expression);
     for (Expression.ColumnReference column : references) {
@@ -103,7 +108,7 @@ final class ChunkExpression {
       }
       if (references.size() == 1
           && reader.isPruningEnabled()
-          && column.type().kind().isInteger()
+          && WidenedCodes.supportsType(column.type())
           && !column.equals(expression)) {
         widenedCodes = new WidenedCodes(reader.getColumn(column));
       }
@@ -135,7 +140,13 @@ final class ChunkExpression {
    * @return the coded form of the values, if there is one
    */
   @Nullable CodedValues prepareChunk(int rowCount) {
+    return prepareChunk(rowCount, false);
+  }
+
+  /** If {@code prefersFewCodes}, the caller reads the codes of rows and filters no stored code. */
+  private @Nullable CodedValues prepareChunk(int rowCount, boolean prefersFewCodes) {
     codedValues = null;
+    mappedOperands = List.of();
     if (columns.isEmpty()) {
       codedValues = new CodedValues.Uniform(readVector(RowBlock.ofRows(0)));
     } else if (lookupCodes != null) {
@@ -147,39 +158,60 @@ final class ChunkExpression {
               Math.ceilDiv(lookupCodes.getCodeCount(), TEXT_RANDOM_ACCESS_COST),
               lookupCodes::readDictionary);
     } else if (columns.size() == 1 && !hasLookup) {
-      CodedValues source = new CodedValues.Stored(columns.values().iterator().next());
-      boolean isColumn = expression instanceof Expression.ColumnReference;
-      if (!isColumn && timeCoder != null) {
-        source = Objects.requireNonNullElse(timeCoder.findBuckets(rowCount), source);
+      CodedValues coded = prepareColumn(rowCount, prefersFewCodes);
+      if (coded != null || !prefersFewCodes || findPlainColumn() != null) {
+        return coded;
       }
-      if (widenedCodes != null && widenedCodes.prepareChunk(rowCount)) {
-        codedValues = findColumnMapping(widenedCodes, rowCount);
-        if (codedValues != null) {
-          return codedValues;
-        }
-        // The expression fails for some value of the range.
-        widenedCodes = null;
-      }
-      if (source.getCodeCount() == 0) {
-        return null;
-      }
-      // Numbers are decoded faster than they are looked up.
-      if (!isColumn || !Vectors.hasSortKeys(expression.type())) {
-        codedValues = findColumnMapping(source, rowCount);
-      }
-      return isColumn && codedValues == null ? source : codedValues;
-    } else if (rowCount >= MIN_ANALYZED_ROWS && reader.isPruningEnabled()) {
-      codedValues = prepareOperands(rowCount);
+      codedValues = prepareBranchesOrOperands(rowCount, true);
     } else {
-      mappedOperands = List.of();
+      codedValues = prepareBranchesOrOperands(rowCount, prefersFewCodes);
     }
     return codedValues;
   }
 
+  /** Maps the codes of the only column, or returns them if the expression is that column. */
+  private @Nullable CodedValues prepareColumn(int rowCount, boolean prefersFewCodes) {
+    CodedValues source = new CodedValues.Stored(columns.values().iterator().next());
+    boolean isColumn = expression instanceof Expression.ColumnReference;
+    if (!isColumn && timeCoder != null) {
+      source = Objects.requireNonNullElse(timeCoder.findBuckets(rowCount), source);
+    }
+    if (widenedCodes != null && widenedCodes.prepareChunk(rowCount, !prefersFewCodes)) {
+      codedValues = findColumnMapping(widenedCodes, rowCount);
+      if (codedValues != null) {
+        return codedValues;
+      }
+      // The expression fails for some value of the range.
+      widenedCodes = null;
+    }
+    if (source.getCodeCount() == 0) {
+      return null;
+    }
+    // Numbers are decoded faster than they are looked up.
+    if (!isColumn || !Vectors.hasSortKeys(expression.type())) {
+      codedValues = findColumnMapping(source, rowCount);
+    }
+    return isColumn && codedValues == null ? source : codedValues;
+  }
+
+  private @Nullable CodedValues prepareBranchesOrOperands(int rowCount, boolean allowsBranches) {
+    if (allowsBranches && rowsUntilBranches > 0) {
+      rowsUntilBranches -= rowCount;
+      branchCodes = rowsUntilBranches > 0 ? null : BranchCodes.create(expression, reader);
+    }
+    if (allowsBranches && branchCodes != null) {
+      return branchCodes.prepareChunk();
+    }
+    return rowCount >= MIN_ANALYZED_ROWS && reader.isPruningEnabled()
+        ? prepareOperands(rowCount)
+        : null;
+  }
+
   /** Like {@link #prepareChunk}, with one code per distinct value if that gives far fewer codes. */
   @Nullable CodedValues prepareDistinct(int rowCount) {
-    CodedValues coded = prepareChunk(rowCount);
+    CodedValues coded = prepareChunk(rowCount, true);
     if (!(coded instanceof CodedValues.Mapped mapped)
+        || mapped.source() instanceof BranchCodes
         || expression instanceof Expression.ColumnReference) {
       return coded;
     }
@@ -210,6 +242,7 @@ final class ChunkExpression {
     columns.values().forEach(column -> inputs.add(new CodedValues.Stored(column)));
     if (isCostly
         && !hasLookup
+        && columns.size() > 1
         && countCombinations(inputs) * MIN_ROWS_PER_COMBINATION <= rowCount) {
       mappedOperands = List.of();
       return findCombinedMapping(List.of(), inputs, rowCount);

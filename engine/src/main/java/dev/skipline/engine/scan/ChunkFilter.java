@@ -46,6 +46,21 @@ final class ChunkFilter {
         : pages;
   }
 
+  /**
+   * Returns those {@code pages} of which the page synopses show that every row matches. The filter
+   * must have no residual.
+   */
+  long findFullPages(long pages) {
+    // The pages in which all rows match combine like those in which any may.
+    return Pruner.findPossibleMatches(
+        filter,
+        (leaf, candidates) ->
+            reader
+                .getPageSynopses(leaf.column().column())
+                .findFullMatches(leaf.domain(), 0, candidates),
+        pages);
+  }
+
   void retainMatches(RowSelection selection) {
     if (!selection.isEmpty()) {
       root.retainMatches(selection);

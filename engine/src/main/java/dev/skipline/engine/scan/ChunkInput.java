@@ -49,6 +49,11 @@ record ChunkInput(
     return values.size() == 1 ? values.getFirst().findPlainColumn() : null;
   }
 
+  /** Whether the input only counts the values that are not NULL. */
+  boolean countsValues() {
+    return stateType.kind() == StateType.Kind.COUNT && !mergesStates;
+  }
+
   Batch readValues(RowBlock block) {
     List<Vector> vectors = new ArrayList<>(values.size());
     for (ChunkExpression value : values) {

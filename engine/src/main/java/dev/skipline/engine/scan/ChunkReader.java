@@ -18,10 +18,12 @@ final class ChunkReader implements AutoCloseable {
   private final ScanContext context;
   private final ScanWorkerMemory memory;
   private final boolean pruning;
+  private final ColumnReader.OffsetBuffer offsetBuffer = new ColumnReader.OffsetBuffer();
   private final Int2ObjectMap<ColumnReader> columns = new Int2ObjectOpenHashMap<>();
   private final List<ColumnReader> openColumns = new ArrayList<>();
   private @Nullable Segment segment;
   private int chunk;
+  private long selectedPages;
   private ScanStatistics statistics = ScanStatistics.ZERO;
 
   ChunkReader(ScanContext context) {
@@ -56,6 +58,20 @@ final class ChunkReader implements AutoCloseable {
     memory.beginChunk();
     segment = newSegment;
     chunk = newChunk;
+    selectedPages = 0;
+  }
+
+  /** Announces that the columns of the current chunk are about to be read in {@code pages}. */
+  void setSelectedPages(long pages) {
+    selectedPages = pages;
+  }
+
+  long getSelectedPages() {
+    return selectedPages;
+  }
+
+  ColumnReader.OffsetBuffer getOffsetBuffer() {
+    return offsetBuffer;
   }
 
   Segment getSegment() {

@@ -13,13 +13,15 @@ final class CodeSlotStrategy implements AggregationStrategy {
 
   private final int inputCount;
   private final GroupAssigner groups;
+  private final RecordedCombinations combinations;
   private final DenseAggregator slots;
   private final AccumulatorStrategy fallback;
 
   /** Whether the slots took every block of the last pass. */
   private boolean holdsWholePass;
 
-  CodeSlotStrategy(Aggregator aggregator, GroupAssigner groups, AccumulatorStrategy fallback) {
+  CodeSlotStrategy(Aggregator aggregator, GroupAssigner groups, RecordedCombinations combinations, AccumulatorStrategy fallback) {
+    this.combinations = combinations;
     inputCount = aggregator.getInputs().size();
     this.groups = groups;
     slots = new DenseAggregator(aggregator, codes -> groups.mapCombinations(codes, codes.length));
@@ -49,8 +51,8 @@ final class CodeSlotStrategy implements AggregationStrategy {
     }
     holdsWholePass = true;
     pass.forEachBlock(block -> {
-      if (!slots.addRows(
-          groups.readCombinations(block), block.getCount(), pass.readValues(block))) {
+      if (!slots.addArguments(
+          combinations.readCombinations(block), block.getCount(), pass.listArguments(block))) {
         holdsWholePass = false;
         fallback.addBlock(pass, block, pass.assignGroups(block));
       }

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.type.DataType;
 import dev.skipline.core.type.Representation;
@@ -123,6 +124,31 @@ final class ColumnReader implements ColumnChunk.RangeEstimator {
     } else {
       accessPages(block.getPages()).readCodes(block.getPages(), bitmap, codes);
     }
+  }
+
+  /** Writes the offsets in the chunk's {@link ColumnChunk#findKeyRange key range}. */
+  void readOffsets(RowBlock block, int[] offsets) {
+    readCodes(block, offsets);
+    accessPages(0).convertToOffsets(offsets, block.getCount());
+  }
+
+  /** Returns the offsets of {@code block} in a buffer that any column's next call overwrites. */
+  int[] readTransientOffsets(RowBlock block) {
+    OffsetBuffer buffer = owner.getOffsetBuffer();
+    if (!equals(buffer.column) || !block.equals(buffer.block)) {
+      buffer.offsets = IntArrays.grow(buffer.offsets, block.getCapacity(), 0);
+      readOffsets(block, buffer.offsets);
+      buffer.column = this;
+      buffer.block = block;
+    }
+    return buffer.offsets;
+  }
+
+  /** The columns of a reader share one buffer, so that it stays in the L1 cache. */
+  static final class OffsetBuffer {
+    private int[] offsets = {};
+    private @Nullable ColumnReader column;
+    private @Nullable RowBlock block;
   }
 
   private Vector readNumbers(RowBlock block, long[] bitmap, boolean mayHaveNulls, Buffers buffers) {

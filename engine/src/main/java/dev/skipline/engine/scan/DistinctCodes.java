@@ -1,5 +1,8 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.storage.encoding.ArrayKernels;
+import dev.skipline.core.vector.ObjectVector;
+import dev.skipline.core.vector.DoubleVector;
 import dev.skipline.core.vector.LongVector;
 import dev.skipline.core.vector.TextVector;
 import dev.skipline.core.vector.Vector;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class DistinctCodes implements CodedValues {
   private static final int MIN_SOURCE_CODES = 16;
   private static final int MIN_CODES_PER_VALUE = 4;
-  private static final int MAX_VALUE_COUNT = 1024;
+  private static final int MAX_VALUE_COUNT = 4096;
 
   private final CodedValues source;
   private final int[] codesBySourceCode;
@@ -33,8 +36,7 @@ final class DistinctCodes implements CodedValues {
   /** Returns {@code values} with fewer codes, or itself if its dictionary has few duplicates. */
   static Mapped removeDuplicates(Mapped values) {
     Vector entries = values.dictionary();
-    if (entries.size() < MIN_SOURCE_CODES
-        || !(entries instanceof LongVector || entries instanceof TextVector)) {
+    if (entries.size() < MIN_SOURCE_CODES || entries instanceof ObjectVector) {
       return values;
     }
     int maxCount = Math.min(MAX_VALUE_COUNT, entries.size() / MIN_CODES_PER_VALUE);
@@ -66,10 +68,14 @@ final class DistinctCodes implements CodedValues {
     if (entries.isNull(entry) || entries.isNull(entry - 1)) {
       return entries.isNull(entry) && entries.isNull(entry - 1);
     }
-    return entries instanceof TextVector text
-        ? text.starts()[entry] == text.starts()[entry - 1]
-            && text.ends()[entry] == text.ends()[entry - 1]
-        : ((LongVector) entries).values()[entry] == ((LongVector) entries).values()[entry - 1];
+    return switch (entries) {
+      case TextVector text ->
+          text.starts()[entry] == text.starts()[entry - 1]
+              && text.ends()[entry] == text.ends()[entry - 1];
+      case DoubleVector doubles ->
+          Double.compare(doubles.values()[entry], doubles.values()[entry - 1]) == 0;
+      default -> ((LongVector) entries).values()[entry] == ((LongVector) entries).values()[entry - 1];
+    };
   }
 
   private static @Nullable Object createKey(Vector entries, int entry) {
@@ -91,9 +97,7 @@ final class DistinctCodes implements CodedValues {
   @Override
   public void readCodes(RowBlock block, int[] codes) {
     source.readCodes(block, codes);
-    for (int i = 0, rowCount = block.getCount(); i < rowCount; i++) {
-      codes[i] = codesBySourceCode[codes[i]];
-    }
+    ArrayKernels.lookUpInts(codes, block.getCount(), codesBySourceCode);
   }
 
   @Override

@@ -9,7 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Divides an expression of several columns into operands that are worth coding by themselves. */
+/** Divides an expression into operands that are worth coding by themselves. */
 final class ExpressionOperands {
   /** Bounds the time of the analysis, which is quadratic, and the buffers of one worker. */
   private static final int MAX_NODE_COUNT = 2000;
@@ -23,14 +23,15 @@ final class ExpressionOperands {
 
   /**
    * Returns the outermost costly subexpressions that read fewer columns than {@code expression},
-   * and the columns outside them. Returns an empty list for a very large expression.
+   * its conditions, and the columns outside them. An expression of one column is divided into its
+   * conditions and the rest. Returns an empty list for a very large expression.
    */
   static List<Expression> listOperands(Expression expression) {
     List<Expression> operands = new ArrayList<>();
     if (countNodes(expression) <= MAX_NODE_COUNT) {
       addOperands(expression, collectInputs(expression, new HashSet<>()).size(), operands);
     }
-    return operands.size() <= MAX_OPERAND_COUNT ? operands : List.of();
+    return operands.size() <= MAX_OPERAND_COUNT && !operands.contains(expression) ? operands : List.of();
   }
 
   /** Whether evaluating {@code expression} for a row takes longer than a lookup by code. */
@@ -43,13 +44,28 @@ final class ExpressionOperands {
     if (nodeColumnCount == 0 || operands.contains(node)) {
       return;
     }
-    if (node instanceof Call call
-        && !LookupCodes.isCodedColumn(call)
-        && (nodeColumnCount == columnCount || !isCostly(call))) {
+    if (node instanceof Call call && isDivided(call, nodeColumnCount, columnCount)) {
       call.arguments().forEach(argument -> addOperands(argument, columnCount, operands));
     } else {
       operands.add(node);
     }
+  }
+
+  private static boolean isDivided(Call call, int callColumnCount, int columnCount) {
+    if (LookupCodes.isCodedColumn(call)) {
+      return false;
+    }
+    if (columnCount == 1 && !hasLookup(call)) {
+      return !BranchCodes.isCandidate(call) && hasBranches(call);
+    }
+    return callColumnCount == columnCount
+        || !(isCostly(call) || (callColumnCount == 1 && BranchCodes.isCandidate(call)));
+  }
+
+  private static boolean hasBranches(Expression expression) {
+    return expression instanceof Call call
+        && (BranchCodes.isCandidate(call)
+            || call.arguments().stream().anyMatch(ExpressionOperands::hasBranches));
   }
 
   static boolean hasLookup(Expression expression) {

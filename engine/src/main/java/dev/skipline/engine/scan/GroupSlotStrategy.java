@@ -31,7 +31,7 @@ final class GroupSlotStrategy implements AggregationStrategy {
       int[] groupIds = pass.assignGroups(block);
       // Groups that this pass has created may have no slots.
       if (aggregator.getGroupCount() > capacity
-          || !slots.addRows(groupIds, block.getCount(), pass.readValues(block))) {
+          || !slots.addArguments(groupIds, block.getCount(), pass.listArguments(block))) {
         fallback.addBlock(pass, block, groupIds);
       }
     });

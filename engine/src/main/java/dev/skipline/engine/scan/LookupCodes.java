@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.storage.encoding.ArrayKernels;
 import static java.util.Objects.requireNonNull;
 
 import dev.skipline.core.expression.Expression;
@@ -100,9 +101,7 @@ final class LookupCodes implements CodedValues {
       return;
     }
     keyCodes.readCodes(block, codes);
-    for (int row = 0, rowCount = block.getCount(); row < rowCount; row++) {
-      codes[row] = mapped[codes[row]];
-    }
+    ArrayKernels.lookUpInts(codes, block.getCount(), mapped);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.skipline.engine.scan;
 
+import java.util.Arrays;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_ROWS;
 import static dev.skipline.storage.encoding.ColumnChunk.PAGE_WORDS;
 import static java.util.Objects.requireNonNull;
@@ -92,6 +93,28 @@ final class RowBlock {
       rows = listBits(requireNonNull(bitmap));
     }
     return rows;
+  }
+
+  /** Writes one bit for each row of this block, set if {@code selection} has the row. */
+  void extractBits(RowSelection selection, long[] output) {
+    Arrays.fill(output, 0, count / Long.SIZE + 1, 0);
+    if (bitmap == null) {
+      int[] listed = listRows();
+      for (int i = 0; i < count; i++) {
+        output[i / Long.SIZE] |= selection.containsRow(listed[i]) ? 1L << i : 0;
+      }
+      return;
+    }
+    int position = 0;
+    for (long rest = pages; rest != 0; rest &= rest - 1) {
+      int page = Long.numberOfTrailingZeros(rest);
+      int word = page * PAGE_WORDS;
+      position =
+          (selection.getPages() >>> page & 1) == 0
+              ? position + BitmapKernels.countPageRows(bitmap, page)
+              : BitmapKernels.concatenateBits(
+                  selection.getBitmap(), word, bitmap, word, PAGE_WORDS, output, position);
+    }
   }
 
   private int[] listBits(long[] words) {

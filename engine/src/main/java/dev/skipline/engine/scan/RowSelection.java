@@ -41,6 +41,10 @@ final class RowSelection {
     return pages == 0;
   }
 
+  boolean containsRow(int row) {
+    return (pages >>> (row / PAGE_ROWS) & bitmap[row / Long.SIZE] >>> row & 1) != 0;
+  }
+
   /** Selects every row of {@code selectedPages} in a chunk of {@code rowCount} rows. */
   void selectPages(long selectedPages, int rowCount) {
     pages = selectedPages;

@@ -10,12 +10,12 @@ import java.util.List;
 final class StrategyChooser {
   private final List<AggregationStrategy> strategies;
 
-  StrategyChooser(Aggregator aggregator, GroupAssigner groups) {
+  StrategyChooser(Aggregator aggregator, GroupAssigner groups, RecordedCombinations combinations) {
     AccumulatorStrategy accumulators = new AccumulatorStrategy(aggregator);
     strategies =
         List.of(
             new UniformSlotStrategy(aggregator, accumulators),
-            new CodeSlotStrategy(aggregator, groups, accumulators),
+            new CodeSlotStrategy(aggregator, groups, combinations, accumulators),
             new GroupSlotStrategy(aggregator, accumulators),
             new CodedArgumentStrategy(accumulators),
             accumulators);

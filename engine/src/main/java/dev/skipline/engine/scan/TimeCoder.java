@@ -1,5 +1,7 @@
 package dev.skipline.engine.scan;
 
+import dev.skipline.storage.encoding.ArrayKernels;
+import dev.skipline.storage.encoding.KeyRange;
 import dev.skipline.core.expression.Expression;
 import dev.skipline.core.filter.BucketWidthFinder;
 import dev.skipline.core.vector.LongVector;
@@ -59,6 +61,18 @@ final class TimeCoder {
       int commonCode = findCommonCode(block.getPages());
       if (commonCode >= 0) {
         Arrays.fill(codes, 0, block.getCount(), commonCode);
+        return;
+      }
+      KeyRange range = column.accessPages(0).findKeyRange();
+      if (range != null
+          && width % range.step() == 0
+          && count * (double) width / range.step() <= 1 << 30) {
+        column.readOffsets(block, codes);
+        ArrayKernels.divideInts(
+            codes,
+            block.getCount(),
+            (int) ((range.first() - start) / range.step()),
+            (int) (width / range.step()));
         return;
       }
       long[] times = ((LongVector) column.readTransient(block)).values();

@@ -22,7 +22,7 @@ final class UniformSlotStrategy implements AggregationStrategy {
     boolean hasSlots = slots.beginRows(pass.listInputIndexes(), 1, pass.rowCount());
     if (hasSlots) {
       pass.forEachBlock(block -> {
-        if (!slots.addRows(null, block.getCount(), pass.readValues(block))) {
+        if (!slots.addArguments(null, block.getCount(), pass.listArguments(block))) {
           fallback.addBlock(pass, block, pass.assignGroups(block));
         }
       });

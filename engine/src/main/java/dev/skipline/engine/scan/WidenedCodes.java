@@ -1,5 +1,15 @@
 package dev.skipline.engine.scan;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.Objects;
+import dev.skipline.core.type.DataType;
+import dev.skipline.core.vector.DoubleVector;
+import dev.skipline.storage.encoding.DoubleFormat;
+import dev.skipline.storage.encoding.ColumnChunk;
+import dev.skipline.storage.encoding.ArrayKernels;
+import dev.skipline.storage.encoding.KeyRange;
 import com.google.common.math.LongMath;
 import dev.skipline.core.type.Integers;
 import dev.skipline.core.type.TypeKind;
@@ -9,9 +19,9 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * Codes for a range of integers that contains those of all chunks so far, so that an expression is
- * evaluated on it once and not for each chunk's own range. This object follows its reader from
- * chunk to chunk.
+ * Codes for a range of {@link KeyRange keys} that contains those of all chunks so far, so that an
+ * expression is evaluated on it once and not for each chunk's own range. NULL has the last code,
+ * once a chunk has had one. This object follows its reader from chunk to chunk.
  */
 final class WidenedCodes implements CodedValues {
   /** A chunk with fewer codes is evaluated quickly by itself. */
@@ -23,46 +33,70 @@ final class WidenedCodes implements CodedValues {
   private final CodedValues.Stored stored;
   private long first = Long.MAX_VALUE;
   private long last = Long.MIN_VALUE;
+  private @Nullable DoubleFormat format;
+  private boolean hasNull;
   private long totalRowCount;
 
-  /** The code of the current chunk's stored code 0. */
-  private int offset;
+  /** The range of the current chunk. */
+  private @Nullable KeyRange range;
 
   WidenedCodes(ColumnReader column) {
     stored = new CodedValues.Stored(column);
   }
 
-  /** Returns whether these codes serve {@code rowCount} rows of the current chunk. */
-  boolean prepareChunk(int rowCount) {
+  /** Whether a column of {@code type} can have such codes. */
+  static boolean supportsType(DataType type) {
+    return type.kind().isInteger() || type.kind().isFloatingPoint();
+  }
+
+  /**
+   * Returns whether these codes serve {@code rowCount} rows of the current chunk. If {@code
+   * requiresShift} is set, each must be the stored code plus {@link #getOffset}.
+   */
+  boolean prepareChunk(int rowCount, boolean requiresShift) {
     totalRowCount += rowCount;
-    OptionalLong chunkFirst =
-        stored.getCodeCount() < MIN_CHUNK_CODES || stored.column().accessPages(0).getNullCount() > 0
-            ? OptionalLong.empty()
-            : stored.findFirstOfConsecutiveValues();
-    if (chunkFirst.isEmpty()) {
+    ColumnChunk chunk = stored.column().accessPages(0);
+    int codeCount = stored.getCodeCount();
+    KeyRange keys = codeCount > 0 && codeCount < MIN_CHUNK_CODES ? null : chunk.findKeyRange();
+    if (keys == null
+        || (keys.format() != null && !keys.hasDecimals())
+        || (requiresShift
+            && (chunk.getNullCount() > 0 || keys.step() != 1 || keys.maxOffset() + 1 != codeCount))) {
       return false;
     }
-    long min = chunkFirst.getAsLong();
-    long max = min + stored.getCodeCount() - 1;
-    if ((min < first || max > last) && !extendRange(Math.min(min, first), Math.max(max, last))) {
+    if (!Objects.equals(format, keys.format())) {
+      format = keys.format();
+      first = Long.MAX_VALUE;
+      last = Long.MIN_VALUE;
+      totalRowCount = rowCount;
+    }
+    if ((keys.first() < first || keys.getLastKey() > last)
+        && !extendRange(Math.min(keys.first(), first), Math.max(keys.getLastKey(), last))) {
       return false;
     }
-    offset = (int) (min - first);
+    hasNull |= chunk.getNullCount() > 0;
+    range = keys;
     return true;
   }
 
-  /** An upper bound that is exceeded grows by half the span more, so that it settles. */
+  /** A bound that is exceeded moves by up to half the span more, so that it settles. */
   private boolean extendRange(long min, long max) {
     long span = LongMath.saturatedSubtract(max, min);
-    TypeKind kind = stored.column().getType().kind();
+    long room = Math.min(MAX_CODE_COUNT, totalRowCount / MIN_ROWS_PER_CODE);
+    if (span >= room) {
+      return false;
+    }
+    long margin = Math.min(span, MAX_CODE_COUNT - 1 - span) / 2;
+    long maxKey =
+        format == null ? Integers.getMaxValue(stored.column().getType().kind()) : Long.MAX_VALUE;
     // A range does not grow across zero, where divisions and logarithms fail.
-    long newFirst = min < first && min > 0 ? Math.max(1, min - span / 2) : min;
+    long newFirst =
+        min < first
+            ? Math.max(min >= 0 ? Math.min(min, 1) : ~maxKey, LongMath.saturatedSubtract(min, margin))
+            : min;
     long newLast =
-        max > last && max >= 0
-            ? Math.min(Integers.getMaxValue(kind), LongMath.saturatedAdd(max, span / 2))
-            : max;
-    if (LongMath.saturatedSubtract(newLast, newFirst)
-        >= Math.min(MAX_CODE_COUNT, totalRowCount / MIN_ROWS_PER_CODE)) {
+        max > last ? Math.min(max >= 0 ? maxKey : -1, LongMath.saturatedAdd(max, margin)) : max;
+    if (newLast - newFirst >= room) {
       return false;
     }
     first = newFirst;
@@ -74,40 +108,59 @@ final class WidenedCodes implements CodedValues {
     return stored.column();
   }
 
+  /** Returns the code of the current chunk's least value. */
   int getOffset() {
-    return offset;
+    return (int) (requireNonNull(range).first() - first);
   }
 
   @Override
   public Object getDictionaryKey() {
-    return List.of(WidenedCodes.class, first, last);
+    return Arrays.asList(WidenedCodes.class, first, last, format, hasNull);
   }
 
   @Override
   public int getCodeCount() {
-    return (int) (last - first + 1);
+    return (int) (last - first + (hasNull ? 2 : 1));
   }
 
   @Override
   public void readCodes(RowBlock block, int[] codes) {
-    stored.readCodes(block, codes);
-    for (int row = 0, rowCount = offset == 0 ? 0 : block.getCount(); row < rowCount; row++) {
-      codes[row] += offset;
-    }
+    stored.column().readOffsets(block, codes);
+    convertOffsets(codes, block.getCount());
+  }
+
+  private void convertOffsets(int[] offsets, int count) {
+    KeyRange keys = requireNonNull(range);
+    ArrayKernels.scaleCodes(
+        offsets, count, getOffset(), (int) keys.step(), keys.maxOffset() + 1, getCodeCount() - 1);
   }
 
   @Override
   public Vector decodeCodes(int[] codes, int count) {
-    long[] values = new long[count];
+    long[] keys = new long[count];
+    boolean[] nulls = hasNull ? new boolean[count] : null;
     for (int index = 0; index < count; index++) {
-      values[index] = first + codes[index];
+      boolean isNull = codes[index] > last - first;
+      keys[index] = isNull ? 0 : first + codes[index];
+      if (nulls != null) {
+        nulls[index] = isNull;
+      }
     }
-    return LongVector.of(values);
+    if (format == null) {
+      return new LongVector(count, keys, nulls);
+    }
+    double[] values = new double[count];
+    format.decodeKeys(keys, count, values);
+    return new DoubleVector(count, values, nulls);
   }
 
   @Override
   public int findCommonCode(long pages) {
-    int code = stored.findCommonCode(pages);
-    return code < 0 ? code : code + offset;
+    int[] code = {stored.findCommonCode(pages)};
+    if (code[0] >= 0) {
+      stored.column().accessPages(0).convertToOffsets(code, 1);
+      convertOffsets(code, 1);
+    }
+    return code[0];
   }
 }

@@ -34,15 +34,19 @@ public final class DenseKernels {
     return (left - (sum - roundedRight)) + (right - roundedRight);
   }
 
-  /** Replaces each code by one of its {@code replicaCount} slots, a power of two, in turn. */
-  public static void spreadOverReplicas(int[] codes, int count, int replicaCount) {
+  /** Writes for each code one of its {@code replicaCount} slots, a power of two, in turn. */
+  public static void spreadOverReplicas(int[] codes, int count, int replicaCount, int[] slots) {
     IntVector replicas = IntVector.fromArray(INTS, LANE_INDEXES, 0).and(replicaCount - 1);
+    int shift = Integer.numberOfTrailingZeros(replicaCount);
     int i = 0;
     for (; i <= count - INT_LANES; i += INT_LANES) {
-      IntVector.fromArray(INTS, codes, i).mul(replicaCount).add(replicas).intoArray(codes, i);
+      IntVector.fromArray(INTS, codes, i)
+          .lanewise(VectorOperators.LSHL, shift)
+          .add(replicas)
+          .intoArray(slots, i);
     }
     for (; i < count; i++) {
-      codes[i] *= replicaCount;
+      slots[i] = codes[i] << shift;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.skipline.storage.encoding;
 
+import jdk.incubator.vector.FloatVector;
 import static dev.skipline.storage.encoding.Species.INTS;
 import static dev.skipline.storage.encoding.Species.INT_LANES;
 import static dev.skipline.storage.encoding.Species.LONGS;
@@ -11,7 +12,7 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 
 /** SIMD loops over decoded arrays that the JIT compiler does not vectorize by itself. */
-final class ArrayKernels {
+public final class ArrayKernels {
   private ArrayKernels() {}
 
   /**
@@ -103,6 +104,52 @@ final class ArrayKernels {
       for (int i = start + INT_LANES; i < ends[run]; i += INT_LANES) {
         vector.intoArray(output, offset + i);
       }
+    }
+  }
+
+  /** Like the method for longs, modulo 2^32. */
+  public static void scaleCodes(
+      int[] codes, int count, int base, int multiplier, int nullCode, int nullValue) {
+    int i = 0;
+    for (; i <= count - INT_LANES; i += INT_LANES) {
+      IntVector vector = IntVector.fromArray(INTS, codes, i);
+      vector.mul(multiplier).add(base).blend(nullValue, vector.eq(nullCode)).intoArray(codes, i);
+    }
+    for (; i < count; i++) {
+      codes[i] = codes[i] == nullCode ? nullValue : base + codes[i] * multiplier;
+    }
+  }
+
+  /**
+   * Replaces each value by {@code (value + addend) / divisor}. The sums must be from 0 to 2^30, the
+   * quotients below 2^20, and {@code divisor} at most 2^30.
+   */
+  public static void divideInts(int[] values, int count, int addend, int divisor) {
+    // Adding the bias rounds the estimate to the quotient or its successor, in the low bits.
+    float bias = 0x1.8p23f;
+    float reciprocal = 1f / divisor;
+    int i = 0;
+    for (; i <= count - INT_LANES; i += INT_LANES) {
+      IntVector dividends = IntVector.fromArray(INTS, values, i).add(addend);
+      IntVector estimates =
+          ((FloatVector) dividends.convert(VectorOperators.I2F, 0))
+              .mul(reciprocal)
+              .add(bias)
+              .reinterpretAsInts()
+              .sub(Float.floatToRawIntBits(bias));
+      estimates
+          .add(dividends.sub(estimates.mul(divisor)).lanewise(VectorOperators.ASHR, 31))
+          .intoArray(values, i);
+    }
+    for (; i < count; i++) {
+      values[i] = (values[i] + addend) / divisor;
+    }
+  }
+
+  /** Replaces each of {@code indexes[0..count)} by its element of {@code table}. */
+  public static void lookUpInts(int[] indexes, int count, int[] table) {
+    for (int i = 0; i < count; i++) {
+      indexes[i] = table[indexes[i]];
     }
   }
 

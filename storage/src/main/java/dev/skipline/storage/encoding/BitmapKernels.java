@@ -172,7 +172,80 @@ public final class BitmapKernels {
     }
   }
 
-  static int countPageRows(long[] bitmap, int page) {
+  /**
+   * Appends to {@code output[0..count)} the values of the rows that {@code subset} has in {@code
+   * page}, and returns the new count. One more vector of {@code output} may change.
+   *
+   * @param values from index {@code from} on, one for each row that {@code superset} has in the
+   *     page, and then a word of slack
+   */
+  public static int selectSubset(
+      int[] values, int from, long[] superset, long[] subset, int page, int[] output, int count) {
+    int next = count;
+    for (int word = page * PAGE_WORDS, start = from; word < (page + 1) * PAGE_WORDS; word++) {
+      long bits = Long.compress(subset[word], superset[word]);
+      int length = Long.bitCount(superset[word]);
+      if (HAS_COMPRESS) {
+        for (int bit = 0; bit < length; bit += INT_LANES) {
+          long laneBits = (bits >>> bit) & BitPacker.getMask(INT_LANES);
+          IntVector.fromArray(INTS, values, start + bit)
+              .compress(VectorMask.fromLong(INTS, laneBits))
+              .intoArray(output, next);
+          next += Long.bitCount(laneBits);
+        }
+      } else {
+        for (; bits != 0; bits &= bits - 1) {
+          output[next++] = values[start + Long.numberOfTrailingZeros(bits)];
+        }
+      }
+      start += length;
+    }
+    return next;
+  }
+
+  /** Adds bit {@code i} of {@code bitmap} to each of {@code values[0..count)}. */
+  public static void addBits(long[] bitmap, int count, int[] values) {
+    int i = 0;
+    for (; i <= count - INT_LANES; i += INT_LANES) {
+      IntVector.fromArray(INTS, values, i)
+          .add(1, VectorMask.fromLong(INTS, bitmap[i >>> 6] >>> i))
+          .intoArray(values, i);
+    }
+    for (; i < count; i++) {
+      values[i] += (int) (bitmap[i >>> 6] >>> i) & 1;
+    }
+  }
+
+  /**
+   * Writes the bits of {@code wordCount} words at their {@code masks} to {@code output} from bit
+   * {@code position} on, and returns the next position. The bits of {@code output} from {@code
+   * position} to the end of its word must be 0, and so they are afterward.
+   */
+  public static int concatenateBits(
+      long[] words,
+      int firstWord,
+      long[] masks,
+      int firstMask,
+      int wordCount,
+      long[] output,
+      int position) {
+    int next = position;
+    long pending = output[next >>> 6];
+    for (int word = 0; word < wordCount; word++) {
+      long mask = masks[firstMask + word];
+      long bits = Long.compress(words[firstWord + word], mask);
+      int end = next + Long.bitCount(mask);
+      pending |= bits << next;
+      output[next >>> 6] = pending;
+      // The word under construction stays in a register, and no branch tests whether it is full.
+      pending = (pending & ((end >>> 6) - (next >>> 6) - 1L)) | ((bits >>> 1) >>> ~next);
+      next = end;
+    }
+    output[next >>> 6] = pending;
+    return next;
+  }
+
+  public static int countPageRows(long[] bitmap, int page) {
     return countBits(bitmap, page * PAGE_WORDS, (page + 1) * PAGE_WORDS);
   }
 

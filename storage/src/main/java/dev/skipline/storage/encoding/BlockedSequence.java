@@ -68,14 +68,9 @@ final class BlockedSequence extends LongSequence {
           int position = offset + start - from;
           if (width == 0) {
             Arrays.fill(output, position, position + count, (int) base);
-          } else if (width <= UnpackKernels.MAX_INT_WIDTH) {
+          } else {
             UnpackKernels.unpackInts(
                 packed, packedOffset, width, count, (int) base, output, position);
-          } else {
-            for (int i = 0; i < count; i++) {
-              output[position + i] =
-                  (int) (base + BitPacker.getValue(packed, packedOffset, width, i));
-            }
           }
         });
   }

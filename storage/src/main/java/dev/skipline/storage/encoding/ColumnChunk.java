@@ -118,6 +118,19 @@ public interface ColumnChunk {
 
   int readCodes(long pages, long[] bitmap, int[] output);
 
+  /** Returns the range of a numeric chunk that has a value, if its offsets fit an int. */
+  default @Nullable KeyRange findKeyRange() {
+    return null;
+  }
+
+  /**
+   * Replaces each of {@code codes[0..count)} by its offset in {@link #findKeyRange}. A chunk with
+   * such a range supports {@code readCodes} even if its codes are not dense.
+   */
+  default void convertToOffsets(int[] codes, int count) {
+    throw new UnsupportedOperationException("the chunk has no key range");
+  }
+
   /** Returns the values of {@code codes[0..count)}, which may be in any order. */
   Vector decodeCodes(int[] codes, int count);
 

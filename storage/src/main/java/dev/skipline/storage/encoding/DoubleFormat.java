@@ -1,5 +1,7 @@
 package dev.skipline.storage.encoding;
 
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.DoubleVector;
 import dev.skipline.core.type.SortKeys;
 import dev.skipline.storage.io.Corruption;
 import jdk.incubator.vector.LongVector;
@@ -64,6 +66,10 @@ public record DoubleFormat(boolean isFloat, int scale) {
     return new DoubleFormat(isFloat, BITS);
   }
 
+  boolean isDecimal() {
+    return scale != BITS;
+  }
+
   public double decodeKey(long key) {
     if (scale == BITS) {
       return isFloat ? Float.intBitsToFloat(flipNegative((int) key)) : SortKeys.toDouble(key);
@@ -83,29 +89,67 @@ public record DoubleFormat(boolean isFloat, int scale) {
     }
   }
 
-  /**
-   * Decodes whole vectors of keys and returns their number. A quotient is 0 or in the range of
-   * normal floats, so rounding its bits to the nearest even multiple of 2^29 rounds it to a float.
-   */
+  /** Decodes whole vectors of keys and returns their number. */
   private int decodeDecimals(long[] keys, int count, double[] output) {
-    long droppedBits = isFloat ? (1L << FLOAT_SHIFT) - 1 : 0;
-    double divisor = POWERS_OF_TEN[scale];
     int i = 0;
     for (; i <= count - Species.LONG_LANES; i += Species.LONG_LANES) {
+      LongVector.fromArray(Species.LONGS, keys, i)
+          .add(ROUNDING_BIAS_BITS)
+          .reinterpretAsDoubles()
+          .sub(ROUNDING_BIAS)
+          .intoArray(output, i);
+    }
+    scaleKeys(output, i);
+    return i;
+  }
+
+  /** Decodes the keys {@code first + step * offsets[i]} of a decimal format. */
+  void decodeOffsets(int[] offsets, int count, long first, long step, double[] output) {
+    int i = 0;
+    for (; i <= count - Species.LONG_LANES; i += Species.LONG_LANES) {
+      // Keys are below 2^50, so this arithmetic is exact.
+      ((DoubleVector)
+              IntVector.fromArray(Species.HALF_INTS, offsets, i)
+                  .convertShape(VectorOperators.I2D, Species.DOUBLES, 0))
+          .mul((double) step)
+          .add((double) first)
+          .intoArray(output, i);
+    }
+    scaleKeys(output, i);
+    for (; i < count; i++) {
+      output[i] = decodeKey(first + step * offsets[i]);
+    }
+  }
+
+  /**
+   * Replaces whole vectors of keys by their values.
+   *
+   * <p>A product with the reciprocal, corrected by its exact remainder, is within 2^-50 units in the
+   * last place of the quotient. The quotient is at least 2^-34 units from a rounding boundary,
+   * because the divisor's odd factor is below 2^33. So both round alike, and no division is needed.
+   *
+   * <p>A quotient is 0 or in the range of normal floats, so rounding its bits to the nearest even
+   * multiple of 2^29 rounds it to a float.
+   */
+  private void scaleKeys(double[] values, int count) {
+    long droppedBits = isFloat ? (1L << FLOAT_SHIFT) - 1 : 0;
+    DoubleVector divisor = DoubleVector.broadcast(Species.DOUBLES, POWERS_OF_TEN[scale]);
+    DoubleVector negatedDivisor = divisor.neg();
+    DoubleVector reciprocal = DoubleVector.broadcast(Species.DOUBLES, 1 / POWERS_OF_TEN[scale]);
+    for (int i = 0; i < count; i += Species.LONG_LANES) {
+      DoubleVector keys = DoubleVector.fromArray(Species.DOUBLES, values, i);
+      DoubleVector estimates = keys.mul(reciprocal);
       LongVector bits =
-          LongVector.fromArray(Species.LONGS, keys, i)
-              .add(ROUNDING_BIAS_BITS)
-              .reinterpretAsDoubles()
-              .sub(ROUNDING_BIAS)
-              .div(divisor)
+          (Species.HAS_FMA
+                  ? estimates.fma(negatedDivisor, keys).fma(reciprocal, estimates)
+                  : keys.div(divisor))
               .reinterpretAsLongs();
       bits.add(droppedBits >>> 1)
           .add(bits.lanewise(VectorOperators.LSHR, FLOAT_SHIFT).and(droppedBits & 1))
           .and(~droppedBits)
           .reinterpretAsDoubles()
-          .intoArray(output, i);
+          .intoArray(values, i);
     }
-    return i;
   }
 
   private boolean fitsSample(double[] values, int count) {

@@ -1,5 +1,6 @@
 package dev.skipline.storage.encoding;
 
+import java.util.Optional;
 import dev.skipline.core.error.SqlException;
 import dev.skipline.core.error.SqlState;
 import dev.skipline.core.filter.Domain;
@@ -98,6 +99,19 @@ record GuardedChunk(ColumnChunk chunk) implements ColumnChunk {
   @Override
   public int readCodes(long pages, long[] bitmap, int[] output) {
     return runDecoder(() -> chunk.readCodes(pages, bitmap, output));
+  }
+
+  @Override
+  public @Nullable KeyRange findKeyRange() {
+    return runDecoder(() -> Optional.ofNullable(chunk.findKeyRange())).orElse(null);
+  }
+
+  @Override
+  public void convertToOffsets(int[] codes, int count) {
+    runDecoder(() -> {
+      chunk.convertToOffsets(codes, count);
+      return codes;
+    });
   }
 
   @Override

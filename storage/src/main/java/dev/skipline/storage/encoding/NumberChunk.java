@@ -26,7 +26,11 @@ final class NumberChunk extends CodedChunk {
   /** The key of every dictionary code, once enough codes have been looked up to repay it. */
   private long @Nullable [] dictionaryKeys;
 
+  /** The same as offsets, with that of NULL. */
+  private int @Nullable [] dictionaryOffsets;
+
   private int lookupCount;
+  private @Nullable KeyRange keyRange;
 
   NumberChunk(
       RowCodes codes,
@@ -97,7 +101,11 @@ final class NumberChunk extends CodedChunk {
   }
 
   private long getKey(long code) {
-    return base + divisor * (dictionary == null ? code : dictionary.get((int) code));
+    return base + divisor * getOffset(code);
+  }
+
+  private long getOffset(long code) {
+    return dictionary == null ? code : dictionary.get((int) code);
   }
 
   private long getSortKey(long code) {
@@ -121,8 +129,7 @@ final class NumberChunk extends CodedChunk {
     int entryCount = (int) codes.nullCode();
     long[] keys = dictionaryKeys;
     if (keys == null) {
-      lookupCount += count;
-      if (!LongSequence.prefersBulkRead(lookupCount / 4, entryCount)) {
+      if (!recordLookups(count)) {
         for (int i = 0; i < count; i++) {
           values[i] = values[i] == entryCount ? 0 : getKey(values[i]);
         }
@@ -136,6 +143,52 @@ final class NumberChunk extends CodedChunk {
     for (int i = 0; i < count; i++) {
       values[i] = keys[(int) values[i]];
     }
+  }
+
+  /** Counts {@code count} lookups, and returns whether the whole dictionary is worth decoding. */
+  private boolean recordLookups(int count) {
+    lookupCount += count;
+    return LongSequence.prefersBulkRead(lookupCount / 4, (int) codes.nullCode());
+  }
+
+  @Override
+  public @Nullable KeyRange findKeyRange() {
+    // The codes of a range that overflows are not offsets.
+    if (keyRange == null
+        && codes.minCode() == 0
+        && codes.maxCode() >= 0
+        && codes.nullCode() == codes.maxCode() + 1
+        && getOffset(0) == 0) {
+      long maxOffset = getOffset(codes.maxCode());
+      keyRange =
+          maxOffset < Integer.MAX_VALUE
+              ? new KeyRange(base, divisor, (int) maxOffset, doubleFormat)
+              : null;
+    }
+    return keyRange;
+  }
+
+  @Override
+  public void convertToOffsets(int[] denseCodes, int count) {
+    if (dictionary == null) {
+      return;
+    }
+    int entryCount = (int) codes.nullCode();
+    int nullOffset = requireNonNull(findKeyRange()).maxOffset() + 1;
+    int[] offsets = dictionaryOffsets;
+    if (offsets == null) {
+      if (!recordLookups(count)) {
+        for (int i = 0; i < count; i++) {
+          denseCodes[i] = denseCodes[i] == entryCount ? nullOffset : (int) getOffset(denseCodes[i]);
+        }
+        return;
+      }
+      offsets = new int[entryCount + 1];
+      dictionary.readInts(0, entryCount, offsets, 0);
+      offsets[entryCount] = nullOffset;
+      dictionaryOffsets = offsets;
+    }
+    ArrayKernels.lookUpInts(denseCodes, count, offsets);
   }
 
   /** Returns the values of {@code rowCodes}, taking ownership of the array. */

@@ -57,7 +57,7 @@ final class PackedSequence extends LongSequence {
       return;
     }
     int index = from;
-    for (; index < to && (index % Byte.SIZE != 0 || width > UnpackKernels.MAX_INT_WIDTH); index++) {
+    for (; index < to && index % Byte.SIZE != 0; index++) {
       output[offset + index - from] = (int) get(index);
     }
     for (; index < to; index += SelectedRange.MAX_ROWS) {

@@ -186,13 +186,7 @@ final class PatchedSequence extends LongSequence {
       long[] output,
       int zeroCount) {
     output[0] = 0;
-    for (int word = 0, position = zeroCount; word < wordCount; word++) {
-      long mask = masks[firstMask + word];
-      long bits = Long.compress(words[firstWord + word], mask);
-      output[position >>> 6] |= bits << position;
-      output[(position >>> 6) + 1] = (bits >>> 1) >>> ~position;
-      position += Long.bitCount(mask);
-    }
+    BitmapKernels.concatenateBits(words, firstWord, masks, firstMask, wordCount, output, zeroCount);
   }
 
   /** Returns the value of all but the exceptions, if the frame has only one. */

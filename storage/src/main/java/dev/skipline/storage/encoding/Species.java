@@ -14,6 +14,10 @@ public final class Species {
   public static final VectorSpecies<Long> LONGS = SHAPE.withLanes(long.class);
 
   public static final VectorSpecies<Double> DOUBLES = SHAPE.withLanes(double.class);
+  /** As many ints as {@link #LONGS} has lanes. */
+  static final VectorSpecies<Integer> HALF_INTS =
+      VectorShape.forBitSize(SHAPE.vectorBitSize() / 2).withLanes(int.class);
+
   public static final int BYTE_LANES = BYTES.length();
   public static final int SHORT_LANES = SHORTS.length();
   public static final int INT_LANES = INTS.length();
@@ -21,6 +25,9 @@ public final class Species {
 
   /** Whether lane compression and expansion are single instructions, as they are with AVX-512. */
   public static final boolean HAS_COMPRESS = SHAPE == VectorShape.S_512_BIT;
+
+  /** Whether a fused multiply-add is an instruction. The JVM emulates it very slowly otherwise. */
+  static final boolean HAS_FMA = SHAPE != VectorShape.S_128_BIT;
 
   private Species() {}
 }

@@ -56,7 +56,7 @@ public final class UnpackKernels {
 
   private UnpackKernels() {}
 
-  /** Writes {@code base} plus each of {@code count} values of width 1 to 26 to {@code output}. */
+  /** Writes {@code base} plus each of {@code count} values of a positive width to {@code output}. */
   public static void unpackInts(
       byte[] packed,
       int packedOffset,
@@ -68,9 +68,12 @@ public final class UnpackKernels {
     ByteVector permutation =
         ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
     IntVector shifts = IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, 0) * INT_LANES);
-    int i = 0;
+    int i =
+        width > MAX_INT_WIDTH
+            ? unpackWideInts(packed, packedOffset, width, count, base, output, outputOffset)
+            : 0;
     for (int bit = packedOffset * Byte.SIZE;
-        i <= count - INT_LANES;
+        width <= MAX_INT_WIDTH && i <= count - INT_LANES;
         i += INT_LANES, bit += INT_LANES * width) {
       if (INT_LANES < Byte.SIZE) {
         permutation =
@@ -90,8 +93,47 @@ public final class UnpackKernels {
     }
   }
 
+  /** Unpacks whole vectors of values that may span five bytes, and returns their number. */
+  private static int unpackWideInts(
+      byte[] packed,
+      int packedOffset,
+      int width,
+      int count,
+      int base,
+      int[] output,
+      int outputOffset) {
+    if (width > Integer.SIZE || INT_LANES < Byte.SIZE) {
+      return 0;
+    }
+    ByteVector permutation =
+        ByteVector.fromArray(BYTES, INT_PERMUTATIONS, getTableRow(width, 0) * BYTE_LANES);
+    IntVector startBits =
+        IntVector.fromArray(INTS, INT_SHIFTS, getTableRow(width, 0) * INT_LANES)
+            .neg()
+            .add(Integer.SIZE - width);
+    IntVector nextByteShifts = startBits.neg().add(Byte.SIZE);
+    int i = 0;
+    for (int position = packedOffset;
+        i <= count - INT_LANES;
+        i += INT_LANES, position += INT_LANES / Byte.SIZE * width) {
+      permutation
+          .selectFrom(ByteVector.fromArray(BYTES, packed, position))
+          .reinterpretAsInts()
+          .lanewise(LSHR, startBits)
+          .or(
+              permutation
+                  .selectFrom(ByteVector.fromArray(BYTES, packed, position + 1))
+                  .reinterpretAsInts()
+                  .lanewise(LSHL, nextByteShifts))
+          .and(-1 >>> -width)
+          .add(base)
+          .intoArray(output, outputOffset + i);
+    }
+    return i;
+  }
+
   /**
-   * Like {@link #unpackInts}, for only the values whose bit is set in {@code wordCount} words from
+   * Like {@link #unpackInts}, for a width of at most {@link #MAX_INT_WIDTH} and only the values whose bit is set in {@code wordCount} words from
    * {@code firstWord}. One more vector of {@code output} may change. Requires {@link
    * Species#HAS_COMPRESS}.
    */

@@ -1,0 +1,39 @@
+package dev.skipline.storage.encoding;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.skipline.core.type.SortKeys;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of a numeric chunk as 32-bit <i>offsets</i>. The key of an offset is {@code first +
+ * step * offset}, and NULL has the offset {@code maxOffset + 1}.
+ *
+ * @param format decodes the keys of a DOUBLE column; null in a LONG column, whose values they are
+ */
+public record KeyRange(long first, long step, int maxOffset, @Nullable DoubleFormat format) {
+  public long getKey(int offset) {
+    return first + step * offset;
+  }
+
+  public long getLastKey() {
+    return getKey(maxOffset);
+  }
+
+  /** Returns a key that orders the values of all chunks, with -0.0 below 0.0. */
+  public long getSortKey(int offset) {
+    return format == null
+        ? getKey(offset)
+        : SortKeys.fromDoubleWithSignedZero(format.decodeKey(getKey(offset)));
+  }
+
+  /** Whether the values are doubles of a decimal format, so none is NaN, infinite or -0.0. */
+  public boolean hasDecimals() {
+    return format != null && format.isDecimal();
+  }
+
+  /** Decodes {@code offsets[0..count)}, which are not NULL's. Requires {@link #hasDecimals}. */
+  public void decodeDecimals(int[] offsets, int count, double[] output) {
+    requireNonNull(format).decodeOffsets(offsets, count, first, step, output);
+  }
+}
